@@ -40,6 +40,19 @@ type Replayer interface {
 // all. The fault is the operator's, so a retry will not help.
 var ErrImpossible = errors.New("impossible metadata")
 
+type patienceKey struct{}
+
+// WithPatience returns a context under which a [Replayer] waits so many times as long as usual for its engine.
+func WithPatience(ctx context.Context, times int) context.Context {
+	return context.WithValue(ctx, patienceKey{}, times)
+}
+
+// Patience returns what [WithPatience] has set, and at least 1.
+func Patience(ctx context.Context) int {
+	times, _ := ctx.Value(patienceKey{}).(int)
+	return max(times, 1)
+}
+
 // A Job is all that a replayer learns about an exchange. It leaves out the text and the token counts that the
 // operator claimed, so the only way to the committed hashes is to run the model.
 type Job struct {
@@ -144,13 +157,21 @@ var ErrWrongAnswer = errors.New("the engine does not give the profile's known an
 // not replay the model, because it would accuse an honest operator.
 func CheckKnownAnswers(ctx context.Context, r Replayer, m *wire.Model) error {
 	for i := range m.KnownAnswers {
-		got, err := HashKnownAnswer(ctx, r, m.Name, &m.KnownAnswers[i])
-		if err != nil {
-			return fmt.Errorf("known answer %d of %s: %w", i+1, m.Name, err)
+		if err := CheckKnownAnswer(ctx, r, m, i); err != nil {
+			return err
 		}
-		if got != m.KnownAnswers[i].Answer {
-			return fmt.Errorf("%w: number %d of %s differs; compare the engine's weights, template, build, flags and processor with the profile", ErrWrongAnswer, i+1, m.Name)
-		}
+	}
+	return nil
+}
+
+// CheckKnownAnswer is [CheckKnownAnswers] for the known answer with the given index alone.
+func CheckKnownAnswer(ctx context.Context, r Replayer, m *wire.Model, i int) error {
+	got, err := HashKnownAnswer(ctx, r, m.Name, &m.KnownAnswers[i])
+	if err != nil {
+		return fmt.Errorf("known answer %d of %s: %w", i+1, m.Name, err)
+	}
+	if got != m.KnownAnswers[i].Answer {
+		return fmt.Errorf("%w: number %d of %s differs; compare the engine's weights, template, build, flags and processor with the profile", ErrWrongAnswer, i+1, m.Name)
 	}
 	return nil
 }

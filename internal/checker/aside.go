@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file retries the replays that failed. A replay may keep failing, say because an engine is down or crashes on one
@@ -20,7 +21,11 @@ import (
 // such would stop all verdicts. So its challenges are set aside, with nothing kept but their reveals.
 //
 // Each retry takes a slot, perhaps until an engine times out. So a replay that has failed twice waits in a queue of its
-// own, with few retriers. It then delays neither new replays nor those whose failure will pass.
+// own. It then delays neither new replays nor those whose failure will pass.
+//
+// That queue runs one replay at a time. A replay may have failed only because of another beside it, which killed the engine,
+// or took its memory or its only slot. Two that were always retried together would fail for ever. The queue also waits for the
+// engine twice as long after each failure, since a request may just be slower here than it was for the operator.
 //
 // Retries are few, and are for the oldest epochs, so they take a free slot ahead of new replays. If each waited behind a
 // backlog, the epochs of an engine's outage would stay open for as long as that backlog lasted.
@@ -28,11 +33,17 @@ import (
 // Setting a challenge aside does not help the operator. It has no verdict meanwhile, so it counts as bad in the bound.
 
 const (
-	firstRetriers = 8                // replays that are being retried at once, of those that have failed at most once
-	laterRetriers = slotsPerCore / 2 // the same for the others, which so leave half of even the smallest replayer free
+	// firstRetriers is how many replays are retried at once, of those that have failed at most once. It rises to half of the
+	// slots, since an engine's restart sets aside every job that was waiting.
+	firstRetriers = 8
 
 	firstRetry  = 100 * time.Millisecond
 	latestRetry = time.Minute // the wait doubles with each failure, up to this
+	// latestRerun takes its place after a failure on an engine. A request that kills engines must leave them time to work.
+	latestRerun = time.Hour
+
+	// maxPatience is the most times its usual timeout that an engine gets.
+	maxPatience = 16
 )
 
 // A replayError is the failure of a replay, as opposed to a failure to fetch its opening.
@@ -49,12 +60,18 @@ type blobID struct {
 
 // A failedBlob is an opening whose replay failed, with the challenges that wait for it.
 type failedBlob struct {
-	reveals     []wire.Reveal
-	profile     wire.Hash
-	wait        time.Duration // before the attempt that is due next
-	due         time.Time
-	retrying    bool
-	failedAgain bool // a retry was run, and failed
+	reveals  []wire.Reveal
+	profile  wire.Hash
+	wait     time.Duration // before the attempt that is due next, if the last found no slot
+	due      time.Time
+	retrying bool
+	reruns   int // retries that a slot took, and that failed
+}
+
+// A dueRetry is a blob that should be retried now.
+type dueRetry struct {
+	reveal wire.Reveal // one of those that name it
+	reruns int
 }
 
 // asideList holds the challenges that have been set aside. It is safe for concurrent use.
@@ -74,19 +91,26 @@ func (l *asideList) add(reveal wire.Reveal, profile wire.Hash) {
 	l.blobs[id].reveals = append(l.blobs[id].reveals, reveal)
 }
 
-// takeDue returns one reveal for each blob that should be retried now, among those that have or have not failed again. The
-// caller must pass each to failed or remove.
+// takeDue returns up to most blobs that should be retried now, among those that have or have not failed again. Those that have
+// failed least come first, and then the oldest. The caller must pass each to failed or remove.
 //
 // While no replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is
 // how the checker finds that the other two have decided the epoch, and forgets the blob.
-func (l *asideList) takeDue(failedAgain bool, offered func(profile wire.Hash) bool) (due []wire.Reveal) {
+func (l *asideList) takeDue(failedAgain bool, most int, offered func(profile wire.Hash) bool) (due []dueRetry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, b := range l.blobs {
-		if b.failedAgain == failedAgain && !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
-			b.retrying, due = true, append(due, b.reveals[0])
+		if (b.reruns > 0) == failedAgain && !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
+			due = append(due, dueRetry{b.reveals[0], b.reruns})
 		}
+	}
+	slices.SortFunc(due, func(a, b dueRetry) int {
+		return cmp.Or(cmp.Compare(a.reruns, b.reruns), cmp.Compare(a.reveal.Epoch, b.reveal.Epoch))
+	})
+	due = due[:min(len(due), most)]
+	for _, d := range due {
+		l.blobs[blobID{d.reveal.Epoch, d.reveal.Blob}].retrying = true
 	}
 	return due
 }
@@ -96,9 +120,14 @@ func (l *asideList) failed(reveal wire.Reveal, ran bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
-	b.failedAgain = b.failedAgain || ran
 	b.wait = min(2*b.wait, latestRetry)
-	b.due, b.retrying = time.Now().Add(b.wait), false
+	wait := b.wait
+	if ran {
+		b.reruns++
+		wait = min(firstRetry<<min(b.reruns, 16), latestRerun)
+		wait -= rand.N(wait / 2) // so that no replay always comes just after another, while that one's engine is dying
+	}
+	b.due, b.retrying = time.Now().Add(wait), false
 }
 
 // remove forgets a reveal's blob, and returns all the reveals that were waiting for it.
@@ -123,34 +152,51 @@ func (l *asideList) challenges() (n int) {
 // retryAside judges the challenges that were set aside, as they come due, until ctx ends.
 func (c *checker) retryAside(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { c.retryQueue(ctx, false, firstRetriers) })
-	wg.Go(func() { c.retryQueue(ctx, true, laterRetriers) })
+	wg.Go(func() { c.retryTogether(ctx) })
+	wg.Go(func() { c.retryInTurn(ctx) })
 	wg.Wait()
 }
 
-// retryQueue does that for the blobs that have or have not failed again, with at most so many replays at once.
-func (c *checker) retryQueue(ctx context.Context, failedAgain bool, retriers int64) {
+// retryTogether does that for the blobs that have not failed again, several at a time.
+func (c *checker) retryTogether(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	room, epochs := semaphore.NewWeighted(retriers), new(epochCache)
+	running, ended, epochs := 0, make(chan struct{}, window), new(epochCache)
 	for sleep.For(ctx, firstRetry) {
-		due := c.aside.takeDue(failedAgain, c.pool.offers)
-		slices.SortFunc(due, func(a, b wire.Reveal) int { return cmp.Compare(a.Epoch, b.Epoch) }) // so that each draw is fetched once
-		for _, reveal := range due {
-			ch, err := c.challenge(ctx, epochs, &reveal)
-			if err == nil {
-				err = room.Acquire(ctx, 1)
+		for _, due := range c.aside.takeDue(false, math.MaxInt, c.pool.offers) {
+			for ; running >= min(max(firstRetriers, int(c.pool.slots.Load()/2)), window); running-- {
+				<-ended
 			}
+			ch, err := c.challenge(ctx, epochs, &due.reveal)
 			if err != nil {
-				c.endRetry(ctx, challenge{reveal: reveal}, nil, err)
+				c.endRetry(ctx, challenge{reveal: due.reveal}, nil, err)
 				continue
 			}
+			running++
 			wg.Go(func() {
-				defer room.Release(1)
 				rs, err := c.judgeBlob(ctx, ch, true)
 				c.endRetry(ctx, ch, rs, err)
+				ended <- struct{}{}
 			})
 		}
+	}
+}
+
+// retryInTurn does that for the others, one at a time.
+func (c *checker) retryInTurn(ctx context.Context) {
+	for epochs := new(epochCache); ctx.Err() == nil; {
+		due := c.aside.takeDue(true, 1, c.pool.offers)
+		if len(due) == 0 {
+			sleep.For(ctx, firstRetry)
+			continue
+		}
+		var rs rulings
+		ch, err := c.challenge(ctx, epochs, &due[0].reveal)
+		if err == nil {
+			rs, err = c.judgeBlob(inference.WithPatience(ctx, min(1<<min(due[0].reruns, 8), maxPatience)), ch, true)
+		}
+		ch.reveal = due[0].reveal
+		c.endRetry(ctx, ch, rs, err)
 	}
 }
 

@@ -21,7 +21,7 @@
 //   - It uses the checkers' draw key only on a seal that a majority of the replicas has cosigned.
 //   - A replay that keeps failing holds up no other.
 //   - It votes that a replay differs only if a second replay gives the same, on an engine that gives the
-//     known answers just before and just after.
+//     known answers just before and just after. It votes for a match only if the engine gives one just after.
 //   - A blob is fetched and judged once, however many reveals name it.
 //   - Memory does not grow with the backlog or with the size of openings, and plaintext is never
 //     written or logged.

@@ -343,7 +343,7 @@ func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 		l.add(wire.Reveal{}, huge.Digest())
 		for _, want := range []int{0, 1} {
 			time.Sleep(latestRetry)
-			if due := l.takeDue(false, never); len(due) != want {
+			if due := l.takeDue(false, 1, never); len(due) != want {
 				t.Fatalf("%d are due, want %d", len(due), want)
 			}
 		}
@@ -355,4 +355,41 @@ func only(find func(*wire.Model) inference.Replayer) func(*wire.Model) []inferen
 	return func(m *wire.Model) []inference.Replayer {
 		return slices.DeleteFunc([]inference.Replayer{find(m)}, func(r inference.Replayer) bool { return r == nil })
 	}
+}
+
+// nanoOn starts a replayer for nano alone, on the given engine.
+func (b bench) nanoOn(engine inference.Replayer) {
+	b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *wire.Model) inference.Replayer {
+		return map[string]inference.Replayer{"nano": engine}[m.Name]
+	})})
+}
+
+// The operator may be answering with the very weights that the checker's engine has been given since its last check.
+func TestNoReplayCountsFromAnEngineThatHasBeenGivenOtherWeights(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		b, engine, other := newBench(t), new(swappable), model.Reseeded(model.Named("nano"), 1)
+		engine.Store(model.Named("nano"))
+		p := b.pool()
+		b.nanoOn(engine)
+		job := inference.NewJob(alone(byRequest, served(other)))
+		job.Profile = nano.Digest()
+		engine.Store(other)
+		if _, err := p.replay(t.Context(), job, false, false); err == nil {
+			t.Error("the replay gave a result")
+		}
+	})
+}
+
+// The checker attests a profile for as long as it has slots for it.
+func TestAReplayerWithNoJobsNoticesThatItsEngineHasGone(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		b, engine := newBench(t), new(fragile)
+		p := b.pool()
+		b.nanoOn(engine)
+		engine.dead.Store(true)
+		time.Sleep(min(p.self.Accord().Policy.Overdue.Duration, 2*longestUnchecked))
+		if !p.lacks(nano.Digest()) {
+			t.Error("it still offers slots")
+		}
+	})
 }

@@ -28,7 +28,8 @@ import (
 // checker's end of the slots.
 //
 // A replayer offers slots for a profile only while its engine gives that profile's known answers.
-// Otherwise it abstains, since it would accuse an honest operator.
+// Otherwise it abstains, since it would accuse an honest operator, or pass the answers of other weights. An engine can be
+// restarted at any moment, so the replayer asks for a known answer after every replay, and now and then while it has none.
 
 const (
 	// slotsPerCore is above 1 so that a core stays busy while a job is in transit, and so that short
@@ -40,6 +41,9 @@ const (
 
 	// recheckRetiredEvery takes its place for a profile that an amendment has replaced. Its engine has probably gone for good.
 	recheckRetiredEvery = 10 * time.Second
+
+	// longestUnchecked is the longest that a replayer with no jobs goes without asking its engine for a known answer.
+	longestUnchecked = 30 * time.Second
 )
 
 // RunReplayer runs jobs for the checker that self is a replayer of, until ctx ends. A replayer keeps no state
@@ -88,8 +92,9 @@ func (r *replayer) run(ctx context.Context) {
 			started[inference.IdleProfile] = true
 			wg.Go(func() {
 				r.serveProfile(ctx, inference.IdleProfile, "idle work", func() (*trustedEngine, error) {
-					e := &trustedEngine{check: func(ctx context.Context) error { return idle.Check(ctx, r.worker) }}
-					return e, e.check(ctx)
+					e := new(trustedEngine)
+					e.all.check = func(ctx context.Context) error { return idle.Check(ctx, r.worker) }
+					return e, e.all.check(ctx)
 				})
 			})
 		}
@@ -101,8 +106,8 @@ func (r *replayer) run(ctx context.Context) {
 func (r *replayer) findEngine(ctx context.Context, m *wire.Model) (*trustedEngine, error) {
 	var errs []error
 	for _, engine := range r.engines(m) {
-		e := &trustedEngine{Replayer: engine, check: func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, m) }}
-		err := e.check(ctx)
+		e := trust(engine, m)
+		err := e.all.check(ctx)
 		if err == nil {
 			return e, nil
 		}
@@ -164,6 +169,12 @@ func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trusted
 	for range r.slots {
 		wg.Go(func() { r.keepSlot(ctx, profile, e) })
 	}
+	// The checker attests the profile for as long as it has these slots, so they must not outlast the engine. A job has it checked anyway.
+	for e.one.check != nil && sleep.For(ctx, min(r.self.Accord().Policy.Overdue.Duration/2, longestUnchecked)) {
+		if e.jobs.Load() == 0 {
+			_ = e.recheck(ctx, &e.one) // a failure ends ctx
+		}
+	}
 	wg.Wait()
 	return context.Cause(ctx)
 }
@@ -172,26 +183,43 @@ func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trusted
 type trustedEngine struct {
 	inference.Replayer // nil for idle work, which replayer.worker replays
 
-	check    func(context.Context) error // asks it again
-	withdraw context.CancelCauseFunc     // closes its slots
+	all      sharedCheck             // asks it for all the known answers
+	one      sharedCheck             // asks it for one, and each time for the next; unset for idle work, which has no weights
+	withdraw context.CancelCauseFunc // closes its slots
+	jobs     atomic.Int64            // that are running
+}
 
+// A sharedCheck is a check of an engine that callers who wait at the same time share.
+type sharedCheck struct {
+	check     func(context.Context) error
 	mu        sleep.Mutex // held during a check
 	lastBegan time.Time   // of the last check that passed
 }
 
-// recheck returns nil if the engine has passed a check that began after this call did. Callers that wait at the same
-// time share one check. A failure withdraws the engine's slots.
-func (e *trustedEngine) recheck(ctx context.Context) error {
+// trust returns an engine with the checks of a model's known answers. Other weights show in any one of those, since they
+// change the lowest bits of nearly every result.
+func trust(engine inference.Replayer, m *wire.Model) *trustedEngine {
+	e, next := &trustedEngine{Replayer: engine}, 0
+	e.all.check = func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, m) }
+	e.one.check = func(ctx context.Context) error {
+		next++
+		return inference.CheckKnownAnswer(ctx, engine, m, next%len(m.KnownAnswers))
+	}
+	return e
+}
+
+// recheck returns nil if the engine has passed a check that began after this call did. A failure withdraws the engine's slots.
+func (e *trustedEngine) recheck(ctx context.Context, c *sharedCheck) error {
 	called := time.Now()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.lastBegan.After(called) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lastBegan.After(called) {
 		return nil
 	}
 	began := time.Now()
-	err := e.check(ctx)
+	err := c.check(ctx)
 	if err == nil {
-		e.lastBegan = began
+		c.lastBegan = began
 	} else if ctx.Err() == nil {
 		e.withdraw(err)
 	}
@@ -255,6 +283,8 @@ func (r *replayer) serveSlot(ctx context.Context, profile wire.Hash, engine *tru
 func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) *checkerpb.Report {
 	r.busy.Add(1)
 	defer r.busy.Add(-1)
+	engine.jobs.Add(1)
+	defer engine.jobs.Add(-1)
 	res, err := r.runJob(ctx, engine, job)
 	switch {
 	case err != nil:
@@ -273,14 +303,15 @@ func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *check
 }
 
 // runJob replays one job, and checks the known answers around it if the checker asks for that. It also checks them after
-// a failure, because only they can tell an engine that is broken from one that cannot handle this input.
+// a failure, because only they can tell an engine that is broken from one that cannot handle this input. Otherwise it
+// checks one afterwards. The engine may have been given other weights, and those may be the very ones that the operator used.
 func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) (result, error) {
 	var j inference.Job
 	if err := canon.Decode(job.Data, j.Code); err != nil {
 		return result{}, err
 	}
 	if job.Confirm {
-		if err := engine.recheck(ctx); err != nil {
+		if err := engine.recheck(ctx, &engine.all); err != nil {
 			return result{}, err
 		}
 	}
@@ -289,10 +320,12 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 	if j.Exchange.Idle() {
 		res, err = replayIdle(ctx, r.worker, &j)
 	} else {
-		res, err = r.replay(ctx, r.self.Accord(), engine.Replayer, &j)
+		res, err = r.replay(inference.WithPatience(ctx, int(job.Patience)), r.self.Accord(), engine.Replayer, &j)
 	}
 	if job.Confirm || err != nil && ctx.Err() == nil {
-		err = cmp.Or(engine.recheck(ctx), err)
+		err = cmp.Or(engine.recheck(ctx, &engine.all), err)
+	} else if err == nil && engine.one.check != nil {
+		err = engine.recheck(ctx, &engine.one)
 	}
 	return res, err
 }

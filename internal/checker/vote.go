@@ -144,13 +144,13 @@ func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed res
 }
 
 // A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and
-// just after.
+// just after. Otherwise it fails unless the engine gives one of them just after.
 type replayFunc func(j *inference.Job, confirm bool) (result, error)
 
 var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
 
 // replayAndConfirm returns a result that may be believed. One that agrees with what the operator claimed is
-// believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
+// believed at once, since the engine has given a known answer after it. A difference could also mean that the replay
 // engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
 func replayAndConfirm(j *inference.Job, replay replayFunc, agrees func(result) bool) (result, error) {
 	first, err := replay(j, false)

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/site"
@@ -164,6 +165,9 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wir
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies.
 func review(a *wire.Accord, m *wire.Amendment, status quorum.Status) error {
+	if err := engine.CheckProfilesDiffer(a, m.Terms.Models); err != nil {
+		return err
+	}
 	earliest := accord.Earliest(a, &m.Terms, status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +42,7 @@ type engineProfileCmd struct {
 	Weights   string         `type:"existingfile" placeholder:"FILE" help:"The weights, or a list of their files' checksums (default: the file that a llama-server on this machine has loaded)."`
 	Tokenizer string         `type:"existingfile" placeholder:"FILE" help:"The tokenizer, if it is not in the weights' file."`
 	Template  string         `type:"existingfile" placeholder:"FILE" help:"The chat template (default: the one that a llama-server reports)."`
-	Build     string         `help:"The server's version, and how it was compiled (default: the version that it reports)."`
+	Build     string         `help:"How the server was compiled. The version that it reports is always included."`
 	Flags     string         `help:"Those of the server's flags that change its arithmetic, as in --flags='-fa off -no-kvu'."`
 	Hardware  string         `help:"The class of processors that give the same bits, such as \"x86-64 with AVX2\"."`
 	Timeout   time.Duration  `default:"1m" help:"How long the server may take over a token."`
@@ -74,12 +73,7 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := inference.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, inference.ErrWrongAnswer) {
-		return Failed(fmt.Errorf("the engine at %s does not even repeat its own answers; see docs/engines.md for its flags", server))
-	} else if err != nil {
-		return err
-	}
-	m.Build, m.Flags, m.Hardware = cmp.Or(c.Build, m.Build), c.Flags, c.Hardware
+	m.Build, m.Flags, m.Hardware = engine.DescribeBuild(m.Build, c.Build), c.Flags, c.Hardware
 	for hash, path := range map[*wire.Hash]string{&m.Weights: c.Weights, &m.Tokenizer: c.Tokenizer, &m.Template: c.Template} {
 		if path == "" {
 			continue
@@ -92,6 +86,11 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		m.Tokenizer = m.Weights
 	}
 	if err := m.Check(); err != nil {
+		return err
+	}
+	if err := inference.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, inference.ErrWrongAnswer) {
+		return Failed(fmt.Errorf("the engine at %s does not even repeat its own answers, or --template is not its template; see docs/engines.md for its flags: %w", server, err))
+	} else if err != nil {
 		return err
 	}
 	if err := c.save(m); err != nil {
@@ -165,15 +164,15 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("the serving engine: %w", engine.Explain(wrongAnswer))
 	}
 	report, err := soak.Run(ctx, run)
+	if run.Serve.JoinsTokens() || run.Replay.JoinsTokens() {
+		return Failed(errors.New("FAILED: an engine joins several tokens into one event when it is busy, so its text can depend on its load, " +
+			"and nodes will stop using it. docs/engines.md says how to prevent that"))
+	}
 	if err != nil {
 		return err
 	}
 	if err := printSoak(report); err != nil {
 		return err
-	}
-	if run.Serve.JoinsTokens() || run.Replay.JoinsTokens() {
-		fmt.Println("WARNING: an engine joins several tokens into one event when it is busy. A client can then get an honest operator accused, " +
-			"by making the model write a malformed tool call. docs/engines.md says how to stop that.")
 	}
 	n := report.Count("")
 	switch {

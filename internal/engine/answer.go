@@ -13,7 +13,7 @@ import (
 )
 
 // A chunk is one event of an engine's stream. It has only the members that a replay gives again. Whatever the
-// engine is free to choose, such as ids, times and counts of cached tokens, is not even decoded.
+// engine is free to choose, such as ids and times, is not even decoded.
 type chunk struct {
 	Choices []struct {
 		Delta struct {
@@ -34,6 +34,11 @@ type chunk struct {
 			Reasoning uint32 `json:"reasoning_tokens"`
 		} `json:"completion_tokens_details"`
 	} `json:"usage"`
+	Timings *struct { // llama.cpp's. Only the sum of the first two is the same in a replay.
+		Cached     uint32 `json:"cache_n"`
+		Computed   uint32 `json:"prompt_n"`
+		Completion uint32 `json:"predicted_n"`
+	} `json:"timings"`
 	Error *apiError `json:"error"`
 }
 
@@ -65,10 +70,11 @@ type answer struct {
 	validator link.Validator
 	encoder   link.Encoder
 	state     state
+	stops     stops
 
 	next      link.Piece // what has not been emitted yet
 	hasOutput bool       // some piece has been emitted
-	stopped   bool       // emit wants no more
+	stopped   bool       // emit wants no more, or the answer has ended at a stop string
 
 	// A call's name is held back until something follows it, because llama.cpp may send a longer one.
 	callIndex int
@@ -87,7 +93,7 @@ func newAnswer(x *link.Exchange, m *wire.Model, digest wire.Hash, emit func(*lin
 }
 
 // errUnfit ends an answer that the link cannot carry. A model can be led to give one, so it is not a failure.
-var errUnfit = &refusal{reason: wire.Rejected, what: "the engine's answer cannot be written as events within max_tokens"}
+var errUnfit = &refusal{reason: wire.Rejected, what: "the engine's answer cannot be written as events within max_tokens", byInput: true}
 
 // add takes in a chunk, and emits a piece if the answer is streamed and has new text.
 func (a *answer) add(c *chunk) error {
@@ -110,12 +116,24 @@ func (a *answer) add(c *chunk) error {
 	for i := range choice.Logprobs.Content {
 		a.next.Metadata = a.state.add(a.next.Metadata, &choice.Logprobs.Content[i])
 	}
-	ok := a.write(link.Reasoning, cmp.Or(delta.ReasoningContent, delta.Reasoning)) && a.write(link.Content, delta.Content)
+	ok := true
+	if reasoning := cmp.Or(delta.ReasoningContent, delta.Reasoning); reasoning != "" && !a.stops.found {
+		ok = a.write(link.Content, a.stops.release()) && a.write(link.Reasoning, reasoning)
+	}
+	if !a.stops.found {
+		ok = ok && a.write(link.Content, a.stops.pass(delta.Content))
+	}
 	for _, call := range delta.ToolCalls {
-		ok = ok && a.writeCall(call)
+		ok = ok && (a.stops.found || a.write(link.Content, a.stops.release()) && a.writeCall(call))
 	}
 	if !ok || len(a.next.Text) > wire.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
 		return errUnfit
+	}
+	if t := c.Timings; a.stops.found && t != nil { // They come with the last of a token's events.
+		a.usage = &wire.Usage{Prompt: t.Cached + t.Computed, Completion: t.Completion}
+		err := a.complete()
+		a.stopped = true
+		return err
 	}
 	if a.x.Stream && len(a.next.Text) > 0 {
 		return a.flush()
@@ -161,10 +179,13 @@ func (a *answer) writeCall(call toolCall) bool {
 
 // complete emits the last piece, once the stream has ended properly.
 func (a *answer) complete() error {
+	if a.stops.found {
+		a.finish = wire.Stop
+	}
 	if a.finish == wire.Open || a.usage == nil {
 		return errors.New("the engine's stream has no finish reason or no usage")
 	}
-	if !a.beginCall() {
+	if !a.write(link.Content, a.stops.release()) || !a.beginCall() {
 		return errUnfit
 	}
 	if !a.x.Stream {
@@ -237,7 +258,7 @@ func (s *state) add(metadata []byte, t *token) []byte {
 // differ from one checker to the next.
 func (s *state) traceFor(metadata []byte) {
 	s.trace = sha256.New()
-	s.trace.Write(append([]byte("tapseal/v2/engine-trace\n"), rulesVersion))
+	s.trace.Write([]byte("tapseal/v2/engine-trace\n\x01"))
 	s.traceTokens = cmp.Or(len(metadata)/max(s.perToken, 1), math.MaxInt)
 }
 

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"net/http"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -17,19 +15,23 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// The values of [wire.Profile.Engine] that this package serves.
+// The values of [wire.Profile.Engine] that this package gives to new profiles.
 const (
-	LlamaCpp = "llama.cpp"
+	LlamaCpp = "llama.cpp/2"
 	VLLM     = "vllm"
 	SGLang   = "sglang"
 )
+
+// firstLlamaCpp is the engine of llama.cpp's earlier profiles. Their answers keep the rules that they were declared with.
+const firstLlamaCpp = "llama.cpp"
 
 // Serves reports whether a profile's engine is one that this package speaks to.
 func Serves(p *wire.Profile) bool { return dialects[p.Engine] != nil }
 
 // A dialect is what differs between the engines. It has nothing to do with the two APIs that a tap serves to clients.
 //
-// Changing what a dialect sends changes the answers of models that are already declared. Treat it like a format.
+// A dialect is a format. If a gateway and a replayer differed in what they send or reject, an honest answer would be a
+// mismatch. So never change one: add another under a new name, which a node with older programs neither serves nor replays.
 type dialect struct {
 	owner     string // what it calls itself in /v1/models
 	aboutPath string // where it gives its version
@@ -46,8 +48,15 @@ type dialect struct {
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
-	// guarded says that the engine must not be given the requests that guard.go describes.
-	guarded bool
+	// rules says which of the requests that guard.go describes the engine must not be given.
+	rules rules
+	// dropsHeldText says that the engine never sends the text that it is holding back, as the possible start of a stop string,
+	// when an answer reaches its limit. The adapter then looks for the stop strings itself.
+	dropsHeldText bool
+	// mustNotJoin says that the engine's text can depend on whether it sends several tokens in one event.
+	mustNotJoin bool
+	// byInput matches the errors that depend on the input alone. See [refusal].
+	byInput *regexp.Regexp
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
@@ -55,7 +64,7 @@ type dialect struct {
 var dialects = map[string]*dialect{
 	LlamaCpp: {
 		owner: "llamacpp", aboutPath: "/props", repetitionPenalty: "repeat_penalty",
-		rejectsWith500: true, ignoresNamedTool: true, guarded: true, ignoresJSONObject: true,
+		rejectsWith500: true, ignoresNamedTool: true, rules: latestRules, ignoresJSONObject: true, dropsHeldText: true, byInput: llamaCppByInput,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -63,18 +72,33 @@ var dialects = map[string]*dialect{
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
+		mustNotJoin: true, byInput: pythonByInput,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
-		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", noTopK: -1,
+		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", noTopK: -1, byInput: pythonByInput,
 		pinned: `"logprobs":true,"top_logprobs":%d,"min_tokens":0`,
 	},
 }
 
+func init() {
+	first := *dialects[LlamaCpp]
+	first.rules, first.dropsHeldText = firstRules, false
+	dialects[firstLlamaCpp] = &first
+}
+
+// forGateway returns the dialect with the latest rules. A gateway may always reject more than a replayer does.
+func (d dialect) forGateway() *dialect {
+	if d.rules != noRules {
+		d.rules = latestRules
+	}
+	return &d
+}
+
 // engineOwnedBy returns the name of the engine that calls itself owner, or "".
 func engineOwnedBy(owner string) string {
-	for name, d := range dialects {
-		if d.owner == owner {
+	for _, name := range []string{LlamaCpp, VLLM, SGLang} {
+		if dialects[name].owner == owner {
 			return name
 		}
 	}
@@ -126,12 +150,13 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if d.guarded {
-		if err := guard(x.Prompt); err != nil {
-			return nil, err
-		}
+	if _, err := guard(x.Prompt, d.rules); err != nil {
+		return nil, err
 	}
 	prompt := x.Prompt
+	if d.dropsHeldText {
+		prompt = withoutStops(prompt)
+	}
 	if d.ignoresJSONObject {
 		prompt = requireObject(prompt)
 	}
@@ -199,75 +224,3 @@ func requireNamedTool(prompt []byte) ([]byte, error) {
 
 // lenient is how we decode JSON here. An engine can send text that is not UTF-8, which then becomes U+FFFD.
 var lenient = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
-
-// An apiError is the "error" member of a response, or of an event in a stream.
-type apiError struct {
-	Code    any    `json:"code"` // an HTTP status in all three engines, but a string in OpenAI's own API
-	Type    string `json:"type"`
-	Message string `json:"message"`
-}
-
-func (e *apiError) status() int {
-	code, _ := e.Code.(float64)
-	return cmp.Or(int(code), http.StatusInternalServerError)
-}
-
-var (
-	errUnauthorized = &refusal{reason: wire.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
-
-	// Only llama.cpp has a type for this error. The others must be known by their wording.
-	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length|max_tokens must be at least 1, got`)
-
-	// SGLang and older releases of vLLM say so if the prompt fits, but max_tokens does not fit beside it.
-	noRoomForMaxTokens = regexp.MustCompile(`max_completion_tokens' is too large|requested \d+ (output )?tokens|tokens for the completion`)
-
-	// These errors of status 500 say nothing about the request that gets them. vLLM gives the first to every running request when
-	// its model's process has died. llama.cpp gives the others when a whole batch fails, or it runs out of cache or memory.
-	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|Context size has been exceeded|Invalid input batch|Compute error|` +
-		`(pre_|post_)?decode\(\) failed|(got exception: )?std::bad_alloc)`)
-)
-
-// classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
-func (d *dialect) classify(status int, retryAfter string, body []byte) error {
-	var response struct {
-		Error   apiError `json:"error"`
-		Message string   `json:"message"` // SGLang, and older releases of vLLM
-	}
-	json.Unmarshal(body, &response, lenient) // without a message, the status decides
-	detail := cmp.Or(response.Error.Message, response.Message)
-	fromProxy := detail == "" && response.Error.Code == nil                                                     // an engine explains its errors
-	overLimit := status == http.StatusRequestEntityTooLarge || status == http.StatusRequestHeaderFieldsTooLarge // as a proxy sets it
-	switch {
-	case status == http.StatusUnauthorized:
-		return errUnauthorized
-	case status == http.StatusPaymentRequired:
-		return &refusal{reason: wire.Unpaid, what: "the engine wants payment for this API key", detail: detail}
-	case status == http.StatusForbidden, status == http.StatusNotFound: // OpenAI says that a model which a key may not use does not exist
-		return &refusal{reason: wire.Forbidden, what: fmt.Sprintf("the engine denies this API key the model, with status %d", status), detail: detail}
-	case status == http.StatusTooManyRequests && retryAfter != "":
-		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
-	case status == http.StatusTooManyRequests:
-		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
-	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
-		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
-	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
-		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
-		return &refusal{
-			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
-			local: overLimit || fromProxy,
-		}
-	}
-	return fmt.Errorf("the engine fails with status %d", status)
-}
-
-// overQuota returns the refusal for a Retry-After header. A tap has only three waits to offer, so that the operator cannot
-// signal with the number. This rounds up to one of them, and gives the longest for a date or for more than a minute.
-func overQuota(retryAfter string) wire.FinishReason {
-	switch seconds, err := strconv.ParseFloat(retryAfter, 64); {
-	case err == nil && seconds <= 1:
-		return wire.OverQuota1s
-	case err == nil && seconds <= 10:
-		return wire.OverQuota10s
-	}
-	return wire.OverQuota60s
-}

@@ -119,6 +119,9 @@ func serveOn(t *testing.T, pool *Pool, x *link.Exchange, each func(cancel func()
 
 var hello = event(`"content":"Hello"`, 1)
 
+// deadEnd is what llama.cpp says when a grammar allows nothing after a token.
+const deadEnd = "got exception: Unexpected empty grammar stack after accepting piece: "
+
 var responses = []struct {
 	name, engine string
 	status       int
@@ -137,9 +140,9 @@ var responses = []struct {
 	{"arguments without a name", VLLM, 200, call(0, "f", "{}") + call(1, "", "{}") + ending("stop", 3), "\xfaf\xfb{}", wire.Rejected},
 	{"too long a name", VLLM, 200, call(0, strings.Repeat("f", 200), "{}") + ending("stop", 1), "", wire.Rejected},
 	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", wire.Rejected},
-	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", wire.Rejected},
+	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"` + deadEnd + `SECRET"}}` + "\n\n", "Hello", wire.Rejected},
 
-	{"a grammar that leads nowhere", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Rejected},
+	{"an unknown error in a stream", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Rejected},
 
 	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", wire.Aborted},
 	{"a full cache", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"Context size has been exceeded."}}` + "\n\n", "Hello", wire.Aborted},
@@ -160,14 +163,18 @@ var responses = []struct {
 	{"a full queue", SGLang, 429, "", "", wire.Overloaded},
 	{"loading", LlamaCpp, 503, "", "", wire.Unavailable},
 	{"a redirect", LlamaCpp, 307, "", "", wire.Unavailable},
-	{"a bad schema", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", wire.Rejected},
+	{"a bad schema", VLLM, 400, `{"error":{"message":"Failed to transform json schema into a grammar: SECRET"}}`, "", wire.Rejected},
+	{"an unknown rejection", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", wire.Rejected},
+	{"an unknown error that quotes a known one", LlamaCpp, 400, `{"error":{"message":"No room for SECRET: Invalid diff"}}`, "", wire.Rejected},
+	{"no memory for a grammar", LlamaCpp, 400, `{"error":{"code":400,"message":"Failed to initialize samplers: std::bad_alloc"}}`, "", wire.Unavailable},
+	{"no memory for a template", LlamaCpp, 500, `{"error":{"code":500,"message":"\n---\nWhile executing SECRET\nError: std::bad_alloc"}}`, "", wire.Unavailable},
 	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", wire.ContextTooLong},
 	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", wire.ContextTooLong},
 	{"a proxy's limit", VLLM, 413, "", "", wire.Rejected},
 	{"a proxy's full disk", VLLM, 500, "<html>500 Internal Server Error</html>", "", wire.Rejected},
 	{"a proxy's filter", LlamaCpp, 400, "", "", wire.Rejected},
 	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", wire.ContextTooLong},
-	{"an error after joined tokens", VLLM, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":500}}` + "\n\n", "Hello", wire.Rejected},
+	{"an error after joined tokens", SGLang, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":400}}` + "\n\n", "Hello", wire.Rejected},
 	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", wire.ContextTooLong},
 }
 
@@ -201,7 +208,8 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 			}
 			// Only what every server of the profile would make of the input may count against an operator that answered it.
 			inputsFault := r.finish == wire.Rejected || r.finish == wire.ContextTooLong
-			thisServers := strings.HasPrefix(r.name, "a proxy's") || slices.Contains([]string{"a late refusal", "long headers", "an error after joined tokens"}, r.name)
+			thisServers := strings.HasPrefix(r.name, "a proxy's") || strings.HasPrefix(r.name, "an unknown") ||
+				slices.Contains([]string{"a late refusal", "long headers", "an error after joined tokens"}, r.name)
 			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
 				t.Errorf("the replay's error is of the wrong kind: %v", err)
 			}
@@ -211,8 +219,8 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 
 // An honest answer that ended in a rejection replays, since the replay stops before it. One more token is impossible.
 func TestOutputBeyondARejectionIsImpossible(t *testing.T) {
-	m, x := declared(VLLM), exchange(true)
-	declaredEngine := scripted(t, Options{}, respond(200, hello+`data: {"error":{"code":500}}`+"\n\n"))
+	m, x := declared(LlamaCpp), exchange(true)
+	declaredEngine := scripted(t, Options{}, respond(200, hello+`data: {"error":{"code":500,"message":"`+deadEnd+`"}}`+"\n\n"))
 	otherEngine := scripted(t, Options{}, respond(200, hello+event(`"content":" secret"`, 2)+ending("stop", 2)))
 	for s, want := range map[*Server]error{declaredEngine: nil, otherEngine: inference.ErrImpossible} {
 		answer := serve(t, m, x, nil, s)
@@ -253,9 +261,9 @@ func TestAnUnstreamedAnswerIsCollated(t *testing.T) {
 	}
 }
 
-// vLLM joins chunks when its reader is slow, so two honest engines can divide one answer differently.
+// SGLang may join chunks when its reader is slow, so two honest engines can divide one answer differently.
 func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
-	m, x := declared(VLLM), exchange(true)
+	m, x := declared(SGLang), exchange(true)
 	a, b, c := event(`"content":"a"`, 1), event(``, 2)+event(`"content":"b"`, 3), event(`"content":"c"`, 4)
 	var servers []*Server
 	for _, stream := range []string{a + b + c, event(`"content":"abc"`, 1, 2, 3, 4), a + event(`"content":"bc"`, 2, 3, 4)} {
@@ -417,7 +425,7 @@ func FuzzStream(f *testing.F) {
 			last = p.Finish
 			return true
 		})
-		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
+		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
 		if (err == nil) != last.Complete() {
 			t.Fatalf("it ended as %v, with %v", last, err)
 		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(cmp.Or(refusalIn(err), wire.Unavailable), a.hasOutput)}) != nil {

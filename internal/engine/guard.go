@@ -11,6 +11,15 @@ import (
 // This file refuses the requests that are known to stop a whole llama-server. There are surely others, so nothing
 // else relies on it: see [Pool]. Each rule is a [brokenRule].
 
+// rules is a version of the rules. Each has all those of the one before.
+type rules int
+
+const (
+	noRules rules = iota
+	firstRules
+	latestRules // also what schema.go marks as later rules
+)
+
 // maxArgumentDepth is how deeply the arguments of an earlier tool call may nest. The server parses them by recursion.
 const maxArgumentDepth = 256
 
@@ -20,10 +29,11 @@ const (
 	errDeepArguments = brokenRule("the arguments of a tool call nest too deeply")
 )
 
-// guard returns an error if llama.cpp must not be given a prompt. It takes time in proportion to the prompt's size.
-func guard(prompt []byte) error {
-	if link.PlainPrompt(prompt) && !bytes.Contains(prompt, []byte(`"tool_calls"`)) {
-		return nil
+// guard returns an error if llama.cpp must not be given a prompt. It takes time in proportion to the prompt's size. Under the
+// latest rules it also returns about how many symbols the prompt's grammar has at most.
+func guard(prompt []byte, r rules) (size int64, err error) {
+	if r == noRules || link.PlainPrompt(prompt) && !bytes.Contains(prompt, []byte(`"tool_calls"`)) {
+		return 0, nil
 	}
 	var members struct {
 		Tools []struct {
@@ -42,28 +52,34 @@ func guard(prompt []byte) error {
 		} `json:"messages"`
 	}
 	if json.Unmarshal(prompt, &members, lenient) != nil {
-		return errBadPrompt
+		return 0, errBadPrompt
 	}
 	hasGrammar := len(members.Tools) > 0 || members.Format != nil
 	for i, m := range members.Messages {
 		if hasGrammar && m.Role == "assistant" && i == len(members.Messages)-1 {
-			return errContinuation
+			return 0, errContinuation
 		}
 		for _, call := range m.ToolCalls {
 			if depth(call.Function.Arguments) > maxArgumentDepth {
-				return errDeepArguments
+				return 0, errDeepArguments
 			}
 		}
 	}
+	var schemas []any
 	for _, tool := range members.Tools {
-		if err := checkSchema(tool.Function.Parameters); err != nil {
-			return err
+		schemas = append(schemas, tool.Function.Parameters)
+	}
+	if members.Format != nil {
+		schemas = append(schemas, members.Format.JSONSchema.Schema)
+	}
+	for _, schema := range schemas {
+		symbols, err := checkSchema(schema, r)
+		if err != nil {
+			return 0, err
 		}
+		size += symbols
 	}
-	if members.Format == nil {
-		return nil
-	}
-	return checkSchema(members.Format.JSONSchema.Schema)
+	return size, nil
 }
 
 // depth returns how deeply brackets nest in a text that may be JSON.

@@ -29,11 +29,13 @@ func afterCall(arguments string) string {
 
 // fatalPrompts each end a llama-server.
 var fatalPrompts = map[string]string{
-	"an end token before a format": `{"response_format":{"type":"json_object"},"messages":[` + question + `,` + endToken + `]}`,
-	"an end token before a call":   `{` + oneTool + `"tool_choice":"required","messages":[` + question + `,` + endToken + `]}`,
-	"a circle of references":       withSchema(`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/a"}}}`),
-	"a long name":                  withSchema(`{"type":"object","properties":{"` + strings.Repeat("-", 1e5) + strings.Repeat("!", 1e5) + `":{}}}`),
-	"deep arguments":               afterCall(strings.Repeat("[", 2e5) + strings.Repeat("]", 2e5)),
+	"an end token before a format":  `{"response_format":{"type":"json_object"},"messages":[` + question + `,` + endToken + `]}`,
+	"an end token before a call":    `{` + oneTool + `"tool_choice":"required","messages":[` + question + `,` + endToken + `]}`,
+	"a circle of references":        withSchema(`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/a"}}}`),
+	"a circle through allOf":        withSchema(`{"$ref":"#/$defs/a","$defs":{"a":{"properties":{"next":{"allOf":[{"$ref":"#/$defs/a"}]}}}}}`),
+	"a circle through an odd index": withSchema(`{"allOf":[{"$ref":"#/allOf/0z"}]}`),
+	"a long name":                   withSchema(`{"type":"object","properties":{"` + strings.Repeat("-", 1e5) + strings.Repeat("!", 1e5) + `":{}}}`),
+	"deep arguments":                afterCall(strings.Repeat("[", 2e5) + strings.Repeat("]", 2e5)),
 }
 
 func TestWhatTheRulesRejectReachesNoServerAndCannotHaveBeenAnswered(t *testing.T) {
@@ -58,7 +60,7 @@ func TestTheRulesLetHarmlessNeighboursPass(t *testing.T) {
 		afterCall(`{\"code\":\"` + strings.Repeat("[", 1000) + `\"}`),
 		afterCall(`[` + strings.Repeat("[],", 1000) + `0]`),
 	} {
-		if err := guard([]byte(prompt)); err != nil {
+		if _, err := guard([]byte(prompt), latestRules); err != nil {
 			t.Errorf("%.200s: %v", prompt, err)
 		}
 	}
@@ -69,7 +71,7 @@ const unguarded = "unguarded"
 
 func init() {
 	d := *dialects[LlamaCpp]
-	d.owner, d.guarded = unguarded, false
+	d.rules = noRules
 	dialects[unguarded] = &d
 }
 

@@ -15,6 +15,7 @@ import (
 var promptExamples = []string{
 	`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"messages":[{"role":"user"}]}`,
 	`{"response_format":{"type":"json_object"},"messages":[{"role":"system","content":"a"}]}`,
+	`{"stop":["a"],"messages":[]}`,
 	`{"messages":[{"tool_calls":[{"function":{"arguments":"[]"}}]}]}`,
 }
 
@@ -22,6 +23,7 @@ var promptExamples = []string{
 var schemaExamples = []string{
 	`{"a":{"anyOf":[{"$ref":"#/b/c"}]},"b":{"c":{"$ref":"#/a"}}}`,
 	`{"a":[{"$ref":"#/b"}],"b":{"type":["null"],"pattern":"a{1,2}"}}`,
+	`{"allOf":[{"$ref":"#/b"}],"b":{"properties":{"c":{}}}}`,
 }
 
 // writeRequest does all that the adapter does with a prompt before it has a server's answer.
@@ -31,7 +33,7 @@ func writeRequest(prompt []byte) {
 	if x, err := withNonce(x, &wire.Profile{TokenWork: 1}); err == nil {
 		_, _ = dialects[LlamaCpp].request(x, "m", 1, 16)
 	} else {
-		_ = guard(prompt)
+		_, _ = guard(prompt, latestRules)
 	}
 }
 
@@ -42,7 +44,7 @@ func readAnswer(stream []byte) {
 		x := exchange(streamed)
 		x.MaxTokens = 32768
 		a := newAnswer(x, declared(LlamaCpp), wire.Hash{1}, func(*link.Piece) bool { return true })
-		_ = readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
+		_ = readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
 	}
 }
 

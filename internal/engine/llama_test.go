@@ -91,7 +91,7 @@ func TestTemplatesReadTheCommittedDate(t *testing.T) {
 		`{{- date_string + "/" + datetime + "/" + current_date }}`))
 	written := startLlama(t, withTemplate(t, `{{- "04 Feb 1970/Feb 04 1970/1970-02-04" }}`))
 	m, x := describe(t, reads), exchange(true)
-	x.Date = 34
+	m.Template, x.Date = wire.Hash{}, 34 // so that both servers may replay it
 	want := replay(t, written, m, x)
 	if got := replay(t, reads, m, x); !bytes.Equal(got.Metadata, want.Metadata) {
 		t.Errorf("the template did not get the exchange's date: %q, want %q", got.Text, want.Text)
@@ -155,5 +155,59 @@ func TestAReplayThatOthersCrowdOutAccusesNobody(t *testing.T) {
 	replays.Wait()
 	if !crowdedOut.Load() {
 		t.Error("the cache was never full")
+	}
+}
+
+func TestWhatTheEngineRejectsForItsInputCannotHaveBeenAnswered(t *testing.T) {
+	t.Parallel()
+	s, x := startLlama(t, enginetest.Config{}), exchange(true)
+	raising := startLlama(t, withTemplate(t, `{%- if messages[0].content == "x" %}{{- raise_exception("No.") }}{%- endif %}`))
+	for prompt, s := range map[string]*Server{
+		withSchema(`{"type":"river"}`):                                      s,
+		withSchema(`{"$ref":"#/nowhere"}`):                                  s,
+		withSchema(`{"type":"string","pattern":"^(a$"}`):                    s,
+		withSchema(`{"type":"string","pattern":"^a{5000}$"}`):               s,
+		withSchema(`{"type":"string","pattern":7}`):                         s,
+		afterCall(`not JSON`):                                               s,
+		`{"messages":[` + question + `,` + endToken + `,` + endToken + `]}`: s,
+		string(link.UserPrompt(strings.Repeat("river ", 5000))):             s,
+		`{"messages":[` + question + `]}`:                                   raising,
+	} {
+		x.Prompt = []byte(prompt)
+		m := declared(LlamaCpp)
+		m.Context = enginetest.Context
+		if err := replayError(t, s, m, x); !errors.Is(err, inference.ErrImpossible) {
+			t.Errorf("%.200s gives %v", prompt, Explain(err))
+		}
+	}
+}
+
+// The earlier dialect leaves stop strings to the server, which is right unless the answer ends while it is holding text back.
+func TestStopStringsEndAnAnswerWhereTheyOccurAndLoseNothingOtherwise(t *testing.T) {
+	t.Parallel()
+	s := startLlama(t, enginetest.Config{})
+	m := describe(t, s)
+	earlier := *m
+	earlier.Engine = firstLlamaCpp
+	ask := func(m *wire.Model, tokens uint32, stream bool, stop string) *link.Piece {
+		x := exchange(stream)
+		x.MaxTokens, x.Temperature = tokens, 0
+		if stop != "" {
+			x.Prompt = fmt.Appendf(nil, `{"stop":["###",%q],%s`, stop, x.Prompt[1:])
+		}
+		return replay(t, s, m, x)
+	}
+	for tokens := uint32(2); tokens < 10; tokens++ {
+		stream := tokens%2 == 0
+		whole := ask(m, tokens, stream, "")
+		text := string(whole.Text)
+		if got := ask(m, tokens, stream, text[len(text)-2:]+"#"); string(got.Text) != text || got.Finish != whole.Finish || got.Usage != whole.Usage {
+			t.Errorf("with a stop string that never occurs, got %q and %v, want %q", got.Text, got.Finish, text)
+		}
+		stop := text[(len(text)-1)/2 : len(text)-1]
+		got, want := ask(m, 16, stream, stop), ask(&earlier, 16, stream, stop)
+		if !bytes.Equal(got.Text, want.Text) || got.Finish != wire.Stop || got.Usage != want.Usage {
+			t.Errorf("with the stop string %q, got %q, %v and %+v, want %q and %+v", stop, got.Text, got.Finish, got.Usage, want.Text, want.Usage)
+		}
 	}
 }

@@ -65,6 +65,7 @@ type member struct {
 	// Only watch writes these.
 	inService atomic.Pointer[target] // nil while it is out of service
 	excused   atomic.Bool            // if it is out of service, clients may be the cause
+	status    status                 // at the last poll; only watch reads it
 
 	suspected chan struct{} // wakes watch
 	mu        sync.Mutex
@@ -177,12 +178,18 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 // exchange fail could take the server away from the other clients.
 func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model := p.config.Model
-	st, err := m.server.status(ctx, model.Name)
+	var st status
+	var err error
+	if p.config.Unchecked {
+		st, err = m.server.status(ctx, model.Name)
+	} else {
+		st, err = m.server.checkedStatus(ctx, model)
+	}
 	if err != nil {
 		return err
 	}
-	old := m.inService.Load()
-	unchanged := old != nil && old.modelID == st.modelID && (p.config.Unchecked || st.check(model) == nil)
+	unchanged := m.inService.Load() != nil && m.status == st
+	m.status = st
 	if !unchanged {
 		m.inService.Store(nil)
 	} else if !suspect {

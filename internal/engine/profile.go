@@ -42,6 +42,14 @@ var featurePrompts = map[wire.Feature]string{
 		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
 }
 
+// rarePrompts become known answers if the server answers them. They bring out parts of a chat template, and flags, that the
+// others do not: how a tool's result is written, and whether a last message from the assistant is continued.
+var rarePrompts = []string{
+	`{"messages":[{"role":"user","content":"What is the weather in Oslo?"},{"role":"assistant","content":"","tool_calls":[{"id":"call00001",` +
+		`"type":"function","function":{"name":"get_weather","arguments":"{\"city\":\"Oslo\"}"}}]},{"role":"tool","content":"12 degrees","tool_call_id":"call00001"}]}`,
+	`{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`,
+}
+
 // greyPNG is a grey square of 32 by 32 pixels.
 const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAAYRhWMKhhVMFIVAABCAAAfN5c2AAAAAABJRU5ErkJggg=="
 
@@ -53,11 +61,19 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
 	}
 	if st.engine == "" || st.context == 0 {
-		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, LlamaCpp, VLLM, SGLang)
+		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, "llama.cpp", VLLM, SGLang)
 	}
 	m := &wire.Model{Name: name, Profile: wire.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
-	if err := s.describeBuild(ctx, m); err != nil {
+	if err := s.addBuild(ctx, &st, dialects[m.Engine]); err != nil {
 		return nil, err
+	}
+	m.Build = st.build
+	if st.template != "" {
+		m.Template = sha256.Sum256([]byte(st.template))
+	}
+	if s.local {
+		m.Weights, _ = HashFile(st.weightsPath) // the server may be in a container, or have a folder of weights
+		m.Tokenizer = m.Weights
 	}
 	for _, prompt := range plainPrompts {
 		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil {
@@ -76,29 +92,12 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 			return nil, fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
 		}
 	}
+	for _, prompt := range rarePrompts {
+		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil && !IsRejection(err) {
+			return nil, fmt.Errorf("trying a rare kind of message on the engine at %s: %w", s, Explain(err))
+		}
+	}
 	return m, nil
-}
-
-// describeBuild fills in what the server says about its build, its chat template and its weights.
-func (s *Server) describeBuild(ctx context.Context, m *wire.Model) error {
-	var about struct {
-		Version   string `json:"version"`
-		BuildInfo string `json:"build_info"`
-		Template  string `json:"chat_template"`
-		ModelPath string `json:"model_path"`
-	}
-	if err := s.get(ctx, dialects[m.Engine].aboutPath, &about); err != nil {
-		return err
-	}
-	m.Build = about.Version + about.BuildInfo // each engine has one of them
-	if m.Engine == LlamaCpp {                 // SGLang gives only the template's name
-		m.Template = sha256.Sum256([]byte(about.Template))
-	}
-	if s.local {
-		m.Weights, _ = HashFile(about.ModelPath) // the server may be in a container, or have a folder of weights
-		m.Tokenizer = m.Weights
-	}
-	return nil
 }
 
 // HashFile returns the SHA-256 of a regular file.

@@ -13,6 +13,8 @@ import (
 //     multiply, and with recursion they do so at every bracket. Such an answer begins well, so it can be sampled, and
 //     then it stops the checkers' engines too.
 //   - The server recurses over each byte of a name, and along references that lead to references, until its stack overflows.
+//   - It copies what a reference within allOf names into its place, and does not look for circles. That is one of the later
+//     rules, which are in expand.go.
 //
 // The check takes time in proportion to the schema's size: it reads each byte once, and then follows each link
 // between two objects at most maxWays times.
@@ -45,22 +47,26 @@ type schema struct {
 	target  *schema        // what its $ref names, or nil
 	rivals  int            // by how much its unions multiply the ways
 	ways    int            // the most ways in which it has been reached at once
+
+	listsProperties bool      // it is the value of a member named "properties"
+	expanding       bool      // expand is working on it
+	expanded        expansion // zero until expand has finished with it
 }
 
-// checkSchema returns an error if a decoded JSON schema is of one of those kinds. It changes its argument.
-func checkSchema(decoded any) error {
+// checkSchema returns an error if a decoded JSON schema is of one of those kinds. It changes its argument. size is as for [guard].
+func checkSchema(decoded any, r rules) (size int64, err error) {
 	var all []*schema
 	document := schema{rivals: 1}
 	root := document.adopt(decoded, &all)
 	if len(all) > maxObjects {
-		return errLargeSchema
+		return 0, errLargeSchema
 	}
 	for _, s := range all {
 		if err := s.checkMembers(); err != nil {
-			return err
+			return 0, err
 		}
 		if ref, ok := s.members["$ref"].(string); ok {
-			s.target = lookUp(root, ref)
+			s.target, _ = lookUp(root, ref)
 		}
 		if s.target != nil {
 			s.inner = append(s.inner, s.target)
@@ -69,12 +75,15 @@ func checkSchema(decoded any) error {
 	for _, s := range all {
 		for alias, n := s.target, 0; alias != nil; alias, n = alias.target, n+1 {
 			if n > maxAliases {
-				return errAliases
+				return 0, errAliases
 			}
 		}
 		s.rivals = max(rivals(s.members["anyOf"]), rivals(s.members["oneOf"]), rivals(s.members["type"]))
 	}
-	return document.reach(1)
+	if err := document.reach(1); err != nil || r < latestRules {
+		return 0, err
+	}
+	return checkExpansion(root, all)
 }
 
 // adopt replaces the objects in one of s's values by schemas, which it appends to all, and returns that value.
@@ -158,8 +167,9 @@ func rivals(union any) int {
 	return max(arrays, objects, 1)
 }
 
-// lookUp returns the object that a reference such as #/$defs/a names, or nil.
-func lookUp(value any, ref string) *schema {
+// lookUp returns the object that a reference such as #/$defs/a names, or nil. plain is false if the reference has an index
+// that is not a number from 0 to the array's end. llama.cpp may find an object all the same, as it does for "0z".
+func lookUp(value any, ref string) (s *schema, plain bool) {
 	for _, step := range strings.Split(ref, "/")[1:] {
 		switch within := value.(type) {
 		case *schema:
@@ -167,15 +177,15 @@ func lookUp(value any, ref string) *schema {
 		case []any:
 			i, err := strconv.Atoi(step)
 			if err != nil || i < 0 || i >= len(within) {
-				return nil
+				return nil, false
 			}
 			value = within[i]
 		default:
-			return nil
+			return nil, true
 		}
 	}
-	s, _ := value.(*schema)
-	return s
+	s, _ = value.(*schema)
+	return s, true
 }
 
 // crossed compares two bounds as llama.cpp reads them, which is by their lowest 32 bits, with true as 1. A float64 does

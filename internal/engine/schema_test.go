@@ -1,8 +1,18 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 )
+
+// doubling returns a schema of which llama.cpp makes 2^n copies.
+func doubling(n int) string {
+	schema := `{"$ref":"#/$defs/0","$defs":{`
+	for i := range n {
+		schema += fmt.Sprintf(`"%d":{"properties":{"a":{"allOf":[{"$ref":"#/$defs/%d"}]},"b":{"allOf":[{"$ref":"#/$defs/%[2]d"}]}}},`, i, i+1)
+	}
+	return schema + fmt.Sprintf(`"%d":{}}}`, n)
+}
 
 func TestSchemasThatHangLlamaCppDoNotReachIt(t *testing.T) {
 	for schema, hangs := range map[string]bool{
@@ -18,7 +28,13 @@ func TestSchemasThatHangLlamaCppDoNotReachIt(t *testing.T) {
 		`{"anyOf":[{"properties":{"a":{"pattern":"^a{3,1}$"}}}]}`:                                                                 true,
 		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/b"},"b":{"$ref":"#/$defs/a"}}}`:                            true,
 		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/b"},"b":{"type":"null"}}}`:                                 false,
-		`{"pattern":"^a{ +3x, 1}$"}`: true,
+		`{"pattern":"^a{ +3x, 1}$"}`:    true,
+		`{"pattern":"^a{5,\u000b2}$"}`:  true,
+		`{"pattern":"^\\{1 a{5{,2{}$"}`: true,
+		`{"allOf":[{"anyOf":[{"$ref":"#/b"}]}],"b":{"properties":{"$defs":{"allOf":[{"$ref":"#/b"}]}}}}`: true,
+		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"properties":{"next":{"$ref":"#/$defs/a"}}}}}`:    false,
+		doubling(40): true,
+		doubling(8):  false,
 		`{"type":"string","minLength":2,"maxLength":2,"pattern":"^a{1,3}b{4,}$"}`: false,
 		`{"properties":{"minLength":{},"maxLength":{},"pattern":{}}}`:             false,
 	} {

@@ -4,7 +4,7 @@
 //
 // Gateways and replayers get an answer through the same code, so that they cannot disagree about anything but
 // the engine's arithmetic. Read server.go first. dialect.go writes the request, guard.go refuses those that
-// would stop the server, and answer.go turns the server's stream into pieces. pool.go spreads a gateway's
+// would stop the server, answer.go turns the server's stream into pieces, and refusal.go reads its errors. pool.go spreads a gateway's
 // exchanges over several servers, and profile.go describes a running server for the accord. docs/engines.md is
 // the guide for operators.
 package engine
@@ -12,7 +12,6 @@ package engine
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +61,7 @@ type Server struct {
 	client        *http.Client
 	preparing     chan struct{} // a semaphore of one place; see prepare
 	joinsTokens   atomic.Bool
+	replays       queue
 }
 
 // NewServer returns a client of the server at a URL such as http://127.0.0.1:8080. It does not connect yet.
@@ -98,9 +98,12 @@ func (s *Server) String() string { return s.url }
 // Authorization returns the HTTP header that carries the server's key, or "" if it has none.
 func (s *Server) Authorization() string { return s.authorization }
 
-// JoinsTokens reports whether the server has ever sent several tokens in one event. vLLM does that when it is busy, unless it is
-// told not to. Its parser of tool calls can then give other text, and an error can swallow the tokens before it.
+// JoinsTokens reports whether the server has sent several tokens in one event since it was last seen down. vLLM does that when it
+// is busy, unless it is told not to. Its parser of tool calls can then give other text, and an error can swallow the tokens before it.
 func (s *Server) JoinsTokens() bool { return s.joinsTokens.Load() }
+
+// errJoins ends the answer in which a server joins tokens, before their text. The server then counts as having another profile.
+var errJoins = fmt.Errorf("%w: it joins tokens into one event, so its text can depend on its load; restart it with the middleware of docs/engines.md", inference.ErrWrongAnswer)
 
 // ownHeader returns the headers of a check or a replay.
 func (s *Server) ownHeader() http.Header {
@@ -108,100 +111,6 @@ func (s *Server) ownHeader() http.Header {
 		return nil
 	}
 	return http.Header{"Authorization": {s.authorization}}
-}
-
-// A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
-// unless it is a [brokenRule].
-type refusal struct {
-	reason wire.FinishReason
-	what   string // in our own words
-	detail string // in the server's words, which can quote the prompt, so Error leaves them out
-	local  bool   // another server with the same profile might have gone further
-}
-
-func (r *refusal) Error() string { return r.what }
-
-// Is makes a rejection of the input an [inference.ErrImpossible]. A replay stops once it has all that was committed. So if it is
-// rejected before that, the operator has committed output that the declared engine does not give. A checker believes this
-// as it does any other difference: only if it happens twice, and the engine gives the known answers before and after.
-func (r *refusal) Is(target error) bool {
-	return target == inference.ErrImpossible && (r.reason == wire.Rejected || r.reason == wire.ContextTooLong) && !r.local
-}
-
-// A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
-// profile, so no honest gateway can have answered the request, and the error is an [inference.ErrImpossible].
-//
-// A gateway and a replayer must therefore have the same rules. Raise rulesVersion with any change to them.
-type brokenRule string
-
-// rulesVersion is part of every known answer, so that a node with other rules neither serves nor replays a profile.
-const rulesVersion = 1
-
-func (r brokenRule) Error() string        { return string(r) }
-func (r brokenRule) Is(target error) bool { return target == inference.ErrImpossible }
-
-// refusalIn returns the reason with which err declines an exchange, or Open if err is a failure of the server's.
-func refusalIn(err error) wire.FinishReason {
-	if r, ok := errors.AsType[*refusal](err); ok {
-		return r.reason
-	} else if _, ok := errors.AsType[brokenRule](err); ok {
-		return wire.Rejected
-	}
-	return wire.Open
-}
-
-// IsRejection reports whether err says that the server works, but cannot handle that one input.
-func IsRejection(err error) bool { return refusalIn(err) == wire.Rejected }
-
-// Explain adds the server's own words to an error of this package. They can quote the request, so use it only
-// for requests that hold nobody's text.
-func Explain(err error) error {
-	if r, ok := errors.AsType[*refusal](err); ok && r.detail != "" {
-		return fmt.Errorf("%w; it says: %.300s", err, r.detail)
-	}
-	return err
-}
-
-// A status is what a server says about itself.
-type status struct {
-	engine  string // its key in dialects
-	modelID string // its own name for the model
-	context uint32 // for one request
-}
-
-// status asks the server about the model of the given name, or about its first model if it has no such name.
-func (s *Server) status(ctx context.Context, name string) (status, error) {
-	var list struct {
-		Data []struct {
-			ID          string `json:"id"`
-			OwnedBy     string `json:"owned_by"`
-			MaxModelLen uint32 `json:"max_model_len"` // vLLM and SGLang
-			Meta        struct {
-				Context uint32 `json:"n_ctx"` // llama.cpp
-			} `json:"meta"`
-		} `json:"data"`
-	}
-	if err := s.get(ctx, "/v1/models", &list); err != nil {
-		return status{}, err
-	}
-	if len(list.Data) == 0 {
-		return status{}, fmt.Errorf("the engine at %s has no model", s)
-	}
-	m := list.Data[0]
-	for _, other := range list.Data {
-		if other.ID == cmp.Or(s.model, name) {
-			m = other
-		}
-	}
-	return status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}, nil
-}
-
-// check returns an error if the server differs from a profile in a way that known answers cannot show.
-func (st status) check(m *wire.Model) error {
-	if st.context != m.Context {
-		return fmt.Errorf("%w: its context is %d tokens, and that of %s is %d; long answers would end elsewhere", inference.ErrWrongAnswer, st.context, m.Name, m.Context)
-	}
-	return nil
 }
 
 // get decodes the JSON at one of the server's paths.
@@ -237,9 +146,10 @@ func (s *Server) send(ctx context.Context, method, path string, header http.Head
 // A target is a declared model on one server.
 type target struct {
 	*Server
-	model   *wire.Model
-	digest  wire.Hash // of the model's profile
-	modelID string    // the server's name for it
+	model     *wire.Model
+	digest    wire.Hash // of the model's profile
+	modelID   string    // the server's name for it
+	replaying bool      // the target is a checker's, or is being asked for known answers
 }
 
 var errTimeout = errors.New("the engine has sent no token for too long; if it is only slow, raise --engine-timeout")
@@ -254,6 +164,12 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 	if d == nil || t.model.MetadataPerToken == 0 {
 		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
 	}
+	if !t.replaying {
+		d = d.forGateway()
+	}
+	if d.dropsHeldText {
+		a.stops.words = stopsOf(x.Prompt)
+	}
 	likeliest := 1
 	if earns(x, &t.model.Profile) {
 		likeliest, a.state.withRunnerUp = 2, true
@@ -266,6 +182,10 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		}
 		err = t.complete(ctx, d, body, header, a)
 		r, refused := errors.AsType[*refusal](err)
+		if refused && t.replaying && r.detail == unparsedGrammar {
+			size, err := guard(x.Prompt, latestRules)
+			r.byInput = err == nil && size <= smallGrammar
+		}
 		if !refused || r.reason != wire.ContextTooLong || !noRoomForMaxTokens.MatchString(r.detail) || maxTokens == 0 {
 			return err
 		}
@@ -275,9 +195,13 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 // complete sends one request to the server, and feeds its response to an answer.
 func (t *target) complete(ctx context.Context, d *dialect, body []byte, header http.Header, a *answer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil) // closing the connection is what stops the server
-	watchdog := time.AfterFunc(t.timeout, func() { cancel(errTimeout) })
-	defer watchdog.Stop()
+	defer cancel(nil)  // closing the connection is what stops the server
+	line := new(queue) // A client's request has no claim to wait for others.
+	if t.replaying {
+		line = &t.replays
+	}
+	watchdog := line.join(t.timeout, inference.Patience(ctx), func() { cancel(errTimeout) })
+	defer watchdog.leave()
 
 	response, err := t.send(ctx, http.MethodPost, "/v1/chat/completions", header, body)
 	if err != nil {
@@ -288,14 +212,9 @@ func (t *target) complete(ctx context.Context, d *dialect, body []byte, header h
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
 		return d.classify(response.StatusCode, response.Header.Get("Retry-After"), message)
 	}
-	err = readStream(response.Body, d, a, func(tokens int) {
-		watchdog.Reset(t.timeout)
-		if tokens > 1 {
-			t.joinsTokens.Store(true)
-		}
-	})
-	if r, ok := errors.AsType[*refusal](err); ok && t.JoinsTokens() {
-		return &refusal{reason: r.reason, what: r.what, detail: r.detail, local: true}
+	err = readStream(response.Body, d, a, watchdog.progress)
+	if errors.Is(err, errJoins) {
+		t.joinsTokens.Store(true)
 	}
 	return err
 }
@@ -338,9 +257,9 @@ func neverSent(err error) bool {
 	return ok && failed.Op == "dial"
 }
 
-// readStream feeds a stream of server-sent events to an answer. It calls progress with the number of tokens in each event,
+// readStream feeds a stream of server-sent events to an answer. It calls progress for each event,
 // and not for the comments that a server goes on sending even when its model has hung.
-func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens int)) error {
+func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxMessage)
 	for !a.stopped && lines.Scan() {
@@ -358,10 +277,11 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens in
 		if c.Error != nil {
 			return d.classify(c.Error.status(), "", data)
 		}
-		before := a.state.tokens
-		err := a.add(&c)
-		progress(a.state.tokens - before)
-		if err != nil {
+		progress()
+		if d.mustNotJoin && len(c.Choices) > 0 && len(c.Choices[0].Logprobs.Content) > 1 {
+			return errJoins
+		}
+		if err := a.add(&c); err != nil {
 			return err
 		}
 	}
@@ -375,19 +295,16 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens in
 
 // Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
 func (s *Server) Replayer(m *wire.Model) inference.Replayer {
-	return replayer{Server: s, model: m, digest: m.Digest()}
+	return replayer{Server: s, model: m, digest: m.Digest(), replaying: true}
 }
 
 type replayer target
 
-// Replay implements [inference.Replayer]. It asks for the size of the server's context every time, because the
-// server may have been restarted with another.
+// Replay implements [inference.Replayer]. It asks the server about itself every time, because the server may have been
+// restarted with other settings.
 func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
-	st, err := r.status(ctx, r.model.Name)
+	st, err := r.checkedStatus(ctx, r.model)
 	if err != nil {
-		return wire.Hash{}, err
-	}
-	if err := st.check(r.model); err != nil {
 		return wire.Hash{}, err
 	}
 	t := target(r)

@@ -14,7 +14,9 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // An engineFault reports whether a replay fails. It may take its time over that.
@@ -127,5 +129,90 @@ func TestReplaysThatKeepHangingDelayNeitherNewOnesNorOtherRetries(t *testing.T) 
 		}
 		c.wantVotes(c.drawAlone("Hello"), 2*time.Second)
 		c.wantVotes(c.drawAlone("glitch"), 2*time.Second)
+	})
+}
+
+// drawTogether sends the requests in one epoch, and returns that epoch once it has been drawn.
+func (c *testCluster) drawTogether(prompts ...string) (epoch uint64) {
+	before := c.status().Sealed
+	epoch = before + 2
+	c.await("a new epoch", func(s quorum.Status) bool { return s.Sealed > before })
+	for _, prompt := range prompts {
+		c.WaitAnswer("tap-0", bubble.Request(prompt, 20, false))
+	}
+	if sealed := c.status().Sealed; sealed != epoch-1 {
+		c.t.Fatalf("the requests crossed a seal: epoch %d is sealed", sealed)
+	}
+	c.await("the draw", func(s quorum.Status) bool { return s.Drawn >= epoch })
+	return epoch
+}
+
+// killedBy is an engine that dies of a prompt with the word fatal, and is back after a second. A replay of a prompt with the word
+// long takes five seconds, and fails if the engine dies meanwhile.
+func killedBy(fatal, long string) engineFault {
+	var died atomic.Pointer[time.Time]
+	died.Store(new(time.Time))
+	return func(ctx context.Context, x *link.Exchange) bool {
+		began := time.Now()
+		dead := func() bool { return began.Sub(*died.Load()) < time.Second }
+		if asks(x, fatal) {
+			sleep.For(ctx, 50*time.Millisecond)
+			died.Store(new(time.Now()))
+		}
+		for asks(x, long) && time.Since(began) < 5*time.Second && !dead() && sleep.For(ctx, time.Second/4) {
+		}
+		return dead()
+	}
+}
+
+func TestARequestThatKillsEnginesKeepsNoOtherFromItsMismatch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=20", "--epoch=4s", "--policy=probe=1000h", "--cheat=other-model=1")
+		for n := range wire.Checkers {
+			c.replaceEngine(n, killedBy("poison", "story"))
+		}
+		epoch := c.drawTogether("story", "poison")
+		if !bubble.Within(time.Minute, func() bool { return c.summaries(epoch, epoch)[0].Verdicts().Mismatch > 0 }) {
+			t.Error("the false answer has no verdict")
+		}
+	})
+}
+
+// A request that holds an engine up may take longer on a checker's than the operator's timeout allowed on its own.
+func TestAReplayThatTimesOutGetsLongerUntilItEnds(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const engineTimeout, needed = time.Second, 10 * time.Second
+		c := start(t, "--vaults=3", "--samples=4", "--policy=probe=1000h")
+		for n := range wire.Checkers {
+			c.replaceEngine(n, func(ctx context.Context, x *link.Exchange) bool {
+				allowed := engineTimeout * time.Duration(inference.Patience(ctx))
+				return asks(x, "slow") && (!sleep.For(ctx, min(allowed, needed)) || allowed < needed)
+			})
+		}
+		if v := c.wantVotes(c.drawAlone("slow"), time.Minute); v.Match != v.Challenges {
+			t.Errorf("the verdicts are %+v", v)
+		}
+	})
+}
+
+// No vote is safe here. To the checkers, a cheat that made up the answer looks the same as an honest operator whose servers have
+// more memory than theirs.
+func TestARequestThatNoCheckersEngineSurvivesGetsAVerdict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=4", "--policy=probe=1000h")
+		for n := range wire.Checkers {
+			c.replaceEngine(n, killedBy("poison", "story"))
+		}
+		epoch := c.drawAlone("poison")
+		time.Sleep(30 * time.Second)
+		v := c.summaries(epoch, epoch)[0].Verdicts()
+		if v.Mismatch+v.Missed > 0 {
+			t.Fatalf("an honest operator has the verdicts %+v", v)
+		}
+		var broken error
+		if v.Match < v.Challenges {
+			broken = fmt.Errorf("%d challenges are still pending", v.Challenges-v.Match)
+		}
+		knownbug.Shows(t, broken, "still pending")
 	})
 }

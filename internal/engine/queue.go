@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"sync"
+	"time"
+)
+
+// A queue times the requests that are open on one server. A server with few slots keeps a request waiting until those
+// before it have ended, which can take much longer than the timeout for one token. So a request does not time out while it
+// waits behind one that is getting tokens, or that is allowed longer. Later requests do not count, or steady work would keep
+// a request that has hung open for ever.
+type queue struct {
+	mu      sync.Mutex
+	waiting map[*watchdog]struct{} // those that have had no event yet
+	patient map[*watchdog]struct{} // those that are allowed longer than the timeout
+}
+
+// A watchdog times one request in a [queue].
+type watchdog struct {
+	queue   *queue
+	timeout time.Duration
+	allowed time.Duration // for each of its events
+	joined  time.Time
+	timer   *time.Timer
+	due     time.Time // guarded by the queue's lock
+}
+
+// join adds a request that may take patience times the timeout over each event. It calls expire if the request takes longer.
+func (q *queue) join(timeout time.Duration, patience int, expire func()) *watchdog {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting == nil {
+		q.waiting, q.patient = map[*watchdog]struct{}{}, map[*watchdog]struct{}{}
+	}
+	w := &watchdog{queue: q, timeout: timeout, allowed: timeout * time.Duration(patience), joined: time.Now()}
+	w.due = w.joined.Add(w.allowed)
+	w.timer = time.AfterFunc(w.allowed, func() {
+		if w.expired() {
+			expire()
+		}
+	})
+	q.waiting[w] = struct{}{}
+	if patience > 1 {
+		q.patient[w] = struct{}{}
+	}
+	return w
+}
+
+// expired reports whether the request's time is up. If it is not, expired sets the timer again.
+func (w *watchdog) expired() bool {
+	q := w.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	left := time.Until(w.due)
+	if _, waits := q.waiting[w]; waits {
+		for other := range q.patient {
+			if other.joined.Before(w.joined) {
+				left = max(left, min(time.Until(other.due), w.timeout))
+			}
+		}
+	}
+	if left > 0 {
+		w.timer.Reset(left)
+	}
+	return left <= 0
+}
+
+// progress notes an event of the request's stream.
+func (w *watchdog) progress() {
+	q, now := w.queue, time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.waiting, w)
+	w.due = now.Add(w.allowed)
+	for other := range q.waiting {
+		if w.joined.Before(other.joined.Add(other.timeout)) { // Requests that are sent together may arrive in any order.
+			other.due = now.Add(other.allowed)
+		}
+	}
+}
+
+// leave takes the request out of the queue.
+func (w *watchdog) leave() {
+	q := w.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w.timer.Stop()
+	w.due = time.Time{}
+	delete(q.waiting, w)
+	delete(q.patient, w)
+}

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// roundTripper runs a server's handler with no network, so that the fake clock works.
+type roundTripper func(*http.Request, io.Writer)
+
+func (handle roundTripper) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, w := io.Pipe()
+	go func() {
+		if r.Method == http.MethodGet {
+			io.WriteString(w, `{"data":[{"id":"m","owned_by":"vllm","max_model_len":100}]}`)
+		} else {
+			handle(r, w)
+		}
+		w.CloseWithError(r.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestAReplayWaitsItsTurnOnAServerWithOneSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, slot := mustServer(t, "http://engine", Options{Timeout: time.Second}), make(chan struct{}, 1)
+		s.client.Transport = roundTripper(func(r *http.Request, w io.Writer) {
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-r.Context().Done():
+				return
+			}
+			for range 10 {
+				time.Sleep(time.Second / 2)
+				io.WriteString(w, hello)
+			}
+			io.WriteString(w, ending("stop", 10))
+		})
+		var replays sync.WaitGroup
+		for range 3 {
+			replays.Go(func() {
+				if err := replayError(t, s, declared(VLLM), exchange(true)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		replays.Wait()
+	})
+}
+
+func TestARequestThatHangsTimesOutThoughLaterOnesGetTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		var expired atomic.Bool
+		defer q.join(time.Second, 1, func() { expired.Store(true) }).leave()
+		for range 6 {
+			time.Sleep(time.Second / 2)
+			later := q.join(time.Second, 1, func() { t.Error("a later request timed out") })
+			later.progress()
+			later.leave()
+		}
+		if !expired.Load() {
+			t.Error("it is still waiting")
+		}
+	})
+}
+
+// Otherwise the check that follows the second request's failure would withdraw the engine, and so end the first.
+func TestARequestWaitsBehindOneThatIsAllowedLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		var expired atomic.Int64
+		defer q.join(time.Second, 8, func() { expired.Add(1) }).leave()
+		time.Sleep(time.Millisecond)
+		defer q.join(time.Second, 1, func() { expired.Add(1) }).leave()
+		for _, step := range []struct {
+			wait time.Duration
+			want int64
+		}{{7 * time.Second, 0}, {3 * time.Second, 2}} {
+			time.Sleep(step.wait)
+			if n := expired.Load(); n != step.want {
+				t.Errorf("%d have timed out, want %d", n, step.want)
+			}
+		}
+	})
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+)
+
+// This file says what an engine's errors mean: for a gateway, which party to blame, and for a checker, whether any server
+// with the same profile would have given the same error.
+
+// A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
+// unless it is a [brokenRule].
+//
+// A status does not show whose fault a rejection is: llama.cpp answers 400 when it runs out of memory. So a rejection
+// counts as the input's only if its wording is known to mean that.
+type refusal struct {
+	reason  wire.FinishReason
+	what    string // in our own words
+	detail  string // in the server's words, which can quote the prompt, so Error leaves them out
+	byInput bool   // every server with the same profile would have stopped at the same point
+}
+
+func (r *refusal) Error() string { return r.what }
+
+// Is makes a rejection of the input an [inference.ErrImpossible]. A replay stops once it has all that was committed. So if it is
+// rejected before that, the operator has committed output that the declared engine does not give. A checker believes this
+// as it does any other difference: only if it happens twice, and the engine gives the known answers before and after.
+func (r *refusal) Is(target error) bool {
+	return target == inference.ErrImpossible && r.byInput
+}
+
+// A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
+// profile, so no honest gateway can have answered the request, and the error is an [inference.ErrImpossible].
+//
+// A gateway and a replayer must therefore have the same rules, which are part of the profile's [dialect].
+type brokenRule string
+
+func (r brokenRule) Error() string        { return string(r) }
+func (r brokenRule) Is(target error) bool { return target == inference.ErrImpossible }
+
+// refusalIn returns the reason with which err declines an exchange, or Open if err is a failure of the server's.
+func refusalIn(err error) wire.FinishReason {
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r.reason
+	} else if _, ok := errors.AsType[brokenRule](err); ok {
+		return wire.Rejected
+	}
+	return wire.Open
+}
+
+// IsRejection reports whether err says that the server works, but cannot handle that one input.
+func IsRejection(err error) bool { return refusalIn(err) == wire.Rejected }
+
+// Explain adds the server's own words to an error of this package. They can quote the request, so use it only
+// for requests that hold nobody's text.
+func Explain(err error) error {
+	if r, ok := errors.AsType[*refusal](err); ok && r.detail != "" {
+		return fmt.Errorf("%w; it says: %.300s", err, r.detail)
+	}
+	return err
+}
+
+// An apiError is the "error" member of a response, or of an event in a stream.
+type apiError struct {
+	Code    any    `json:"code"` // an HTTP status in all three engines, but a string in OpenAI's own API
+	Type    string `json:"type"`
+	Message string `json:"message"`
+}
+
+func (e *apiError) status() int {
+	code, _ := e.Code.(float64)
+	return cmp.Or(int(code), http.StatusInternalServerError)
+}
+
+var (
+	errUnauthorized = &refusal{reason: wire.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
+
+	// Only llama.cpp has a type for this error. The others must be known by their wording.
+	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length|max_tokens must be at least 1, got`)
+
+	// SGLang and older releases of vLLM say so if the prompt fits, but max_tokens does not fit beside it.
+	noRoomForMaxTokens = regexp.MustCompile(`max_completion_tokens' is too large|requested \d+ (output )?tokens|tokens for the completion`)
+
+	// These errors of status 500 say nothing about the request that gets them. vLLM gives the first to every running request when
+	// its model's process has died. llama.cpp gives the others when a whole batch fails, or it runs out of cache or memory.
+	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|Context size has been exceeded|Invalid input batch|Compute error|` +
+		`(pre_|post_)?decode\(\) failed)`)
+
+	// Engines put words of their own before the message of an exception, so this shows at the end of any error.
+	outOfMemory = regexp.MustCompile(`(std::bad_alloc|MemoryError)\s*$`)
+
+	// These errors come from code that looks only at the request, or at the text that the model has given for it. An error can
+	// quote the request, so only its start counts.
+	llamaCppByInput = regexp.MustCompile(`^(got exception: |Failed to initialize samplers: |Unable to generate parser for this template\. ` +
+		`Automatic parser generation failed: |Failed to parse (messages|tools|tool call arguments as JSON): |Field '\w+': )*` +
+		`(JSON schema conversion failed|\[json\.exception\.|\n-+\nWhile executing |Unexpected empty grammar stack|Invalid diff|` +
+		`The model produced output that does not match|Cannot (have 2 or more|continue an) assistant|Assistant message must contain|` +
+		`All non-assistant messages must contain|(Missing|Unsupported) (tool|content part) |invalid type for "|Value must be between|` +
+		`Prompt contains invalid tokens|Invalid base64 value|Invalid uri)`)
+	pythonByInput = regexp.MustCompile(`^(\d+ validation errors?|The provided JSON schema contains features not supported|` +
+		`Failed to transform (json schema|regex) into a grammar|Invalid JSON grammar specification|Conversation roles must alternate)`)
+)
+
+// llama.cpp says this of a grammar that is wrong, and also if it runs out of memory while it reads one. Only for a small
+// grammar can the second be ruled out, by the known answers before and after: they need more memory than it does.
+const (
+	unparsedGrammar = "Failed to initialize samplers: failed to parse grammar"
+	smallGrammar    = 256 << 10 // as [guard] measures it
+)
+
+// classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
+func (d *dialect) classify(status int, retryAfter string, body []byte) error {
+	var response struct {
+		Error   apiError `json:"error"`
+		Message string   `json:"message"` // SGLang, and older releases of vLLM
+	}
+	json.Unmarshal(body, &response, lenient) // without a message, the status decides
+	detail := cmp.Or(response.Error.Message, response.Message)
+	overLimit := status == http.StatusRequestEntityTooLarge || status == http.StatusRequestHeaderFieldsTooLarge // as a proxy sets it
+	switch {
+	case status == http.StatusUnauthorized:
+		return errUnauthorized
+	case status == http.StatusPaymentRequired:
+		return &refusal{reason: wire.Unpaid, what: "the engine wants payment for this API key", detail: detail}
+	case status == http.StatusForbidden, status == http.StatusNotFound: // OpenAI says that a model which a key may not use does not exist
+		return &refusal{reason: wire.Forbidden, what: fmt.Sprintf("the engine denies this API key the model, with status %d", status), detail: detail}
+	case status == http.StatusTooManyRequests && retryAfter != "":
+		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
+	case status == http.StatusTooManyRequests:
+		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
+	case outOfMemory.MatchString(detail):
+		return errors.New("the engine has run out of memory")
+	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
+		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail, byInput: true}
+	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
+		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
+		return &refusal{
+			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
+			byInput: !overLimit && d.byInput.MatchString(detail),
+		}
+	}
+	return fmt.Errorf("the engine fails with status %d", status)
+}
+
+// overQuota returns the refusal for a Retry-After header. A tap has only three waits to offer, so that the operator cannot
+// signal with the number. This rounds up to one of them, and gives the longest for a date or for more than a minute.
+func overQuota(retryAfter string) wire.FinishReason {
+	switch seconds, err := strconv.ParseFloat(retryAfter, 64); {
+	case err == nil && seconds <= 1:
+		return wire.OverQuota1s
+	case err == nil && seconds <= 10:
+		return wire.OverQuota10s
+	}
+	return wire.OverQuota60s
+}

@@ -1,0 +1,168 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+)
+
+// This file compares what a server says about itself with a profile. Known answers are a few short requests, so they miss a
+// difference that only other requests bring out, such as a template that writes a rare kind of message in another way.
+
+// A status is what a server says about itself.
+type status struct {
+	engine  string // its key in dialects
+	modelID string // its own name for the model
+	context uint32 // for one request
+
+	build       string
+	template    string // only llama.cpp gives it
+	weightsPath string
+}
+
+// status asks the server about the model of the given name, or about its first model if it has no such name. It leaves the
+// rest to [Server.addBuild].
+func (s *Server) status(ctx context.Context, name string) (status, error) {
+	var list struct {
+		Data []struct {
+			ID          string `json:"id"`
+			OwnedBy     string `json:"owned_by"`
+			MaxModelLen uint32 `json:"max_model_len"` // vLLM and SGLang
+			Meta        struct {
+				Context uint32 `json:"n_ctx"` // llama.cpp
+			} `json:"meta"`
+		} `json:"data"`
+	}
+	if err := s.get(ctx, "/v1/models", &list); err != nil {
+		if ctx.Err() == nil {
+			s.joinsTokens.Store(false) // It may be restarting, with other flags.
+		}
+		return status{}, err
+	}
+	if len(list.Data) == 0 {
+		return status{}, fmt.Errorf("the engine at %s has no model", s)
+	}
+	m := list.Data[0]
+	for _, other := range list.Data {
+		if other.ID == cmp.Or(s.model, name) {
+			m = other
+		}
+	}
+	return status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}, nil
+}
+
+// addBuild asks the server about its build, its chat template and its weights.
+func (s *Server) addBuild(ctx context.Context, st *status, d *dialect) error {
+	var about struct {
+		Version   string `json:"version"`
+		BuildInfo string `json:"build_info"`
+		Template  string `json:"chat_template"`
+		ModelPath string `json:"model_path"`
+	}
+	if err := s.get(ctx, d.aboutPath, &about); err != nil {
+		return err
+	}
+	st.build, st.weightsPath = about.Version+about.BuildInfo, about.ModelPath // each engine has one of the two
+	if st.engine == LlamaCpp {                                                // SGLang gives only the template's name
+		st.template = about.Template
+	}
+	return nil
+}
+
+// checkedStatus returns the server's status, or an [inference.ErrWrongAnswer] if that differs from a profile.
+func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, error) {
+	st, err := s.status(ctx, m.Name)
+	if d := dialects[m.Engine]; err == nil && d != nil && (m.Build != "" || m.Template != wire.Hash{}) {
+		err = s.addBuild(ctx, &st, d)
+	}
+	differs := func(format string, args ...any) error {
+		return fmt.Errorf("%w: "+format, append([]any{inference.ErrWrongAnswer}, args...)...)
+	}
+	switch {
+	case err != nil:
+		return st, err
+	case s.JoinsTokens():
+		return st, errJoins
+	case st.context != m.Context:
+		return st, differs("its context is %d tokens, and that of %s is %d; long answers would end elsewhere", st.context, m.Name, m.Context)
+	case st.build != "" && m.Build != "" && !namesBuild(m.Build, st.build):
+		return st, differs("its build is %q, and that of %s is %q", st.build, m.Name, m.Build)
+	case st.template != "" && m.Template != wire.Hash{} && !isTemplate(m.Template, st.template):
+		return st, differs("its chat template is not that of %s", m.Name)
+	}
+	return st, nil
+}
+
+// namesBuild reports whether a profile's build has the words that a server gives as its version.
+func namesBuild(declared, reported string) bool {
+	words := func(text string) []string {
+		return strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ,;()", r) })
+	}
+	return !slices.ContainsFunc(words(reported), func(word string) bool { return !slices.Contains(words(declared), word) })
+}
+
+// isTemplate reports whether a profile's hash is that of a template, or of its file. llama.cpp leaves out a file's last line break.
+func isTemplate(declared wire.Hash, reported string) bool {
+	return declared == sha256.Sum256([]byte(reported)) || declared == sha256.Sum256([]byte(reported+"\n"))
+}
+
+// DescribeBuild returns a profile's build, given the version that its server reports and what a person says about it.
+func DescribeBuild(reported, said string) string {
+	if said == "" || namesBuild(said, reported) {
+		return cmp.Or(said, reported)
+	}
+	return reported + ", " + said
+}
+
+// CheckProfilesDiffer returns an error if an amendment that declares the models would have nodes take one server for another.
+// They look for a profile on the servers of every name that has ever stood for it (see [Servers.For]).
+func CheckProfilesDiffer(a *wire.Accord, models []wire.Model) error {
+	for _, m := range models {
+		if a.Declares(m.Name, m.Digest()) {
+			continue
+		}
+		for terms := range a.Since(0) {
+			if old, _ := terms.Model(m.Name); old != nil && confusable(&old.Profile, &m.Profile) {
+				return fmt.Errorf("the new profile of %s describes another server than an earlier one did, but has the same known answers, and its server reports the same. "+
+					"Nodes would take each server for the other, and honest answers could be mismatches. Declare it under a new name, with servers of its own", m.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// confusable reports whether two profiles describe different servers, and yet nothing that a node checks tells the two apart.
+// A gateway would then serve each profile from both servers, and a replayer would replay both on one.
+func confusable(p, q *wire.Profile) bool {
+	if !Serves(p) || !Serves(q) || dialects[p.Engine].owner != dialects[q.Engine].owner || p.Context != q.Context {
+		return false
+	}
+	for _, k := range p.KnownAnswers {
+		if slices.ContainsFunc(q.KnownAnswers, func(other wire.KnownAnswer) bool { return sameRequest(k, other) && k.Answer != other.Answer }) {
+			return false
+		}
+	}
+	version := func(build string) string { v, _, _ := strings.Cut(build, ","); return v }
+	builds := differ(p.Build, q.Build) && !namesBuild(p.Build, version(q.Build)) && !namesBuild(q.Build, version(p.Build))
+	if builds || dialects[p.Engine].owner == dialects[LlamaCpp].owner && differ(p.Template, q.Template) {
+		return false
+	}
+	return differ(p.Weights, q.Weights) || differ(p.Tokenizer, q.Tokenizer) || differ(p.Template, q.Template) ||
+		differ(p.Flags, q.Flags) || differ(p.Hardware, q.Hardware) || differ(p.Build, q.Build) && p.Build != version(q.Build) && q.Build != version(p.Build)
+}
+
+// differ reports whether two profiles both state something, and state it differently.
+func differ[T comparable](a, b T) bool {
+	var unstated T
+	return a != b && a != unstated && b != unstated
+}
+
+func sameRequest(k, other wire.KnownAnswer) bool {
+	return k.Prompt == other.Prompt && k.MaxTokens == other.MaxTokens && k.Temperature == other.Temperature && k.Seed == other.Seed && !k.Salted && !other.Salted
+}

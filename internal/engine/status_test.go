@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+)
+
+func replayError(t *testing.T, s *Server, m *wire.Model, x *link.Exchange) error {
+	_, err := s.Replayer(m).Replay(t.Context(), x, nil, func(*link.Piece) bool { return true })
+	return err
+}
+
+func awaitInService(t *testing.T, pool *Pool, want int) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); pool.InService() != want; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d servers are in service, want %d", pool.InService(), want)
+		}
+	}
+}
+
+// The server gives the same answers throughout, and is never seen down.
+func TestAServerThatReportsAnotherTemplateOrBuildIsNotUsed(t *testing.T) {
+	for name, other := range map[string]string{
+		"template": `{"build_info":"b12","chat_template":"new"}`,
+		"build":    `{"build_info":"b1","chat_template":"old"}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			var props atomic.Value
+			props.Store(`{"build_info":"b12","chat_template":"old"}`)
+			mux := http.NewServeMux()
+			mux.Handle("/v1/models", respond(200, `{"data":[{"id":"m","owned_by":"llamacpp","meta":{"n_ctx":100}}]}`))
+			mux.Handle("/v1/chat/completions", answering)
+			mux.HandleFunc("/props", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, props.Load().(string)) })
+			server := httptest.NewServer(mux)
+			t.Cleanup(server.Close)
+			s := mustServer(t, server.URL, Options{})
+			m := describe(t, s)
+			m.Build, m.Template = DescribeBuild(m.Build, "with AVX2"), sha256.Sum256([]byte("old\n")) // as the flags of "engine profile" give them
+			pool := newPool(t, m, 0, s)
+			awaitInService(t, pool, 1)
+
+			props.Store(other)
+			if err := replayError(t, s, m, exchange(true)); !errors.Is(err, inference.ErrWrongAnswer) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("a replay gives %v", err)
+			}
+			awaitInService(t, pool, 0)
+		})
+	}
+}
+
+func TestAVLLMThatJoinsTokensIsNotUsedAndItsJoinedTextIsNotServed(t *testing.T) {
+	joining := respond(200, hello+event(`"content":" there"`, 2, 3)+ending("stop", 3))
+	s, m := withKnownAnswer(t, VLLM, Options{}, joining, answering)
+	pool := newPool(t, m, 0, s)
+	if got := serveOn(t, pool, exchange(true), nil); string(got.Text) != "Hello" || got.Finish.Complete() {
+		t.Errorf("got %q and %v", got.Text, got.Finish)
+	}
+	if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Unavailable {
+		t.Errorf("the next request ends as %v", got.Finish)
+	}
+	if err := replayError(t, scripted(t, Options{}, joining), m, exchange(true)); !errors.Is(err, inference.ErrWrongAnswer) {
+		t.Errorf("a replay gives %v", err)
+	}
+}
+
+func TestProfilesThatNoCheckTellsApartAreConfusable(t *testing.T) {
+	for name, c := range map[string]struct {
+		engine     string
+		change     func(*wire.Profile)
+		confusable bool
+	}{
+		"other weights":                 {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++ }, true},
+		"other flags":                   {LlamaCpp, func(p *wire.Profile) { p.Flags = "-b" }, true},
+		"compiled otherwise":            {LlamaCpp, func(p *wire.Profile) { p.Build = "b1, AVX-512" }, true},
+		"a template that is not told":   {VLLM, func(p *wire.Profile) { p.Template[0]++ }, true},
+		"a template that is told":       {LlamaCpp, func(p *wire.Profile) { p.Template[0]++ }, false},
+		"another version":               {LlamaCpp, func(p *wire.Profile) { p.Build = "b2, AVX2" }, false},
+		"weights that show":             {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++; p.KnownAnswers = []wire.KnownAnswer{{Answer: wire.Hash{2}}} }, false},
+		"the same server, less offered": {LlamaCpp, func(p *wire.Profile) { p.Accepts = nil }, false},
+		"the same server, later rules":  {firstLlamaCpp, func(p *wire.Profile) { p.Engine = LlamaCpp }, false},
+	} {
+		p := wire.Profile{
+			Engine: c.engine, Weights: wire.Hash{1}, Template: wire.Hash{1}, Build: "b1, AVX2", Flags: "-a", Accepts: wire.Features,
+			KnownAnswers: []wire.KnownAnswer{{Answer: wire.Hash{1}}},
+		}
+		q := p
+		c.change(&q)
+		if confusable(&p, &q) != c.confusable || confusable(&q, &p) != c.confusable {
+			t.Errorf("%s: want %v", name, c.confusable)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// This file looks for a request's stop strings, for an engine that would lose text if it did so itself. See
+// [dialect.dropsHeldText]. As in OpenAI's API, they apply to the content, and not to reasoning or calls.
+
+// findStops returns a prompt's stop strings, and the range of bytes that the member takes up with the comma after it. In a
+// canonical prompt the messages come after it.
+func findStops(prompt []byte) (words []string, from, to int) {
+	if !bytes.Contains(prompt, []byte(`"stop":[`)) {
+		return nil, 0, 0
+	}
+	d := jsontext.NewDecoder(bytes.NewBuffer(prompt), lenient)
+	for _, err := d.ReadToken(); err == nil; err = d.SkipValue() {
+		var name jsontext.Value
+		if name, err = d.ReadValue(); err != nil {
+			break
+		}
+		if string(name) == `"stop"` {
+			from = int(d.InputOffset()) - len(name)
+			if json.UnmarshalDecode(d, &words) != nil || !bytes.HasPrefix(prompt[d.InputOffset():], []byte(",")) {
+				break
+			}
+			return slices.DeleteFunc(words, func(word string) bool { return word == "" }), from, int(d.InputOffset()) + 1
+		}
+	}
+	return nil, 0, 0
+}
+
+func stopsOf(prompt []byte) []string {
+	words, _, _ := findStops(prompt)
+	return words
+}
+
+// withoutStops returns a prompt as the server gets it. In place of the stop strings, it asks for the counts of tokens in every
+// event, since the answer may now end at any of them.
+func withoutStops(prompt []byte) []byte {
+	_, from, to := findStops(prompt)
+	if from == to {
+		return prompt
+	}
+	return slices.Concat(prompt[:from], []byte(`"timings_per_token":true,`), prompt[to:])
+}
+
+// stops looks for stop strings in one answer's content.
+type stops struct {
+	words []string
+	held  string // the end of the content so far, which may be the start of one
+	found bool
+}
+
+// pass takes in more content, and returns what is now known to come before any stop string.
+func (s *stops) pass(content string) string {
+	if len(s.words) == 0 || content == "" {
+		return content
+	}
+	text := s.release() + content
+	end := len(text)
+	for _, word := range s.words {
+		if at := strings.Index(text, word); at >= 0 {
+			end, s.found = min(end, at), true
+		}
+	}
+	if s.found {
+		return text[:end]
+	}
+	for _, word := range s.words {
+		for at := max(len(text)-len(word), 0); at < end; at++ {
+			if strings.HasPrefix(word, text[at:]) {
+				end = at
+			}
+		}
+	}
+	s.held = text[end:]
+	return text[:end]
+}
+
+// release returns the content that has been held back. Call it when something other than content follows, or nothing does.
+func (s *stops) release() (held string) {
+	held, s.held = s.held, ""
+	return held
+}
