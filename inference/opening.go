@@ -24,6 +24,10 @@ func codePadded(j *link.JointOpening) func(*canon.Coder) {
 // tampered with posts such a blob.
 var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
 
+// ErrWrongKey means that a checker's key file lacks the opening key of an epoch.
+var ErrWrongKey = errors.New(`this checker does not hold the accord's opening key for that epoch: ` +
+	`have one that does run "tapseal keys opening --key", accept the result, and restart`)
+
 // DecryptOpening reverses [link.JointOpening.Encrypt], and does not verify the result. Any error other than
 // [ErrBadBlob] is the checker's own fault, such as holding the wrong key, and must not be held against
 // the operator.
@@ -33,7 +37,7 @@ func DecryptOpening(a *wire.Accord, secret wire.Key, epoch uint64, blob []byte) 
 		return nil, err
 	}
 	if wire.Key(key.PublicKey().Bytes()) != a.At(epoch).OpeningKey {
-		return nil, errors.New("this checker does not hold the accord's opening key")
+		return nil, ErrWrongKey
 	}
 	j := new(link.JointOpening)
 	data, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), link.OpeningInfo(a, epoch), blob)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -81,7 +82,10 @@ func Keygen(dir, name string, previous config.Secrets) error {
 // ShareOpeningKey makes the checkers' opening key, and writes two files to dir:
 // opening.pub, and opening.age, which is the secret half encrypted to the
 // checkers whose .pub files are given.
-func ShareOpeningKey(dir string, checkers []string) error {
+//
+// To replace the key, pass a checker's secrets as previous, and otherwise the zero value. opening.age then has the earlier
+// keys too, after the new one. A checker that lost its key file needs them for the epochs before the amendment.
+func ShareOpeningKey(dir string, checkers []string, previous config.Secrets) error {
 	var recipients []age.Recipient
 	for _, path := range checkers {
 		var public Public
@@ -104,8 +108,11 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := w.Write(secret[:]); err != nil {
-		return err
+	retire(&previous, previous.Opening)
+	for _, key := range append([]wire.Key{secret}, previous.Retired...) {
+		if _, err := w.Write(key[:]); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(w.Close(), config.Create(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
 		return err
@@ -113,7 +120,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	return os.WriteFile(filepath.Join(dir, openingName+".age"), encrypted.Bytes(), 0o644)
 }
 
-// AcceptOpeningKey decrypts an opening.age, and adds the opening key to a checker's key file. Anybody
+// AcceptOpeningKey decrypts an opening.age, and adds the opening keys to a checker's key file. Anybody
 // could have made the encrypted file, so [config.Secrets.Identify] later checks the key against the accord.
 func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	s, err := config.LoadSecrets(keyFile)
@@ -134,7 +141,17 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	if err == nil {
 		_, err = io.ReadFull(plain, s.Opening[:])
 	}
-	if err != nil {
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	for err == nil {
+		var earlier wire.Key
+		_, err = io.ReadFull(plain, earlier[:])
+		if err == nil && !slices.Contains(s.Retired, earlier) {
+			retire(&s, earlier)
+		}
+	}
+	if err != io.EOF {
 		return fmt.Errorf("%s holds no opening key for %s: %w", encryptedFile, keyFile, err)
 	}
 	return config.Replace(keyFile, s, 0o600)

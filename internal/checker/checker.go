@@ -283,11 +283,15 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge, retry bool) (ruli
 	}
 	defer release()
 	a := ch.drawn.Accord
-	return judge(a, accord.SecretsAt(c.self.Secrets, a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
+	rs, err := judge(a, accord.SecretsAt(c.self.Secrets, a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j, confirm, retry)
 	})
+	if errors.Is(err, inference.ErrWrongKey) { // Only a restart can mend that, so it must not keep the other epochs' challenges waiting.
+		err = &replayError{error: err}
+	}
+	return rs, err
 }
 
 // fetch reserves memory for a reveal's blob and downloads it. The caller must call release when it has

@@ -2,11 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // keysCmd makes one party's keys. The opening key is a key pair that the three checkers share. The operator
@@ -28,7 +29,7 @@ type keysNewCmd struct {
 }
 
 func (c keysNewCmd) Run() error {
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+	if err := disk.Folder(c.Dir).Mkdir(); err != nil {
 		return err
 	}
 	for _, name := range c.Names {
@@ -49,11 +50,22 @@ func (c keysNewCmd) Run() error {
 
 type keysOpeningCmd struct {
 	Dir      string   `required:"" type:"existingdir" placeholder:"DIR" help:"Where to write opening.pub and opening.age."`
+	Key      string   `type:"existingfile" placeholder:"FILE" help:"When replacing the key: your checker's .key file. The earlier opening keys are then handed over too."`
 	Checkers []string `arg:"" type:"existingfile" help:"The three checkers' .pub files."`
 }
 
 func (c keysOpeningCmd) Run() error {
-	if err := accord.ShareOpeningKey(c.Dir, c.Checkers); err != nil {
+	var previous config.Secrets
+	if c.Key != "" {
+		var err error
+		if previous, err = config.LoadSecrets(c.Key); err != nil {
+			return err
+		}
+		if previous.Opening == (wire.Key{}) {
+			return fmt.Errorf("%s holds no opening key: give the key file of a checker that has not lost it", c.Key)
+		}
+	}
+	if err := accord.ShareOpeningKey(c.Dir, c.Checkers, previous); err != nil {
 		return err
 	}
 	fmt.Println(`Hand over opening.pub. Each checker, you too, then runs "tapseal keys accept" on opening.age.`)

@@ -68,7 +68,26 @@ func (f Folder) Sync(name string) error {
 func (f Folder) SyncNames() error  { return f.withDescriptor(".", "sync", unix.O_RDONLY, syncFolder) }
 func (f Folder) SyncParent() error { return Folder(filepath.Dir(string(f))).SyncNames() }
 
-func (f Folder) Mkdir() error                 { return os.MkdirAll(string(f), 0o700) }
+// Mkdir makes the folder private. Any parents that it makes are open to all, whatever the umask, since root may be making a
+// folder for a node that runs as another user.
+func (f Folder) Mkdir() error {
+	if err := makeParents(filepath.Clean(string(f))); err != nil {
+		return err
+	}
+	return os.MkdirAll(string(f), 0o700)
+}
+
+func makeParents(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(parent); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return nil
+	}
+	if err := errors.Join(makeParents(parent), os.MkdirAll(parent, 0o755)); err != nil {
+		return err
+	}
+	return os.Chmod(parent, 0o755)
+}
+
 func (f Folder) Rename(from, to string) error { return os.Rename(f.path(from), f.path(to)) }
 
 // Link gives a file a second name, which must be free.

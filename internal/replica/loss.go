@@ -29,7 +29,7 @@ const (
 	// the replica cannot wait for ever, because epochs must be published while the office is down.
 	reminderWait = 2 * time.Second
 
-	lossRemedy = `if the accord is new, run "tapseal genesis" for each replica; otherwise put back the replicas' own disks, ` +
+	lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
 		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
 )
 

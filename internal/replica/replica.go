@@ -54,7 +54,7 @@ import (
 func Create(self *node.Self) error {
 	store := newStore(nodedisk.Of(self), self.Accord())
 	if err := store.Open(); disk.Classify(err) != disk.Absent {
-		return cmp.Or(err, fmt.Errorf("%s already holds a ledger: %w", self.Dir, fs.ErrExist))
+		return cmp.Or(err, fmt.Errorf("%s already holds a ledger, which a start leaves too; empty it only if this accord has never served: %w", self.Dir, fs.ErrExist))
 	}
 	store.Update(func(draft *kv.View) {
 		draft.Apply(rules.Genesis())

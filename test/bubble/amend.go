@@ -172,6 +172,15 @@ func (c *Cluster) NewOpeningKey() Change {
 	}
 }
 
+// ForgetEarlierKeys takes a node's replaced secrets out of its key file, from its next start.
+func (c *Cluster) ForgetEarlierKeys(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.secrets(name)
+	s.Retired = nil
+	c.keys[s.Public()] = s
+}
+
 // Move gives nodes another address for the other nodes to call them at.
 func (c *Cluster) Move(who ...string) Change {
 	return func(t *wire.Terms) {

@@ -216,3 +216,21 @@ func TestARequestThatNoCheckersEngineSurvivesGetsAVerdict(t *testing.T) {
 		knownbug.Shows(t, broken, "still pending")
 	})
 }
+
+func TestChallengesWhoseKeyACheckerLacksHoldUpNoOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=4", "--policy=probe=1000h", "--policy=grace=1h")
+		c.Kill("checker-2")
+		c.Chat(4)
+		from, err := c.ForceAmend(c.NewOpeningKey())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.WaitSealed(from)
+		c.ForgetEarlierKeys("checker-2")
+		c.Restart("checker-2")
+		bubble.Eventually(t, "the old challenges to leave the window", func() bool {
+			return c.Ready("checker-2") == nil && c.Metric("checker-2", "checker_challenges_set_aside") > 0 && c.Metric("checker-2", "checker_challenges") == 0
+		})
+	})
+}
