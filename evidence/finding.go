@@ -214,7 +214,7 @@ func (f *Finding) Detail() string {
 	length, e := f.Length.Round(100*time.Millisecond), f.Exhibit
 	switch f.Cause {
 	case TapReturned:
-		probes := fmt.Sprintf("two checkers each had %d or more probes that found the link dark, and no probe found a bypass", f.Count)
+		probes := fmt.Sprintf("two checkers each had %d or more probes that found the link dark, and no probe had found a bypass by then", f.Count)
 		if f.Count == 0 {
 			probes = "no probe tested the link meanwhile, or only one checker's did"
 		}

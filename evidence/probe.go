@@ -20,9 +20,10 @@ const (
 	ProbeDark     ProbeOutcome = iota // no model output: no connection, no answer, or an error
 	ProbeBypass                       // model output without a valid receipt from any of the accord's taps
 	ProbeUnproven                     // like ProbeBypass, but over plain HTTP, where anybody could have removed the receipt
+	ProbeOdd                          // a response that no tap writes and that may hold output, such as a redirect or a stream with no end
 )
 
-func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven"}[o] }
+func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven", "odd"}[o] }
 
 // A Probe is a checker's signed report of one request that it sent to a link as an ordinary client, and
 // that got no valid receipt.
@@ -37,7 +38,7 @@ type Probe struct {
 
 func (*Probe) Kind() string { return "probe" }
 
-// Key returns the probe's key. For each lane and checker, replicas keep one bypass and one unproven probe, which are
+// Key returns the probe's key. For each lane and checker, replicas keep one probe with each outcome, as
 // evidence. Dark probes are only counted.
 func (p *Probe) Key() string {
 	return fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
@@ -45,7 +46,7 @@ func (p *Probe) Key() string {
 
 func (p *Probe) Body(c *canon.Coder) {
 	p.Lane.Code(c)
-	canon.Enum(c, &p.Outcome, ProbeUnproven)
+	canon.Enum(c, &p.Outcome, ProbeOdd)
 	p.Nonce.Code(c)
 	p.Request.Code(c)
 	p.Response.Code(c)

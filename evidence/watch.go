@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -66,6 +67,11 @@ type ProbeReport struct {
 	Delivered uint32        // probes that connected to any link, and so may have been recorded as exchanges
 	Links     []LinkProbes  // one for each tap of the epoch's terms, in their order
 	Failures  []LinkFailure // only for links that had any
+
+	// These two are missing from a report of the first form, which checkers no longer write.
+	Length time.Duration // for how long the process had been counting into this report, by its monotonic clock
+	Doubts []LinkDoubt   // only for links that had any
+
 	wire.Signed
 }
 
@@ -84,13 +90,52 @@ type LinkFailure struct {
 	Ongoing bool          // the probes were still failing when the report was made
 }
 
+// A LinkDoubt is what a checker has against the claim that all of a link's traffic was recorded. Its counts are of
+// probes that may have got output with no valid receipt, in a gap or not, and stop rising at 65,535.
+type LinkDoubt struct {
+	Tap      string
+	Bypassed uint16 // probes with the outcome [ProbeBypass]
+	Odd      uint16 // with [ProbeUnproven] or [ProbeOdd]
+	Broken   uint16 // the times that answers in the tap's form broke off before their receipt, although its lane went on
+
+	// Quiet is the longest time without a receipt, in full even if it began in an earlier epoch. The link's gaps are left
+	// out of it. It is 0 unless that was over [MostUnprobed].
+	Quiet time.Duration
+}
+
+// MostUnprobed returns for how long a checker may go without a receipt from a link, and still count as probing it. That
+// is the gap budget, for which a link may be down, and 20 times Policy.Probe. The chance that a running checker sends no
+// probe in 20 of its mean intervals is only two in a billion.
+func MostUnprobed(p *wire.Policy) time.Duration {
+	return SaturatingAdd(p.GapBudget.Duration, 20*min(p.Probe.Duration, math.MaxInt64/20))
+}
+
 func (*ProbeReport) Kind() string { return "probe-report" }
 func (r *ProbeReport) Key() string {
 	return fmt.Sprintf("probes/%s/%010d/%016x", r.Signer, r.Epoch, r.Run)
 }
 
 func (r *ProbeReport) Body(c *canon.Coder) {
-	c.U64(&r.Epoch)
+	// The first form begins with the epoch, which is never 0. The second begins with a 0.
+	first := r.Epoch
+	if r.isOfSecondForm() {
+		first = 0
+	}
+	c.U64(&first)
+	if first == 0 {
+		codeCount(c, &r.Epoch)
+		wire.CodeDuration(c, &r.Length)
+		canon.List(c, &r.Doubts, func(d *LinkDoubt, c *canon.Coder) {
+			c.Name(&d.Tap)
+			c.U16(&d.Bypassed)
+			c.U16(&d.Odd)
+			c.U16(&d.Broken)
+			wire.CodeDuration(c, &d.Quiet)
+		})
+		c.Require(r.isOfSecondForm(), "a report with no length or doubts must have the first form")
+	} else if c.Reading() {
+		r.Epoch, r.Length, r.Doubts = first, 0, nil
+	}
 	c.U64(&r.Run)
 	c.U32(&r.Version)
 	c.U32(&r.Delivered)
@@ -106,19 +151,39 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	})
 }
 
+func (r *ProbeReport) isOfSecondForm() bool { return r.Epoch == 0 || r.Length > 0 || len(r.Doubts) > 0 }
+
 func (r *ProbeReport) Verify(a *wire.Accord) error {
 	taps := a.At(r.Epoch).Names(wire.Tap)
 	if r.Epoch == 0 || len(r.Links) != len(taps) {
 		return fmt.Errorf("the probe report needs an epoch, and counts for each of its %d links", len(taps))
 	}
-	for _, f := range r.Failures {
-		i := slices.Index(taps, f.Tap)
+	if !nameInOrder(taps, r.Failures, func(f LinkFailure) string { return f.Tap }) || !nameInOrder(taps, r.Doubts, func(d LinkDoubt) string { return d.Tap }) {
+		return errors.New("the probe report's failures and doubts must name taps of its epoch, in order")
+	}
+	return a.CheckSigned(r, r.Epoch, wire.Checker)
+}
+
+// nameInOrder reports whether the items name different ones of the taps, in the same order.
+func nameInOrder[T any](taps []string, items []T, name func(T) string) bool {
+	for _, item := range items {
+		i := slices.Index(taps, name(item))
 		if i < 0 {
-			return errors.New("the probe report's failures must name taps of its epoch, in order")
+			return false
 		}
 		taps = taps[i+1:]
 	}
-	return a.CheckSigned(r, r.Epoch, wire.Checker)
+	return true
+}
+
+// Doubt returns the report's doubt about a link, which is zero if it has none.
+func (r *ProbeReport) Doubt(tap string) LinkDoubt {
+	for _, d := range r.Doubts {
+		if d.Tap == tap {
+			return d
+		}
+	}
+	return LinkDoubt{}
 }
 
 // Failure returns what the report says about a link's failing probes, which is zero if there were none.

@@ -17,7 +17,7 @@ import (
 //
 //   - Each [evidence.Watch] says which taps one replica heard from, and for how long. timeline.go merges the
 //     watches into a list of spans.
-//   - Each [evidence.ProbeReport] counts a checker's test requests to the links. probing.go judges those.
+//   - Each [evidence.ProbeReport] counts a checker's test requests to the links. probing.go and sightings.go judge those.
 //   - An [evidence.Finding] may explain a gap, or prove that traffic was concealed.
 //
 // A doubt is a sentence for inspectors that gives one reason why the claim is unconfirmed. The reader is
@@ -90,6 +90,7 @@ type LinkCoverage struct {
 	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
 
 	declared, unrecorded time.Duration // how long in the period the accord had the link, and how much of that was not recorded
+	expected             float64       // how many probes each checker should have sent while it was recorded, by the terms of that time
 	gapFromStart         bool          // the oldest of Gaps reaches the start of the timeline
 }
 
@@ -155,10 +156,10 @@ func (l *LinkCoverage) chargedGaps() []CoverageGap {
 // AssessCoverage computes the coverage claim. A link counts as recording only while a majority of
 // replicas says that it was, so any time about which nothing is known counts against the claim.
 //
-// Only a finding of concealment violates the claim. A wrong clock or an outage of the inspection is not
+// Only concealment violates the claim. A wrong clock or an outage of the inspection is not
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
-	c, atEnd, doubts := measureCoverage(a, e)
+	c, spans, atEnd, doubts := measureCoverage(a, e)
 	c.noteUnread(e)
 	c.findEnd(atEnd, e)
 	e.Epochs = c.epochsToEnd(e.Epochs)
@@ -171,10 +172,13 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	c.countProbes(a, e.Reports, firstEpoch)
 
 	concealed, found := c.coverageFindings(a, e.Findings)
-	doubts = slices.Concat(doubts, c.gapDoubts(a), found, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
+	own := slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return r.Epoch < firstEpoch })
+	goingOn, seen := c.sightings(a, own, e.Findings)
+	concealed = append(concealed, goingOn...)
+	doubts = slices.Concat(doubts, c.gapDoubts(a), found, seen, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
-		doubts = append(doubts, unprobedStretches(a, e.Reports, period)...)
+		doubts = append(doubts, unprobedStretches(a, own, c.watchedEpochs(spans))...)
 	}
 	switch {
 	case len(concealed) > 0:
@@ -199,16 +203,16 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	return c
 }
 
-// measureCoverage is the part of [AssessCoverage] that needs only the watches. Its results are those of
-// [CoverageClaim.place] and [CoverageClaim.measure].
-func measureCoverage(a *wire.Accord, e CoverageEvidence) (c CoverageClaim, atEnd epochRange, doubts []string) {
+// measureCoverage is the part of [AssessCoverage] that needs only the watches. It returns the whole timeline, and the
+// results of [CoverageClaim.place] and [CoverageClaim.measure].
+func measureCoverage(a *wire.Accord, e CoverageEvidence) (c CoverageClaim, spans []span, atEnd epochRange, doubts []string) {
 	all := groupWatches(e.Watches)
-	spans := all.spans(a, e.Skipped == 0)
+	spans = all.spans(a, e.Skipped == 0)
 	_, through := all.last(a)
 	c.Links = []LinkCoverage{}
 	atEnd = c.place(spans, through.Add(e.Skew), e)
-	doubts = c.measure(a, spans, through, e)
-	return c, atEnd, doubts
+	doubts = c.measure(a, slices.Clone(spans), through, e)
+	return c, spans, atEnd, doubts
 }
 
 // EpochsSince returns the epochs in the claim's period, given the epochs that were read and the period's
@@ -315,6 +319,8 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 			l.declared = evidence.SaturatingAdd(l.declared, inPeriod)
 			if !recorded {
 				l.unrecorded = evidence.SaturatingAdd(l.unrecorded, inPeriod)
+			} else {
+				l.expected += float64(inPeriod) / float64(s.terms.Policy.Probe.Duration)
 			}
 		}
 		last := len(l.Gaps) - 1

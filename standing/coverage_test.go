@@ -274,7 +274,7 @@ func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
 func TestAYearOfCoverageEvidenceIsSmall(t *testing.T) {
 	signed := func(role wire.Role) wire.Signed { return wire.Signed{Signer: fmt.Sprint(role, "-0")} }
 	size := func(f wire.Fact) int { return len(f.Key()) + len(wire.Marshal(f)) }
-	watch, report := size(&evidence.Watch{Signed: signed(wire.Replica)}), size(&evidence.ProbeReport{Links: make([]evidence.LinkProbes, 64), Signed: signed(wire.Checker)})
+	watch, report := size(&evidence.Watch{Signed: signed(wire.Replica)}), size(&evidence.ProbeReport{Epoch: 365 * 24, Length: time.Hour, Links: make([]evidence.LinkProbes, 64), Signed: signed(wire.Checker)})
 	year := 365 * 24 * 3 * (watch + report)
 	t.Logf("a watch takes %d bytes and a report on 64 links %d, which is %.1f MB in a year of hourly epochs", watch, report, float64(year)/1e6)
 	if year > 16e6 {

@@ -94,7 +94,7 @@ func (c *CoverageClaim) foundAfter(epoch uint64, date time.Time) bool {
 
 // earlierBypassDoubts returns a sentence if a bypass that was found before the period may have gone on during it.
 //
-// A lane gets only one finding of a bypass, so further bypasses show only as probes that got no receipt. That changes once
+// A lane gets only one finding of a bypass, and reports of the first form show further ones only as probes that got no receipt. That changes once
 // the tap has a later lane, which the reader knows only if that lane has a finding of its own.
 func (c *CoverageClaim) earlierBypassDoubts(findings []*evidence.Finding) []string {
 	bypassedLane, latestLane := map[string]uint64{}, map[string]uint64{} // by tap, as of the period's start

@@ -2,11 +2,8 @@ package standing
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -68,15 +65,11 @@ func (c *CoverageClaim) probeDoubts(a *wire.Accord, reports []*evidence.ProbeRep
 	if len(failing) > 0 {
 		doubts = append(doubts, "Probes failed to get receipts from "+evidence.ListNames(failing)+" although the tap was running, so a bypass could have gone unseen. The checkers' logs give the error.")
 	}
-	var slowest time.Duration
-	for terms := a; terms != nil; terms = terms.Previous() {
-		slowest = max(slowest, terms.Policy.Probe.Duration)
-	}
 	var seldom []string
 	for _, l := range c.Links {
 		// Two checkers must each have at least one receipt, and at least expected/4 - 2 of
 		// them. A checker that is working does not fall that far short by chance.
-		enough := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2)
+		enough := max(1, l.expected/4-2)
 		if float64(l.Receipts) < enough && !slices.Contains(failing, l.Tap) {
 			seldom = append(seldom, l.Tap)
 		}
@@ -87,62 +80,6 @@ func (c *CoverageClaim) probeDoubts(a *wire.Accord, reports []*evidence.ProbeRep
 	return doubts
 }
 
-// unprobedStretches returns a sentence if some link went for too many consecutive epochs without giving
-// receipts to two different checkers. The totals for the period are not enough: a day without checkers
-// would vanish in a good month.
-func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, period []*evidence.Summary) []string {
-	// A stretch is too long if it exceeds the gap budget, for which a link may be down, by this many
-	// times Policy.Probe. The chance that a running checker sends no probe in 20 of its mean intervals is
-	// only two in a billion.
-	const intervals = 20
-
-	// A stretch is a run of epochs in which fewer than two checkers got a receipt from one link.
-	type stretch struct {
-		length  time.Duration
-		checker string // the only checker that has had a receipt during the stretch, if any
-	}
-	byEpoch := map[uint64][]*evidence.ProbeReport{}
-	for _, r := range reports {
-		byEpoch[r.Epoch] = append(byEpoch[r.Epoch], r)
-	}
-	var (
-		terms     *wire.Accord
-		taps      []string
-		stretches []stretch // one for each of taps
-		longest   time.Duration
-	)
-	unprobed := map[string]bool{}
-	for _, e := range period {
-		if now := a.At(e.Epoch); now != terms {
-			terms, taps = now, now.Names(wire.Tap)
-			stretches = make([]stretch, len(taps))
-		}
-		p := &terms.Policy
-		for i, tap := range taps {
-			s := &stretches[i]
-			s.length = evidence.SaturatingAdd(s.length, max(e.Length, p.Epoch.Duration)) // one replica could understate a seal's length
-			for _, r := range byEpoch[e.Epoch] {
-				if r.Links[i].Receipted == 0 {
-					continue
-				}
-				if s.checker != "" && s.checker != r.Signer {
-					*s = stretch{}
-					break
-				}
-				s.checker = r.Signer
-			}
-			if s.length > p.GapBudget.Duration+intervals*p.Probe.Duration {
-				unprobed[tap], longest = true, max(longest, s.length)
-			}
-		}
-	}
-	if len(unprobed) == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("For %s, fewer than two checkers got a receipt from %s, so a bypass could not have been proved.",
-		spell(longest), evidence.ListNames(slices.Collect(maps.Keys(unprobed))))}
-}
-
 // unprobedLinks returns the links on which a bypass could have gone unproved because probes were failing.
 // It returns a link if both of these hold:
 //
@@ -150,10 +87,10 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, period [
 //     budget.
 //   - Fewer than two checkers were reporting at that time without such a failure of the link.
 func unprobedLinks(a *wire.Accord, reports []*evidence.ProbeReport, firstEpoch uint64) (taps []string) {
-	latest, byEpoch := latestReports(reports), map[uint64][]*evidence.ProbeReport{}
+	latest, ofEpoch := latestReports(reports), map[uint64][]*evidence.ProbeReport{}
 	var lastEpoch uint64
 	for _, r := range reports {
-		byEpoch[r.Epoch], lastEpoch = append(byEpoch[r.Epoch], r), max(lastEpoch, r.Epoch)
+		ofEpoch[r.Epoch], lastEpoch = append(ofEpoch[r.Epoch], r), max(lastEpoch, r.Epoch)
 	}
 	for _, r := range reports {
 		if r.Epoch < firstEpoch {
@@ -170,7 +107,7 @@ func unprobedLinks(a *wire.Accord, reports []*evidence.ProbeReport, firstEpoch u
 			}
 			failed := map[string]bool{} // has an entry for each checker that reported at the time
 			for step := range 2*near + 1 {
-				for _, other := range byEpoch[r.Epoch-near+step] {
+				for _, other := range ofEpoch[r.Epoch-near+step] {
 					its := other.Failure(f.Tap)
 					failed[other.Signer] = failed[other.Signer] || its.Ongoing || its.Length > p.GapBudget.Duration
 				}
@@ -277,7 +214,7 @@ func ProbesIn(a *wire.Accord, reports []*evidence.ProbeReport, epochs []*evidenc
 // each, are in order of epoch.
 func probeRuns(reports []*evidence.ProbeReport, checker string) (runs [][]*evidence.ProbeReport) {
 	own := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.ProbeReport) bool { return r.Signer != checker })
-	slices.SortStableFunc(own, func(x, y *evidence.ProbeReport) int { return cmp.Compare(x.Epoch, y.Epoch) })
+	slices.SortStableFunc(own, byEpoch)
 	index := map[uint64]int{}
 	for _, r := range own {
 		i, ok := index[r.Run]
@@ -290,3 +227,5 @@ func probeRuns(reports []*evidence.ProbeReport, checker string) (runs [][]*evide
 	}
 	return runs
 }
+
+func byEpoch(x, y *evidence.ProbeReport) int { return cmp.Compare(x.Epoch, y.Epoch) }

@@ -19,7 +19,7 @@ import (
 //
 // The reader also needs any earlier epochs that are not closed, because their overdue verdicts leave every later period unconfirmed.
 func EpochsNeeded(a *wire.Accord, e CoverageEvidence) (first, last uint64, ok bool) {
-	c, atEnd, _ := measureCoverage(a, e)
+	c, _, atEnd, _ := measureCoverage(a, e)
 	if e.To.IsZero() {
 		atEnd.last = math.MaxUint64
 	}

@@ -1,15 +1,11 @@
 package checker
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -17,40 +13,29 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/standing"
 )
 
 // This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a
-// link, and it finds one of four things:
-//
-//   - Model output with a valid receipt, which is the tap's proof that it recorded the answer.
-//   - Model output with a valid receipt from another of the accord's taps, as after a failover. It was
-//     recorded too, but says nothing about the link that was probed.
-//   - Model output without a valid receipt. That is a bypass, and is reported to the ledger as
-//     evidence.
-//   - No whole answer, for whatever reason the link gives. Such a probe is called dark. During a gap, when the link's tap is not recording,
-//     dark probes are the evidence that the link really was down.
+// link. send.go sends it, and response.go says what it found, which is a [sighting]. Whatever may be model output, and has no
+// valid receipt, goes to the ledger.
 
 const (
-	probeTimeout = 10 * time.Second
-	probeTokens  = 16       // the most tokens that a made-up probe asks for
-	probeBytes   = 16 << 20 // the most of a response that is read
-
 	watchEvery = 500 * time.Millisecond // how often the replicas are asked about the links
+
+	// breakWait is long enough for the replicas to notice that a tap has stopped.
+	breakWait = 3 * time.Second
 
 	// A checker that cannot reach the replicas goes on probing, and holds the evidence until it can.
 	// These limit how many probes may be waiting. The limit for bypasses is higher, so that ordinary
@@ -64,7 +49,7 @@ const (
 type prober struct {
 	self      *node.Self
 	ledger    *ledger.Client
-	client    *http.Client
+	sender    sender
 	templates []probeTemplate
 	servable  func() []string    // the models that taps admit now; may be nil
 	sent      func(found string) // adds one to a metric
@@ -92,8 +77,9 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
 		// Use a new connection for each probe. An old one would still reach the tap after something
 		// else had taken over its address.
-		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{
+		sender: sender{transport: &http.Transport{
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
+			MaxResponseHeaderBytes: probeCost,
 		}},
 		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found."),
 	}
@@ -156,6 +142,7 @@ func (p *prober) watch(ctx context.Context) {
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
 		}
+		p.counters.pass(links, time.Now())
 		sleep.For(ctx, watchEvery)
 	}
 }
@@ -189,48 +176,113 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 		form = last.form
 	}
 	template := pickTemplate(p.templates, form, a, p.models(a))
-	sent := time.Now()
-	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, template)
+	sent, report := time.Now(), p.counters.current()
+
+	// A probe counts once, when it ends or has taken probeTimeout.
+	var counted sync.Once
+	count := func(found sighting, why string) {
+		counted.Do(func() {
+			// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
+			liveThroughout := wasLive && p.links.Load().live(link.Tap)
+			if ctx.Err() != nil || found == rerouted || found != receipted && !liveThroughout {
+				return
+			}
+			log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
+			if log && found == dark {
+				p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", why)
+			}
+		})
+	}
+	slow := time.AfterFunc(probeTimeout+time.Second, func() { count(dark, context.DeadlineExceeded.Error()) })
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, max(a.Policy.MaxAge.Duration, leastPatience)+probeTimeout)
+	slow.Stop()
+	if ctx.Err() != nil {
+		return
+	}
+	ended := time.Now()
 	found, release, ok := p.classify(ctx, a, link.Tap, x, sent)
 	if !ok {
 		return
 	}
 	p.sent(string(found))
-	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
-	liveThroughout := wasLive && p.links.Load().live(link.Tap)
-	if ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout) {
-		log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
-		if log && found == dark {
-			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
-		}
+	count(found, x.failure())
+	if found == broken {
+		found = p.explainBreak(ctx, link)
 	}
 
 	fact := &evidence.Probe{Lane: wire.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
 	cryptorand.Read(fact.Nonce[:])
-	report := func() error {
+	save := func() error {
 		p.self.Sign(fact)
 		return p.ledger.Save(ctx, fact)
 	}
 	switch {
-	case found == receipted || found == rerouted:
+	case release != nil:
 		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
 		// that its record is in the lane.
 		p.retry(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
-		p.retry(ctx, keptBypasses, report)
-	case link.Gap && p.couldSeeBypass(link.Tap, x):
+		p.counters.sighted(link.Tap, fact.Outcome, report, time.Now())
+		p.retry(ctx, keptBypasses, save)
+	case found == odd:
+		p.self.Log.Warn("a probe got a response that is not the tap's, and may hold model output", "tap", link.Tap, "status", x.status)
+		fact.Outcome = evidence.ProbeOdd
+		p.counters.sighted(link.Tap, fact.Outcome, report, time.Now())
+		p.retry(ctx, keptBypasses, save)
+	case found == broken:
+		p.self.Log.Warn("a probe's answer broke off before its receipt", "tap", link.Tap, "error", x.failure())
+		p.counters.broke(link.Tap, sent, ended, time.Now())
+	case found == dark && link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = evidence.ProbeDark
-		report() // dark probes are only counted, so this one is not worth retrying
+		save() // dark probes are only counted, so this one is not worth retrying
 	}
+}
+
+// explainBreak asks the replicas what became of a link's tap, after a probe's answer broke off. link is what they said
+// when the probe was sent. The result is interrupted if a tap was running and has stopped, odd if none was running at
+// any time, and otherwise still broken.
+func (p *prober) explainBreak(ctx context.Context, link quorum.Link) sighting {
+	// serving is the first lane that can have served the probe.
+	found, serving := broken, link.Lane
+	if link.Gap || link.Lane == 0 {
+		serving++
+	}
+	for range breakWait / watchEvery {
+		var links []quorum.Link
+		ask := func() (err error) {
+			links, err = p.ledger.AgreedLinks(ctx)
+			return err
+		}
+		if !sleep.For(ctx, watchEvery) || !p.retry(ctx, keptBypasses, ask) {
+			return broken
+		}
+		i := slices.IndexFunc(links, func(l quorum.Link) bool { return l.Tap == link.Tap })
+		if i < 0 {
+			return interrupted // The link has been retired.
+		}
+		now := links[i]
+		if now.Lane == link.Lane && now.Lane > 0 && (!now.Gap || now.Silence < link.Silence) { // Its tap had only paused.
+			serving = now.Lane
+		}
+		switch {
+		case now.Lane > serving || now.Lane == serving && now.Gap:
+			return interrupted
+		case now.Lane < serving && (now.Gap || now.Lane == 0):
+			found = odd
+		default:
+			found = broken
+		}
+	}
+	return found
 }
 
 // classify says what a probe of a tap's link found, and returns the release of any valid receipt. a is the accord
 // under which the probe was sent. The last result is false if the probe must be dropped.
 func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x probeResult, sent time.Time) (sighting, *wire.Release, bool) {
 	found, release := x.examine(a, tap)
-	if found == unreceipted {
+	if found.mayBeUnrecorded() {
 		// Before accusing anyone, fetch the amendments. One may have added a tap or a key, or moved the link.
 		if !p.retry(ctx, keptBypasses, func() error { return p.ledger.CatchUp(ctx) }) {
 			return found, nil, false
@@ -238,7 +290,7 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 		probed := a
 		a = p.self.Accord()
 		found, release = x.examine(a, tap)
-		if found == unreceipted && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
+		if found.mayBeUnrecorded() && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
 			return found, nil, false
 		}
 	}
@@ -293,8 +345,7 @@ func (p *prober) couldSeeBypass(tap string, x probeResult) bool {
 
 // blame returns the outcome of a probe that got output without a receipt from the link at the given URL.
 // Such output is proof against the operator only if nobody else could have altered the answer, which
-// means over HTTPS or loopback. Only the link's own URL counts, even if the probe was redirected to plain
-// HTTP: a tap never redirects, so whoever sent the redirect is responsible for the answer.
+// means over HTTPS or loopback.
 func blame(link string) evidence.ProbeOutcome {
 	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
 		return evidence.ProbeBypass
@@ -314,86 +365,6 @@ func (p *prober) retry(ctx context.Context, maxWaiting int64, do func() error) b
 			return err == nil
 		}
 	}
-}
-
-// A probeResult is a request to a link, and the whole response if one came.
-type probeResult struct {
-	request, response []byte
-	receipt           string // from the header
-	status            int    // of the response
-	err               error  // why there is no response
-}
-
-// failure says why a probe got no output, in text that is safe to log. An error from parsing a response
-// can quote the response, so only errors from the layers below HTTP are passed on.
-func (x probeResult) failure() string {
-	if x.err == nil {
-		return fmt.Sprintf("HTTP status %d, with no model output", x.status)
-	}
-	if err, ok := errors.AsType[*tls.CertificateVerificationError](x.err); ok {
-		return err.Error()
-	}
-	if err, ok := errors.AsType[*net.OpError](x.err); ok {
-		return err.Error()
-	}
-	for _, known := range []error{context.DeadlineExceeded, io.EOF, io.ErrUnexpectedEOF, http.ErrSchemeMismatch} {
-		if errors.Is(x.err, known) {
-			return known.Error()
-		}
-	}
-	return "the response is not valid HTTP, or the request could not be sent"
-}
-
-// send posts a template's request to the link at the given URL.
-func send(ctx context.Context, client *http.Client, link string, d probeTemplate) probeResult {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+openaiclient.PathOf(d.Body), bytes.NewReader(d.Body))
-	if err != nil {
-		return probeResult{request: d.Body, err: err}
-	}
-	r.Header.Set("Content-Type", "application/json")
-	for name, value := range d.Headers {
-		r.Header.Set(name, value)
-	}
-	response, err := client.Do(r)
-	if err != nil {
-		return probeResult{request: d.Body, err: err}
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, probeBytes))
-	if err != nil {
-		return probeResult{request: d.Body, err: err}
-	}
-	return probeResult{request: d.Body, response: body, receipt: response.Header.Get(openai.ReceiptHeader), status: response.StatusCode}
-}
-
-// A sighting is what a probe found.
-type sighting string
-
-const (
-	dark        sighting = "dark" // no model output, which is all that an honest tap in trouble can show
-	receipted   sighting = "receipt"
-	rerouted    sighting = "rerouted" // a valid receipt from another tap
-	unreceipted sighting = "bypass"
-)
-
-// examine classifies the result. If the answer has a valid receipt from any tap, examine also
-// returns the receipt's release, which is the part that the tap signed.
-func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
-	whole, streamed := wholeAnswer(x.response)
-	if !whole {
-		return dark, nil
-	}
-	if _, _, err := openaiclient.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
-		return dark, nil // the checker's own fault
-	}
-	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
-	if err != nil {
-		return unreceipted, nil
-	}
-	if receipt.Release.Lane.Tap != tap {
-		return rerouted, &receipt.Release
-	}
-	return receipted, &receipt.Release
 }
 
 // models returns the names of the models that a probe may ask for. Taps refuse a declared model that is not attested,

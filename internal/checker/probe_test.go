@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -45,6 +46,11 @@ func (b bench) saltedReceipt(tap string, salt wire.Salt, request []byte, text st
 	return string(openaitest.Receipt(b.Cluster, tap, salt, &q, &link.Piece{Text: []byte(text), Finish: wire.Stop}))
 }
 
+// sendWith sends a probe by a client's transport, and waits for as long as the client would.
+func sendWith(t *testing.T, client *http.Client, link string, d probeTemplate) probeResult {
+	return (&sender{transport: client.Transport}).send(t.Context(), link, d, cmp.Or(client.Timeout, time.Hour))
+}
+
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 	b := newBench(t)
 	type responder func(w http.ResponseWriter, r *http.Request, request []byte)
@@ -70,10 +76,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"the tap's answer":            {receipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
 		"the tap's 503":               {dark, answer(503, `{"error":{"message":"The request cannot be served now."}}`, nil)},
 		"the tap's 429":               {dark, answer(429, `{"error":{"message":"The server is at capacity."}}`, nil)},
-		"an empty answer":             {dark, answer(200, `{"choices":[{"message":{"content":""}}]}`, nil)},
-		"a proxy's error page":        {dark, answer(200, "<html>Bad gateway</html>", nil)},
-		"a cut within the body":       {dark, cut(completion[:50])},
-		"a cut at the last byte":      {dark, cut(completion)},
+		"an empty answer":             {odd, answer(200, `{"choices":[{"message":{"content":""}}]}`, nil)},
+		"a proxy's error page":        {dark, answer(502, "<html>Bad gateway</html>", nil)},
+		"the same, as a success":      {odd, answer(200, "<html>Bad gateway</html>", nil)},
+		"a cut within the body":       {odd, cut(completion[:50])},
+		"a cut at the last byte":      {unreceipted, cut(completion)},
 		"a cut before the status":     {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
 		"a timeout":                   {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
 		"no receipt":                  {unreceipted, answer(200, completion, nil)},
@@ -99,11 +106,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := sendWith(t, client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := sendWith(t, client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -157,7 +164,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 
 			self := nodes.Self("checker-0")
 			p := newProber(self, ledger.New(self), nil)
-			path := p.client.Transport.(*http.Transport)
+			path := p.sender.transport.(*http.Transport)
 			path.Proxy = nil
 			path.DialContext = func(context.Context, string, string) (net.Conn, error) {
 				return net.Dial("tcp", stripper.Listener.Addr().String())
@@ -218,7 +225,7 @@ func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) 
 		t.Fatal(err)
 	}
 	for want, templates := range map[sighting][]probeTemplate{dark: nil, unreceipted: customer} {
-		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
+		if got, _ := sendWith(t, bypass.Client(), bypass.URL, pickTemplate(templates, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
 			t.Errorf("with %d templates the probe found %q, want %q", len(templates), got, want)
 		}
 	}

@@ -45,18 +45,48 @@ type linkHistory struct {
 	missed  bool      // the last probe failed
 	form    probeForm // of the last probe
 	logged  time.Time // when a failure was last logged
+
+	quiet time.Duration // since the last receipt, not counting the link's gaps
+	broke time.Time     // when an answer last broke off
 }
 
-// probeCounters counts probes for the reports that a checker signs. There is one report for each epoch,
-// of which only the open epoch's still changes. It is safe for concurrent use.
+// A report is a probe report, with what is needed to add to it.
+type report struct {
+	evidence.ProbeReport
+	terms *wire.Accord // of its epoch
+	taps  []string     // the links that it counts, in its order
+	began time.Time
+}
+
+// doubt changes the report's doubt about a link, unless it does not count that link.
+func (r *report) doubt(tap string, change func(*evidence.LinkDoubt)) {
+	var doubts []evidence.LinkDoubt // a new list, since pending has handed out the old one
+	for _, name := range r.taps {
+		d := r.Doubt(name)
+		if name == tap {
+			d.Tap = tap
+			change(&d)
+		}
+		if d.Tap != "" {
+			doubts = append(doubts, d)
+		}
+	}
+	r.Doubts = doubts
+}
+
+// raise adds one to a count, unless that is full.
+func raise(n *uint16) { *n += min(1, math.MaxUint16-*n) }
+
+// probeCounters counts probes for the reports that a checker signs. There is one report for each epoch. An
+// earlier epoch's changes only if a slow probe finds something. It is safe for concurrent use.
 type probeCounters struct {
 	run uint64 // this process's run id
 
 	mu      sync.Mutex
 	links   map[string]*linkHistory
-	taps    []string                // the links that the open report counts, in its order
-	open    *evidence.ProbeReport   // nil until the open epoch is known
-	unsaved []*evidence.ProbeReport // reports whose latest version is not in the ledger, oldest first
+	open    *report   // nil until the open epoch is known
+	unsaved []*report // those whose latest version is not in the ledger
+	passed  time.Time // up to when the links' quiet times have been counted
 }
 
 func newProbeCounters() *probeCounters {
@@ -75,7 +105,7 @@ func (c *probeCounters) link(tap string) *linkHistory {
 // The caller holds c.mu.
 func (c *probeCounters) changed(now time.Time) {
 	var failures []evidence.LinkFailure
-	for _, tap := range c.taps {
+	for _, tap := range c.open.taps {
 		f, l := c.open.Failure(tap), c.link(tap)
 		f.Ongoing = l.failing
 		if l.failing {
@@ -85,10 +115,15 @@ func (c *probeCounters) changed(now time.Time) {
 			failures = append(failures, f)
 		}
 	}
-	c.open.Failures = failures
-	c.open.Version++
-	if !slices.Contains(c.unsaved, c.open) {
-		c.unsaved = append(c.unsaved, c.open)
+	c.open.Failures, c.open.Length = failures, max(c.open.Length, now.Sub(c.open.began), 1)
+	c.revised(c.open)
+}
+
+// revised gives a report a new version, and marks it unsaved. The caller holds c.mu.
+func (c *probeCounters) revised(r *report) {
+	r.Version++
+	if !slices.Contains(c.unsaved, r) {
+		c.unsaved = append(c.unsaved, r)
 	}
 }
 
@@ -99,13 +134,85 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 	if c.open != nil && c.open.Epoch >= epoch {
 		return false
 	}
-	if c.open != nil && !slices.Contains(c.unsaved, c.open) {
-		c.unsaved = append(c.unsaved, c.open) // It is complete now, and so must go to every replica.
+	if c.open != nil {
+		c.changed(now) // for its length
 	}
-	c.taps = a.At(epoch).Names(wire.Tap)
-	c.open = &evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(c.taps))}
+	taps := a.At(epoch).Names(wire.Tap)
+	c.open = &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now}
 	c.changed(now)
 	return true
+}
+
+// current returns the open report, or nil. Only methods of c may use it.
+func (c *probeCounters) current() *report {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open
+}
+
+// pass counts the time since its last call towards each link's wait for a receipt. links is what the replicas say now, or
+// nil if they cannot be asked.
+func (c *probeCounters) pass(links []quorum.Link, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.countQuiet(links, now)
+}
+
+// countQuiet is pass for a caller that holds c.mu.
+func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
+	if c.open == nil || c.passed.IsZero() {
+		c.passed = now
+		return
+	}
+	step, tooLong := max(0, now.Sub(c.passed)), false
+	c.passed = c.passed.Add(step)
+	for _, tap := range c.open.taps {
+		if slices.ContainsFunc(links, func(l quorum.Link) bool { return l.Tap == tap && (l.Gap || l.Lane == 0) }) && step < probeTimeout {
+			continue
+		}
+		l := c.link(tap)
+		l.quiet += step
+		if l.quiet > evidence.MostUnprobed(&c.open.terms.Policy) {
+			c.open.doubt(tap, func(d *evidence.LinkDoubt) { d.Quiet = max(d.Quiet, l.quiet) })
+			tooLong = true
+		}
+	}
+	if tooLong {
+		c.changed(now)
+	}
+}
+
+// sighted counts a probe that may have got output with no valid receipt. It does so in the open report, and in the one that
+// was open when the probe was sent, since the output may belong to either epoch.
+func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenSent *report, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	count := func(d *evidence.LinkDoubt) {
+		if outcome == evidence.ProbeBypass {
+			raise(&d.Bypassed)
+		} else {
+			raise(&d.Odd)
+		}
+	}
+	if whenSent != nil && whenSent != c.open {
+		whenSent.doubt(tap, count)
+		c.revised(whenSent)
+	}
+	if c.open != nil {
+		c.open.doubt(tap, count)
+		c.changed(now)
+	}
+}
+
+// broke counts a probe whose answer broke off, unless it was under way when the last one did. One fault breaks all of those.
+func (c *probeCounters) broke(tap string, sent, ended, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l := c.link(tap); c.open != nil && !sent.Before(l.broke) {
+		l.broke = ended
+		c.open.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
+		c.changed(now)
+	}
 }
 
 // delivered counts a probe that has connected to a link, and so may become an exchange in its lane.
@@ -127,7 +234,10 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 	l := c.link(tap)
 	l.tried, l.missed, l.form = l.tried+1, !receipted, form
 	if receipted {
-		l.receipted, l.lead = true, max(l.lead-1, 0)
+		if now.Sub(c.passed) >= probeTimeout { // This process was paused.
+			c.countQuiet(nil, now)
+		}
+		l.receipted, l.lead, l.quiet = true, max(l.lead-1, 0), 0
 		l.failing = l.failing && l.lead > 0
 	} else {
 		if l.lead == 0 {
@@ -141,7 +251,10 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 	if log {
 		l.logged = now
 	}
-	if i := slices.Index(c.taps, tap); i >= 0 {
+	if c.open == nil {
+		return log
+	}
+	if i := slices.Index(c.open.taps, tap); i >= 0 {
 		if counts := &c.open.Links[i]; counts.Sent < math.MaxUint16 {
 			counts.Sent++
 			if receipted {
@@ -164,7 +277,10 @@ func (c *probeCounters) record(tap string) linkHistory {
 func (c *probeCounters) failingLinks() (n float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, tap := range c.taps {
+	if c.open == nil {
+		return 0
+	}
+	for _, tap := range c.open.taps {
 		if c.link(tap).failing {
 			n++
 		}
@@ -177,7 +293,7 @@ func (c *probeCounters) pending() (reports []*evidence.ProbeReport) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.unsaved {
-		version := *r
+		version := r.ProbeReport
 		version.Links = slices.Clone(r.Links)
 		reports = append(reports, &version)
 	}
@@ -188,7 +304,7 @@ func (c *probeCounters) pending() (reports []*evidence.ProbeReport) {
 func (c *probeCounters) saved(version *evidence.ProbeReport) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unsaved = slices.DeleteFunc(c.unsaved, func(r *evidence.ProbeReport) bool {
+	c.unsaved = slices.DeleteFunc(c.unsaved, func(r *report) bool {
 		return r.Epoch == version.Epoch && r.Version == version.Version
 	})
 }

@@ -57,7 +57,7 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 	for response, want := range map[string]string{
 		marker + "\r\n\r\n": "not valid HTTP",
 		"HTTP/1.1 503 " + marker + "\r\nConnection: close\r\n\r\n" + marker:       "status 503",
-		"HTTP/1.1 302 Found\r\nLocation: " + marker + "://x\r\n\r\n":              "not valid HTTP",
+		"HTTP/1.1 302 Found\r\nLocation: " + marker + "://x\r\n\r\n":              "status 302",
 		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + marker + "\r\n": "not valid HTTP",
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -66,7 +66,7 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 			io.WriteString(conn, response)
 			conn.Close()
 		}))
-		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, probeForm{}, a, []string{"nano"})).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
+		if got := sendWith(t, server.Client(), server.URL, pickTemplate(nil, probeForm{}, a, []string{"nano"})).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
 			t.Errorf("%q is logged as %q", response, got)
 		}
 		server.Close()

@@ -145,7 +145,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 				t.Fatal(err)
 			}
 			p := newProber(self, ledger.New(self), []probeTemplate{{Body: []byte(request)}})
-			p.client.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			p.sender.transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 				return net.Dial("tcp", link.Listener.Addr().String())
 			}}
 			live := quorum.Link{Tap: "tap-0", Lane: 1}

@@ -2,26 +2,104 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
-// This file reads the response to a probe (probe.go) as leniently as a client would, so that a bypass cannot hide behind an odd
-// field. It decodes into maps, because decoding into a struct would differ in two ways: that fails on a field of an unexpected
-// type, and it matches names without regard to case.
-
-// wholeAnswer reports whether a response is a model's whole answer, in either API dialect, streamed or not. It also returns the
-// last receipt in a stream's comments.
+// This file says what a probe (probe.go) found. Only a whole answer with no valid receipt accuses the operator, since an honest
+// tap can be killed after any byte. But no list of forms can cover all that some client would accept. So a response is harmless
+// only if it is known to be, and any other leaves the coverage claim in doubt.
 //
-// A stream counts only if it reached its proper end. A tap writes the receipt before that, but an honest tap that is killed
-// leaves a stream with output and no receipt.
-func wholeAnswer(response []byte) (whole bool, receipt string) {
-	if object := decodeObject(response); object != nil {
-		return hasOutput(object), ""
+// Responses are read as leniently as a client would, and into maps. Decoding into a struct would differ in two ways: that fails
+// on a field of an unexpected type, and it matches names without regard to case.
+
+// A sighting is what a probe found.
+type sighting string
+
+const (
+	receipted sighting = "receipt"  // a whole answer with a valid receipt, which is the tap's proof that it recorded the answer
+	rerouted  sighting = "rerouted" // the same from another tap, as after a failover; it says nothing about the link that was probed
+
+	// dark is no response, an error, or an answer that ended early with a valid receipt. During a gap, when the link's tap is
+	// not recording, dark probes are the evidence that the link really was down.
+	dark sighting = "dark"
+
+	unreceipted sighting = "bypass" // a whole answer with no valid receipt
+	odd         sighting = "odd"    // anything else that may be output, or lead a client to it
+
+	// broken is the start of an answer in the tap's form, and then a broken connection or a tap's error. A bypass may look
+	// like that, but so does a fault. It becomes interrupted if the replicas saw the tap stop.
+	broken      sighting = "broken"
+	interrupted sighting = "interrupted"
+)
+
+func (s sighting) mayBeUnrecorded() bool { return s == unreceipted || s == odd || s == broken }
+
+// examine classifies the result. If the response has a valid receipt from any tap, examine also
+// returns the receipt's release, which is the part that the tap signed.
+func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
+	if _, _, err := openaiclient.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
+		return dark, nil // the checker's own fault
 	}
-	var output, last, ended bool
+	output, ended, streamed := readLeniently(x.response)
+	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
+	switch {
+	case err == nil && !ended:
+		return dark, &receipt.Release
+	case err == nil && receipt.Release.Lane.Tap != tap:
+		return rerouted, &receipt.Release
+	case err == nil:
+		return receipted, &receipt.Release
+	case output && ended:
+		return unreceipted, nil
+	case x.garbled() || x.status/100 == 3:
+		return odd, nil
+	case !output && x.status >= 400: // No client takes that for an answer.
+		return dark, nil
+	case x.brokeOff():
+		return broken, nil
+	case len(x.response) == 0:
+		return dark, nil
+	}
+	return odd, nil
+}
+
+// brokeOff reports whether the response may be the start of what a tap writes, which a fault kept from reaching its receipt.
+func (x probeResult) brokeOff() bool {
+	if errors.Is(x.err, errNoRoom) {
+		return true
+	}
+	if x.status != 200 || len(x.response) == 0 {
+		return false
+	}
+	if x.receipt != "" { // It is not streamed.
+		return x.err != nil
+	}
+	end := bytes.LastIndex(x.response, []byte("\n\n"))
+	if end < 0 {
+		return x.err != nil && x.response[0] != '{'
+	}
+	answer, err := openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:end+2])
+	if err != nil || answer.Finish != wire.Open && answer.Receipt == "" { // A tap writes the last chunk and the receipt together.
+		return false
+	}
+	return x.err != nil || answer.ErrorCode != ""
+}
+
+// readLeniently reports whether a response has any of a model's output, and whether it reached its proper end, in either API
+// dialect, streamed or not. It also returns the last receipt in a stream's comments. A tap writes that before the end.
+func readLeniently(response []byte) (output, ended bool, receipt string) {
+	response = bytes.TrimPrefix(response, []byte("\ufeff"))
+	if object := decodeObject(response); object != nil {
+		return hasOutput(object), true, ""
+	}
+	var last bool
 	for line := range bytes.Lines(response) {
 		line = bytes.TrimSpace(line)
 		ended = ended || last && len(line) == 0 // an event ends with a blank line
@@ -36,7 +114,7 @@ func wholeAnswer(response []byte) (whole bool, receipt string) {
 		output = output || hasOutput(event)
 		last = string(bytes.TrimSpace(data)) == "[DONE]" || event["type"] == "response.completed" || event["type"] == "response.incomplete"
 	}
-	return output && ended, receipt
+	return output, ended, receipt
 }
 
 // decodeObject returns nil unless data is a JSON object.
@@ -48,11 +126,13 @@ func decodeObject(data []byte) (object map[string]any) {
 // hasOutput reports whether a response's body, or one event of a stream, holds any of a model's output.
 func hasOutput(object map[string]any) bool {
 	if choices, _ := object["choices"].([]any); len(choices) > 0 { // a chat completion, or a chunk of one
-		choice, _ := choices[0].(map[string]any)
-		return slices.ContainsFunc([]any{choice["message"], choice["delta"]}, func(v any) bool {
-			message, _ := v.(map[string]any)
-			calls, _ := message["tool_calls"].([]any)
-			return len(calls) > 0 || hasText(message, "content", "reasoning_content", "reasoning")
+		return slices.ContainsFunc(choices, func(v any) bool {
+			choice, _ := v.(map[string]any)
+			return slices.ContainsFunc([]any{choice["message"], choice["delta"]}, func(v any) bool {
+				message, _ := v.(map[string]any)
+				calls, _ := message["tool_calls"].([]any)
+				return len(calls) > 0 || hasText(message, "content", "reasoning_content", "reasoning")
+			})
 		})
 	}
 	if response, ok := object["response"].(map[string]any); ok { // an event that repeats the whole response

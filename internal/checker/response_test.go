@@ -53,7 +53,7 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 				return b.saltedReceipt(tap, salt, template.Body, text)
 			}
 			receipt.Store(&sign)
-			return send(t.Context(), http.DefaultClient, "http://"+listener.Addr().String(), template)
+			return sendWith(t, &http.Client{Transport: http.DefaultTransport}, "http://"+listener.Addr().String(), template)
 		}
 		for _, bad := range [][2]string{{}, {"tap-0", "hullo"}, {"tap-1", "hullo"}} {
 			if got, _ := ask(bad[0], bad[1]).examine(b.Accord, "tap-0"); got != unreceipted {
@@ -78,6 +78,10 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 			cut.response = whole.response[:n]
 			if got, _ := cut.examine(b.Accord, "tap-0"); got == unreceipted {
 				t.Fatalf("%+v: an honest answer accuses the operator when it is cut to %q", form, cut.response)
+			}
+			cut.err = io.ErrUnexpectedEOF
+			if got, _ := cut.examine(b.Accord, "tap-0"); got == unreceipted {
+				t.Fatalf("%+v: an honest answer accuses the operator when its connection breaks after %q", form, cut.response)
 			}
 		}
 	}

@@ -57,6 +57,9 @@ func readTemplates(name string) (all []probeTemplate, _ error) {
 	return all, nil
 }
 
+// probeTokens is the most tokens that a made-up probe asks for.
+const probeTokens = 16
+
 var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
 	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
 

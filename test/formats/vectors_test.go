@@ -217,6 +217,7 @@ func (e *epoch) observe() {
 	report := &evidence.ProbeReport{
 		Epoch: 1, Run: 7, Version: 120, Delivered: 55, Links: []evidence.LinkProbes{{Sent: 60, Receipted: 50}},
 		Failures: []evidence.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
+		Length:   time.Hour, Doubts: []evidence.LinkDoubt{{Tap: "tap-0", Odd: 1, Broken: 2, Quiet: 30 * time.Minute}},
 	}
 	e.sign(watch, "replica-0")
 	e.sign(report, "checker-0")

@@ -58,7 +58,7 @@ func (s State) keyFor(f wire.Fact) string {
 	case *wire.Cosignature:
 		return f.Key() + "/" + f.LogRoot.String()
 	case *evidence.Probe:
-		if f.Outcome != evidence.ProbeBypass && f.Outcome != evidence.ProbeUnproven {
+		if f.Outcome == evidence.ProbeDark {
 			return ""
 		}
 	case *evidence.Certificate:

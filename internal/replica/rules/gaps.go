@@ -95,7 +95,7 @@ func (s State) OpenGap(id wire.LaneID, heard time.Duration) kv.Txn {
 // isFinished reports whether a seal has closed a gap's lane, the tap is back or retired, and no better finding can come.
 func (s State) isFinished(id wire.LaneID) bool {
 	silent := s.isFound(laneTopic(evidence.TapSilent, id))
-	final := s.isConcealed(id) || s.isFound(laneTopic(evidence.TapReturned, id)) || silent && s.sawBypass(id)
+	final := s.isConcealed(id) || s.isFound(laneTopic(evidence.TapReturned, id)) || silent && s.sightings(id) > 0
 	if s.LaneClaim(successor(id)) == nil {
 		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(evidence.TapRetired, id)))
 	}

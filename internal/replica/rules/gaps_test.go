@@ -231,3 +231,24 @@ func TestOnlyTheOperatorsOwnBitsCountAgainstTheSchedulesBudget(t *testing.T) {
 		w.WantFindings(append([]evidence.Cause{evidence.TapSilent}, want...)...)
 	}
 }
+
+func TestOnlyAProbeFromTheGapItselfKeepsItUnexplained(t *testing.T) {
+	for _, outcome := range []evidence.ProbeOutcome{evidence.ProbeBypass, evidence.ProbeOdd} {
+		for _, again := range []bool{false, true} {
+			w := rulestest.New(t, 1)
+			id := w.Open("tap-0")
+			w.Probe(0, id, outcome)
+			w.Pass(10 * time.Second)
+			w.Kill(id)
+			w.Pass(6 * time.Second)
+			want := []evidence.Cause{evidence.TapSilent, evidence.TapReturned}
+			if again {
+				w.Probe(0, id, outcome)
+				want = want[:1]
+			}
+			w.Open("tap-0")
+			w.Pass(5 * time.Second)
+			w.WantFindings(want...)
+		}
+	}
+}

@@ -71,10 +71,12 @@ func (s State) isConcealed(id wire.LaneID) bool {
 	return s.HasExhibit(id, evidence.LaneForked, evidence.ReceiptMissing) || s.isFound(laneTopic(evidence.Bypassed, id))
 }
 
-// sawBypass reports whether any checker got output without a receipt while a lane was its tap's latest. That keeps the gap
-// after the lane unexplained, even though it proves nothing: the checker may be the one that lies.
-func (s State) sawBypass(id wire.LaneID) bool {
-	return probes(evidence.ProbeBypass).below(id).count(s)+probes(evidence.ProbeUnproven).below(id).count(s) > 0
+// sightings counts the saved probes that may have got output without a receipt while a lane was its tap's latest.
+func (s State) sightings(id wire.LaneID) (n int) {
+	for _, outcome := range []evidence.ProbeOutcome{evidence.ProbeBypass, evidence.ProbeUnproven, evidence.ProbeOdd} {
+		n += probes(outcome).below(id).count(s)
+	}
+	return n
 }
 
 // BypassExhibits returns an unsigned exhibit wherever two checkers got output from a link without a receipt, and no finding

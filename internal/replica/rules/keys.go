@@ -54,7 +54,7 @@ var (
 	notes = prefix[*evidence.Note]{"note/", statement[evidence.Note]()}
 )
 
-// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which each hold one probe that got output without a valid receipt.
+// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which each hold one probe that may have got output without a valid receipt.
 func probes(outcome evidence.ProbeOutcome) laneTable[*evidence.Probe] {
 	return byLane(outcome.String()+"/", statement[evidence.Probe]())
 }

@@ -76,7 +76,14 @@ type observedLane struct {
 	spent            bool          // that was all of the gap
 
 	dark map[string][]wire.Hash // for each checker, the nonces of its probes that got no output in the gap
+
+	sightings int           // as [State.sightings] counted them at the last look
+	sightedAt time.Duration // when the observer last learned of one
 }
+
+// sawBypass reports whether a probe may have got output without a receipt in the gap. That keeps the gap unexplained, even
+// though it proves nothing: the checker may be the one that lies. A probe from well before the gap says nothing about it.
+func (l *observedLane) sawBypass() bool { return l.sightings > 0 && l.sightedAt >= l.heardAt-probeWait }
 
 // away returns how much of the gap is the tap's own time.
 func (l *observedLane) away() time.Duration { return l.earlier + l.absence }
@@ -181,6 +188,9 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measureme
 		}
 	}
 	for id, l := range o.lanes {
+		if n := s.sightings(id); n > l.sightings {
+			l.sightings, l.sightedAt = n, o.now
+		}
 		o.timeGap(s, id, l)
 	}
 	o.followSeals(s)
@@ -268,7 +278,7 @@ func (o *Observer) measureGap(s State, id wire.LaneID, l *observedLane) {
 	switch {
 	case s.measured(returned, o.Name) != nil:
 	case !l.succeeded && s.Accord.RetiredBy(id.Tap, o.published+1):
-		if s.isFound(m.Topic) && !s.sawBypass(id) {
+		if s.isFound(m.Topic) && !l.sawBypass() {
 			m.Cause = evidence.TapRetired
 			o.measure(s, m, final)
 		}
@@ -276,7 +286,7 @@ func (o *Observer) measureGap(s State, id wire.LaneID, l *observedLane) {
 		if l.away() >= s.OpenPolicy().Silence.Duration {
 			o.measure(s, m, final)
 		}
-	case s.sawBypass(id) || s.probesFail(id.Tap):
+	case l.sawBypass() || s.probesFail(id.Tap):
 		if !s.isFound(returned) {
 			o.measure(s, m, final)
 		}
@@ -295,6 +305,9 @@ func (o *Observer) Probed(p *evidence.Probe) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	l := o.lanes[p.Lane]
+	if l != nil && p.Outcome != evidence.ProbeDark { // Only a checker's first is saved.
+		l.sightedAt = o.now
+	}
 	if p.Outcome != evidence.ProbeDark || l == nil || o.listenedAt-l.heardAt < silentAfter {
 		return
 	}

@@ -1,5 +1,7 @@
 package verify
 
+import "slices"
+
 // Watch checks a replica's watch, and returns the taps that it says were silent.
 func (a *Accord) Watch(data []byte) (silent []string, _ error) {
 	r := &reader{data: data}
@@ -21,7 +23,24 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	r.require(r.name() == "probe-report", "not a probe report")
 	body := r.at
 	epoch := r.u64()
+	var doubted []string
+	if epoch == 0 { // the second form
+		epoch = r.count()
+		length := r.u64()
+		r.each(func() {
+			doubted = append(doubted, r.name())
+			r.take(3 * 2) // the counts
+			r.require(r.u64() < 1<<63, "a duration is too long")
+		})
+		r.require(length < 1<<63 && (length > 0 || len(doubted) > 0), "the length is too long, or the report must have the first form")
+	}
 	r.require(epoch > 0, "the report has no epoch")
+	rest := a.at(epoch).taps
+	for _, tap := range doubted {
+		i := slices.Index(rest, tap)
+		r.require(i >= 0, "a doubt names no tap, or is out of order")
+		rest = rest[i+1:]
+	}
 	r.take(8 + 4 + 4) // the run, the version and the probes delivered
 	taps, links := a.at(epoch).taps, 0
 	r.each(func() {

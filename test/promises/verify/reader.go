@@ -80,3 +80,13 @@ func (r *reader) end() error {
 	r.require(r.at == len(r.data), "trailing bytes")
 	return r.err
 }
+
+// count reads a number as its length, and then its big-endian bytes.
+func (r *reader) count() (n uint64) {
+	digits := r.take(int(r.u8()))
+	r.require(len(digits) <= 8 && (len(digits) == 0 || digits[0] != 0), "a count is too long, or has a leading zero")
+	for _, digit := range digits {
+		n = n<<8 | uint64(digit)
+	}
+	return n
+}

@@ -1,0 +1,154 @@
+package checker
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
+)
+
+// This file sends one probe (probe.go), and keeps all that comes back, however late it comes and however it ends.
+
+const (
+	// probeTimeout is how long a probe may take to connect. One that then takes longer to be answered counts as failed, but
+	// it goes on waiting, as a customer would. Otherwise a bypass could hide by being slow.
+	probeTimeout = 10 * time.Second
+	// leastPatience is for how long OpenAI's libraries wait.
+	leastPatience = 10 * time.Minute
+
+	probeBytes = 16 << 20 // the most of a response that is read
+
+	// The probes under way may hold sendingBytes in all. Each is charged for its response, and probeCost for its connection.
+	sendingBytes = 256 << 20
+	probeCost    = 64 << 10
+)
+
+var errNoRoom = errors.New("too many probes are waiting for their answers")
+
+// A probeResult is a request to a link, and as much of a response as came.
+type probeResult struct {
+	request, response []byte
+	receipt           string // from the header
+	status            int    // of the response, or 0
+	begun             bool   // the link sent something
+	err               error  // why the response is missing or incomplete
+}
+
+// garbled reports whether the link sent something that Go does not take for HTTP. Other clients may.
+func (x probeResult) garbled() bool { return x.begun && x.status == 0 && networkError(x.err) == nil }
+
+// failure says why a probe got no receipt, in text that is safe to log.
+func (x probeResult) failure() string {
+	if x.err == nil {
+		return fmt.Sprintf("HTTP status %d, with no whole answer", x.status)
+	}
+	if err := networkError(x.err); err != nil {
+		return err.Error()
+	}
+	return "the response is not valid HTTP, or the request could not be sent"
+}
+
+// networkError returns the part of err that comes from the layers below HTTP, or nil. An error from parsing a response
+// can quote the response, and these do not.
+func networkError(err error) error {
+	if err, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return err
+	}
+	if err, ok := errors.AsType[*net.OpError](err); ok {
+		return err
+	}
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(header.RecordHeader[:]) == "HTTP/" {
+		return http.ErrSchemeMismatch
+	}
+	for _, known := range []error{context.DeadlineExceeded, context.Canceled, errNoRoom, io.EOF, io.ErrUnexpectedEOF} {
+		if errors.Is(err, known) {
+			return known
+		}
+	}
+	return nil
+}
+
+// A sender sends probes. It is safe for concurrent use.
+type sender struct {
+	// transport is used with no http.Client, so that no redirect is followed. The operator could otherwise have a checker
+	// send requests into the checker's own network.
+	transport http.RoundTripper
+	held      atomic.Int64 // of sendingBytes
+}
+
+// send posts a template's request to the link at the given URL. It waits for the answer for as long as patience, if there is room.
+func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration) (x probeResult) {
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var connected, begun atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:              func(httptrace.GotConnInfo) { connected.Store(true) },
+		GotFirstResponseByte: func() { begun.Store(true) },
+	})
+	slow := time.AfterFunc(probeTimeout, func() {
+		if !connected.Load() {
+			cancel(context.DeadlineExceeded)
+		} else if s.held.Load() > sendingBytes/2 { // The other half is for probes that are answered in time.
+			cancel(errNoRoom)
+		}
+	})
+	s.held.Add(probeCost)
+	defer func() {
+		slow.Stop()
+		s.held.Add(-probeCost - int64(len(x.response)))
+		x.begun = begun.Load()
+		if x.err != nil && ctx.Err() != nil {
+			x.err = context.Cause(ctx)
+		}
+	}()
+
+	x.request = d.Body
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+openaiclient.PathOf(d.Body), bytes.NewReader(d.Body))
+	if err != nil {
+		x.err = err
+		return x
+	}
+	r.Header.Set("Content-Type", "application/json")
+	for name, value := range d.Headers {
+		r.Header.Set(name, value)
+	}
+	response, err := s.transport.RoundTrip(r)
+	if err != nil {
+		x.err = err
+		return x
+	}
+	defer response.Body.Close()
+	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
+	x.response, x.err = s.read(io.LimitReader(response.Body, probeBytes))
+	return x
+}
+
+// read is like [io.ReadAll], but adds what it returns to s.held.
+func (s *sender) read(body io.Reader) (all []byte, _ error) {
+	for part := make([]byte, 16<<10); ; {
+		n, err := body.Read(part)
+		all = append(all, part[:n]...)
+		full := s.held.Add(int64(n)) > sendingBytes
+		switch {
+		case err == io.EOF:
+			return all, nil
+		case err != nil:
+			return all, err
+		case full:
+			return all, errNoRoom
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/openaiclient"
+)
+
+// rawServer answers every request with the given bytes, and hangs up.
+func rawServer(t *testing.T, response string) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		io.WriteString(conn, response)
+		conn.Close()
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestNoOutputWithoutAReceiptIsDarkHoweverItIsFramed(t *testing.T) {
+	const (
+		ok    = "HTTP/1.1 200 OK\r\n\r\n"                               // The body ends when the connection does.
+		reset = "HTTP/1.1 200 OK\r\nContent-Length: 1000000000\r\n\r\n" // The connection ends before the body does.
+		chunk = `data: {"choices":[{"delta":{"content":"hello"}}]}`
+	)
+	a := newBench(t).Accord
+	for _, form := range []probeForm{{stream: true}, {stream: true, responses: true}} {
+		template := pickTemplate(nil, form, a, []string{"nano"})
+		q, err := openai.Parse(openai.DialectOf(template.Body), template.Body, int(a.Policy.MaxTokens))
+		if err != nil {
+			t.Fatal(err)
+		}
+		encoder := func() openai.Encoder { return openai.DialectOf(template.Body).NewEncoder(q, wire.Salt{1}) }
+		begun := string(encoder().Part(nil, link.Piece{Text: []byte("hello")}))
+		finished := string(encoder().Part(nil, link.Piece{Text: []byte("hello"), Finish: wire.Length}))
+		e := encoder()
+		failed := string(e.Failure(e.Part(nil, link.Piece{Text: []byte("hello")}), openai.ErrUnavailable))
+
+		for name, c := range map[string]struct {
+			want     sighting
+			response string
+		}{
+			"a byte-order mark":              {unreceipted, ok + "\ufeff" + completion},
+			"the text in a second choice":    {unreceipted, ok + `{"choices":[{},{"message":{"content":"hello"}}]}`},
+			"a reset after the end":          {unreceipted, reset + chunk + "\n\ndata: [DONE]\n\n"},
+			"no end":                         {odd, ok + chunk + "\n\n"},
+			"no end, in the tap's form":      {odd, ok + begun},
+			"a reset after the last chunk":   {odd, reset + finished},
+			"a reset in another form":        {odd, reset + chunk + "\n\n"},
+			"lines that end in CR":           {odd, ok + chunk + "\r\rdata: [DONE]\r\r"},
+			"an unknown compression":         {odd, "HTTP/1.1 200 OK\r\nContent-Encoding: br\r\n\r\n\x8b\x02\x80hello\x03"},
+			"more comments than are read":    {odd, ok + strings.Repeat(": "+strings.Repeat("x", 1<<20)+"\n\n", probeBytes>>20) + chunk},
+			"HTTP that only others accept":   {odd, "HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\n\r\n" + completion},
+			"a redirect":                     {odd, "HTTP/1.1 307 Moved\r\nLocation: /elsewhere\r\n\r\n"},
+			"output under an error's status": {odd, "HTTP/1.1 503 No\r\n\r\n" + chunk + "\n\n"},
+			"a tap that is killed":           {broken, reset + begun},
+			"a tap that gives up":            {broken, ok + failed},
+			"a tap that is killed earlier":   {dark, reset},
+		} {
+			server := rawServer(t, c.response)
+			if got, _ := sendWith(t, server.Client(), server.URL, template).examine(a, "tap-0"); got != c.want {
+				t.Errorf("%s: %s counts as %q, want %q", openaiclient.PathOf(template.Body), name, got, c.want)
+			}
+		}
+	}
+}
+
+func TestAProbeFollowsNoRedirect(t *testing.T) {
+	var reached atomic.Bool
+	private := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
+	defer private.Close()
+	for _, status := range []string{"302", "307"} {
+		server := rawServer(t, "HTTP/1.1 "+status+" Moved\r\nLocation: "+private.URL+"\r\n\r\n")
+		sendWith(t, server.Client(), server.URL, pickTemplate(nil, probeForm{}, newBench(t).Accord, []string{"nano"}))
+	}
+	if reached.Load() {
+		t.Error("the link had the checker send a request to another host")
+	}
+}
+
+func TestAReportHasTheLongestWaitForAReceiptOutsideGaps(t *testing.T) {
+	a := newBench(t).Accord
+	most := evidence.MostUnprobed(&a.Policy)
+	for name, c := range map[string]struct {
+		step time.Duration
+		gap  bool
+		want bool
+	}{
+		"no receipts come": {time.Second, false, true},
+		"the tap is down":  {time.Second, true, false},
+		"it is paused":     {2 * most, true, true},
+	} {
+		counters, began := newProbeCounters(), time.Now()
+		counters.enter(a, 1, began)
+		for d := time.Duration(0); d <= 2*most; d += c.step {
+			counters.pass([]quorum.Link{{Tap: "tap-0", Lane: 1, Gap: c.gap}}, began.Add(d))
+		}
+		counters.count("tap-0", probeForm{}, true, time.Second, began.Add(2*most))
+		if r := counters.pending()[0]; r.Doubt("tap-0").Quiet > most != c.want || r.Length != 2*most {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package coverage
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+const (
+	bareAnswer = `{"choices":[{"message":{"content":"hello"}}]}`
+	bareChunk  = `data: {"choices":[{"delta":{"content":"hello"}}]}` + "\n\n"
+)
+
+// serveAround kills tap-0, and has a handler answer at its address for some time. Requests that have come by then are still answered.
+func serveAround(t *testing.T, c *bubble.Cluster, length time.Duration, respond http.HandlerFunc) {
+	c.Kill("tap-0")
+	listener, err := c.Machine("bypass").Listen(strings.TrimPrefix(c.Node("tap-0").Public, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		respond(w, r)
+	})}
+	t.Cleanup(func() { server.Close() })
+	go server.Serve(listener)
+	time.Sleep(length)
+	listener.Close()
+	c.Restart("tap-0")
+}
+
+func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
+	var probes atomic.Int64
+	for name, c := range map[string]struct {
+		want    standing.ClaimState
+		outage  bool // the gap may be called one, since nothing had been seen when it ended
+		respond http.HandlerFunc
+	}{
+		"streams with no end": {standing.Unconfirmed, false, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, bareChunk) }},
+		"a reset after the first bytes": {standing.Unconfirmed, false, func(w http.ResponseWriter, _ *http.Request) {
+			io.WriteString(w, "data: hello")
+			http.NewResponseController(w).Flush()
+			time.Sleep(100 * time.Millisecond)
+			panic(http.ErrAbortHandler)
+		}},
+		"slow answers": {standing.Violated, true, func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(14 * time.Second)
+			io.WriteString(w, bareAnswer)
+		}},
+		"one slow answer": {standing.Unconfirmed, true, func(w http.ResponseWriter, _ *http.Request) {
+			if probes.Add(1) == 1 {
+				time.Sleep(14 * time.Second)
+				io.WriteString(w, bareAnswer)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				cluster := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=5", "--policy=probe=500ms")
+				waitCoverage(t, cluster, standing.Holds, "")
+				serveAround(t, cluster, 6*time.Second, c.respond)
+				time.Sleep(16 * time.Second)
+				if got := cluster.Standing().Claims.Coverage; got.State != c.want || c.want == standing.Unconfirmed && !strings.Contains(got.Because, "the word of checker-") {
+					t.Errorf("coverage is %s: %s", got.State, got.Because)
+				}
+				if !c.outage && slices.ContainsFunc(cluster.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.TapReturned }) {
+					t.Error("the gap is called an outage")
+				}
+			})
+		})
+	}
+}
+
+// Probes come fast and are answered slowly, so that every crash breaks some.
+func TestAnswersThatATapsCrashesBreakRaiseNoDoubt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=5", "--pace=4", "--policy=probe=200ms")
+		for range 4 {
+			time.Sleep(8 * time.Second)
+			c.Restart("tap-0")
+		}
+		time.Sleep(8 * time.Second)
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
+		}
+		if c.Metric("checker-0", `checker_probes_total{found="broken"}`) == 0 {
+			t.Error("no answer was broken")
+		}
+	})
+}
