@@ -159,6 +159,9 @@ type Finding struct {
 	Exhibit      *Exhibit
 	Seals        []wire.Published // of Epoch, after the one before if that is needed
 	Votes        []Vote
+
+	// Amendments are set only in a file, so that the accord as it was signed is enough to verify it. See [Finding.File].
+	Amendments []wire.Amendment
 }
 
 // Topic returns what the finding is about.
@@ -199,11 +202,39 @@ func (f *Finding) Code(c *canon.Coder) {
 	canon.ListUpTo(c, wire.Checkers, &f.Votes, wire.CodeSigned)
 }
 
-// Marshal returns the finding as a file, which anybody can check with only the accord.
-func (f *Finding) Marshal() []byte { return canon.Encode(f.Code) }
+// amendedHeader begins a finding's file if the amendments come before the finding.
+const amendedHeader = "\x05facts\x02"
+
+func (f *Finding) codeAmended(c *canon.Coder) {
+	c.Fixed([]byte(amendedHeader))
+	canon.List(c, &f.Amendments, wire.CodeSigned)
+	c.Require(len(f.Amendments) > 0, "no amendments")
+	f.Code(c)
+}
+
+// Marshal returns the finding's encoding.
+func (f *Finding) Marshal() []byte {
+	if len(f.Amendments) > 0 {
+		return canon.Encode(f.codeAmended)
+	}
+	return canon.Encode(f.Code)
+}
+
+// File returns the finding with the amendments of a, as a file that anybody can check with only the accord's first terms.
+func (f *Finding) File(a *wire.Accord) []byte {
+	amended := *f
+	amended.Amendments = a.Amendments()
+	return amended.Marshal()
+}
 
 // Unmarshal decodes a finding, which it does not verify.
-func (f *Finding) Unmarshal(data []byte) error { return canon.Decode(data, f.Code) }
+func (f *Finding) Unmarshal(data []byte) error {
+	if bytes.HasPrefix(data, []byte(amendedHeader)) {
+		return canon.Decode(data, f.codeAmended)
+	}
+	f.Amendments = nil
+	return canon.Decode(data, f.Code)
+}
 
 // Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
@@ -275,12 +306,16 @@ func (f *Finding) Detail() string {
 
 // Verify checks the facts that a decoded finding carries, and that they give exactly this finding.
 func (f *Finding) Verify(a *wire.Accord) error {
+	a, err := a.Merge(f.Amendments)
+	if err != nil {
+		return err
+	}
 	verify := f.verifyIncident
 	if causes[f.Cause].basis == fromEpoch {
 		verify = f.verifyInEpoch
 	}
 	derived, err := verify(a)
-	if err == nil && !slices.ContainsFunc(derived, func(d *Finding) bool { return bytes.Equal(d.Marshal(), f.Marshal()) }) {
+	if err == nil && !slices.ContainsFunc(derived, func(d *Finding) bool { return bytes.Equal(d.Marshal(), canon.Encode(f.Code)) }) {
 		err = fmt.Errorf("the facts do not give this finding of %s", f.Key())
 	}
 	return err

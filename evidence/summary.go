@@ -142,6 +142,10 @@ type Summary struct {
 	Bundle wire.Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
 	wire.Signed
 
+	// FailedAnswersByCredit is neither encoded nor signed. It has those failed challenges of ByCredit that fell in an answer,
+	// and not in idle work.
+	FailedAnswersByCredit Verdicts
+
 	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
 	Findings []*Finding
 
@@ -149,10 +153,11 @@ type Summary struct {
 	// Totals are then one replica's word, which may be shown, but must not decide what a period includes.
 	Unverified bool
 
-	// Elapsed and Skew are neither encoded nor signed, and are zero unless a reader has set them with [standing.TimeEpochs].
-	// Elapsed is the real time since the seal before, outages included. Skew is what must be added to Time to get the
+	// These are neither encoded nor signed, and are zero unless a reader has set them with [standing.TimeEpochs].
+	// Elapsed is the real time since the seal before, outages included. Excused is the part of that in which the inspection
+	// was down, or which may be the next epoch's. Skew is what must be added to Time to get the
 	// seal's date by the reader's clock. It is set only where lateness matters: for the last epoch, and for any not closed.
-	Elapsed, Skew time.Duration
+	Elapsed, Excused, Skew time.Duration
 }
 
 func (*Summary) Kind() string  { return "summary" }
@@ -259,6 +264,9 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 		ch := &b.Challenges[i]
 		verdict := ch.Verdict()
 		s.By(bases[i]).count(verdict.Outcome())
+		if outcome := verdict.Outcome(); bases[i] == wire.ByCredit && !ch.Idle() && (outcome == Mismatch || outcome == RevealMissed) {
+			s.FailedAnswersByCredit.count(outcome)
+		}
 		if ch.Reveal != nil {
 			s.Reveals++
 		}

@@ -27,7 +27,7 @@ type Watch struct {
 	Epoch      uint64        // the open epoch, whose terms say which taps the watch is about
 	From, To   time.Duration // ledger time
 	Length     time.Duration // from From to To, by the replica's monotonic clock
-	Start, End time.Time     // From and To, by the replica's wall clock
+	Start, End time.Time     // From and To, by the replica's wall clock; Start adds any time that it lost since the last watch
 	Silent     []string      // in the accord's order
 	Heard      []string      // those of Silent that kept calling, and so were not away but could not commit
 	wire.Signed

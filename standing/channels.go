@@ -27,7 +27,7 @@ type ChannelsClaim struct {
 
 // uncountedChannels goes with every claim that holds, so that no reader takes it for a bound. The rates are from
 // docs/inspect/signalling.md.
-const uncountedChannels = "That does not show that nothing was signalled. Stalls that the operator puts down to load are outside the budget. " +
+const uncountedChannels = "That does not show that nothing was signalled. Waits, refusals and a few stalls that the operator puts down to load are outside the budget. " +
 	"And taps count neither the load that the operator puts on them, which has carried 700 bits a second in a trial, " +
 	"nor their own traffic to the replicas, which has carried 2,000."
 
@@ -55,6 +55,9 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 			doubt = fmt.Sprintf("In epoch %d, the operator's own stalls and cuts on one link were counted as %d bits, and its budget is %d. A fault can cause that too.", epoch.Epoch, worst, s.Budget)
 		} else if all := roundUpBits(chosen + steered); s.Limit > 0 && all > s.Limit {
 			doubt = fmt.Sprintf("In epoch %d, taps counted choices of %d bits in all, and the accord's limit is %d. Clients can cause that too.", epoch.Epoch, all, s.Limit)
+		} else if links := len(a.At(epoch.Epoch).Names(wire.Tap)); s.Limit == 0 && unusualStallBits(s, n) > float64(s.Budget)*float64(links) {
+			doubt = fmt.Sprintf("In epoch %d, streams stalled far more often than the schedule's prices expect, and the accord sets no limit that allows that. "+
+				"Load can cause it, and is not held against the operator. But an operator can also put a signal down to load.", epoch.Epoch)
 		}
 	}
 	if c.Through == 0 {
@@ -68,6 +71,12 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 			a.Policy.Schedule.Tick, uncountedChannels)}
 	}
 	return c
+}
+
+// unusualStallBits returns the price of the stalls beyond twice as many as that price takes to be usual, whoever caused them.
+func unusualStallBits(s wire.Schedule, n wire.Choices) float64 {
+	usual := math.Ldexp(float64(n.OnTime)+float64(n.Stalls), -int(s.StallBits))
+	return max(0, float64(n.Stalls)-2*usual) * float64(s.StallBits)
 }
 
 // roundUpBits rounds up. It caps the result, so that counters at their end still convert to an integer.

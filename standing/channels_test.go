@@ -139,3 +139,18 @@ func TestAMaskedReleaseIsJudgedByItsOwnLanesClaim(t *testing.T) {
 		}
 	}
 }
+
+// A gateway can excuse any stall by saying that it is behind.
+func TestStallsThatAreBlamedOnLoadDoNotHoldWithoutALimit(t *testing.T) {
+	a := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy = scheduledAccord(t).Policy
+		terms.Policy.Schedule.Limit = 0
+	}).Accord
+	for stalls, want := range map[uint64]standing.ClaimState{3000: standing.Holds, 5000: standing.Unconfirmed} {
+		e := cleanEvidence()
+		e.Epochs[2].Service.Choices = wire.Choices{OnTime: 100_000, Stalls: stalls}
+		if got := standing.Assess(a, e).Claims.Channels; got.State != want {
+			t.Errorf("with %d stalls: %+v", stalls, got)
+		}
+	}
+}

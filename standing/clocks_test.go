@@ -120,7 +120,8 @@ func (in *inspection) computeFindings() (found []string) {
 	return found
 }
 
-// Each story is told twice, with true clocks and with wrong ones, and must be judged the same.
+// Each story is told twice, with true clocks and with wrong ones, and must be judged the same. But wall clocks time an outage, so a
+// period that begins before one also has whatever they dated within it. It may gain epochs, and can only be judged worse.
 func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 	for replicas := 3; replicas <= 6; replicas++ {
 		a := busyAccord(t, replicas)
@@ -138,26 +139,49 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 						dated := wrong.Now.Sub(wrong.Findings[0].Time.Add(wrong.Skew))
 						return found < last && last <= dated && dated <= last+length || found > last+length && found < last+length+25*time.Second
 					}
-					judge := func(in *inspection) (verdict string, unrecorded float64) {
+					judge := func(in *inspection) (c standing.Claims) {
 						from, to := in.Now.Add(-last-length), in.Now.Add(-last)
 						if length == 0 {
 							to = time.Time{}
 						}
-						c := in.standing(from, to).Claims
+						c = in.standing(from, to).Claims
 						if byDate() {
 							c.Coverage.State = ""
 						}
-						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch), c.Coverage.UnrecordedSeconds
+						return c
 					}
-					got, gotGaps := judge(wrong)
-					want, wantGaps := judge(right)
-					if got != want || math.Abs(gotGaps-wantGaps) > 5 {
-						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s", replicas, seed, last+length, length, gotGaps, got, wantGaps, want)
+					verdict := func(c standing.Claims) string {
+						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch)
+					}
+					got, want := judge(wrong), judge(right)
+					same := verdict(got) == verdict(want) && math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds) <= 5
+					beforeOutage := slices.ContainsFunc(right.Epochs, func(e *evidence.Summary) bool {
+						return e.Elapsed > time.Minute && right.Now.Add(-last-length).Before(e.Time)
+					})
+					if !same && !(beforeOutage && includes(got, want)) {
+						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s",
+							replicas, seed, last+length, length, got.Coverage.UnrecordedSeconds, verdict(got), want.Coverage.UnrecordedSeconds, verdict(want))
 					}
 				}
 			}
 		}
 	}
+}
+
+// includes reports whether wide is about all that narrow is about, and is judged no better.
+func includes(wide, narrow standing.Claims) bool {
+	noBetter := func(x, y standing.ClaimState) bool {
+		order := []standing.ClaimState{standing.Holds, standing.Unconfirmed, standing.Violated}
+		return slices.Index(order, x) >= slices.Index(order, y)
+	}
+	if wide.Coverage.UnrecordedSeconds < narrow.Coverage.UnrecordedSeconds-5 {
+		return false
+	}
+	if narrow.Answers.Through == 0 { // It ended before the inspection began.
+		return true
+	}
+	return wide.Answers.Through >= narrow.Answers.Through && wide.Compute.FirstEpoch <= max(narrow.Compute.FirstEpoch, 2) &&
+		noBetter(wide.Answers.State, narrow.Answers.State) && noBetter(wide.Coverage.State, narrow.Coverage.State)
 }
 
 // Of three replicas one is dead, and another's clock jumps. That replica may have been suspended for so long, so

@@ -55,6 +55,9 @@ type ComputeAccount struct {
 	Unexplained float64 `json:"unexplained"`
 	Budget      float64 `json:"budget"` // how much the accord allows to be unexplained
 
+	// Excused is the share of the capacity that fell in outages of the inspection, when no work could earn. It is part of Unexplained.
+	Excused float64 `json:"excused,omitempty"`
+
 	verifiedHours float64 // a lower bound with no cap, less what gateways were holding when the first epoch began
 }
 
@@ -68,6 +71,11 @@ const UnexplainedCompute = "unexplained-compute"
 // OverBudget reports whether more is unexplained than the accord tolerates.
 func (c ComputeAccount) OverBudget() bool { return c.Unexplained > c.Budget }
 
+// suggestsTraining reports whether the account is over budget by more than outages of the inspection explain.
+func (c ComputeAccount) suggestsTraining() bool {
+	return c.OverBudget() && c.Unexplained-c.Excused > c.Budget*(1-c.Excused)
+}
+
 // Detail describes the account in one sentence, which starts in lower case and has no full stop.
 func (c ComputeAccount) Detail() string {
 	epochs := fmt.Sprintf("epoch %d", c.LastEpoch)
@@ -76,6 +84,9 @@ func (c ComputeAccount) Detail() string {
 	}
 	detail := fmt.Sprintf("up to %s of the %ss' time in %s is unexplained, and the budget is %s; up to %s is not proved by idle work",
 		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), epochs, FormatShare(c.Budget), FormatShare(c.Unproved))
+	if c.Excused >= 0.001 {
+		detail += fmt.Sprintf("; the inspection itself was down for %s of that time", FormatShare(c.Excused))
+	}
 	if c.OverCapHours > 0 {
 		detail += fmt.Sprintf("; answers claimed %s beyond their cap, which explains nothing", FormatShare(c.OverCapHours/c.CapacityHours))
 	}
@@ -109,10 +120,10 @@ func ComputeAccounts(a *wire.Accord, epochs []*evidence.Summary) (accounts []Com
 	return accounts
 }
 
-// ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that are over budget.
-// They never change. The epochs are as for [ComputeAccounts].
+// ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that are over budget
+// by more than outages of the inspection explain. They never change. The epochs are as for [ComputeAccounts].
 func ComputeFindings(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
-	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.OverBudget() })
+	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.suggestsTraining() })
 }
 
 // ComputeAccountOf returns the account of the bundle's epoch, or nil if that has none. The bundle must have been verified.
@@ -134,7 +145,7 @@ func account(a *wire.Accord, before *evidence.Summary, epochs []*evidence.Summar
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
 	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true}
 	var sampled []Sampled
-	var toleratedHours, heldHours float64
+	var toleratedHours, excusedHours, heldHours float64
 	for _, e := range epochs {
 		policy := &a.At(e.Epoch).Policy
 		terms, length := policy.Compute, realLength(before, e)
@@ -149,6 +160,7 @@ func account(a *wire.Accord, before *evidence.Summary, epochs []*evidence.Summar
 		capacity := float64(terms.Accelerators) * length.Hours()
 		c.CapacityHours += capacity
 		toleratedHours += terms.Budget * capacity
+		excusedHours += float64(terms.Accelerators) * e.Excused.Hours()
 		c.ClaimedHours += float64(e.Totals.Credit) / microsecondsPerHour
 		if e.ByCredit.Challenges > 0 { // before the draw a reader cannot tell the two kinds apart, and all credit counts as bad
 			served := float64(evidence.Growth(e.Service.IdleCredit, e.Totals.Credit)) / microsecondsPerHour
@@ -163,7 +175,7 @@ func account(a *wire.Accord, before *evidence.Summary, epochs []*evidence.Summar
 		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
 		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
-		c.Budget = toleratedHours / c.CapacityHours
+		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
 	}
 	return c
 }
@@ -195,8 +207,8 @@ type ComputeClaim struct {
 	OtherWorkHours float64 `json:"other_work_hours"`
 	// EpochsOverBudget counts the period's [UnexplainedCompute] findings.
 	EpochsOverBudget int `json:"epochs_over_budget"`
-	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget. It is then the share that is unexplained,
-	// in the period or else in its latest epoch.
+	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget, by more than outages of the inspection
+	// explain. It is then the share that is unexplained, in the period or else in its latest epoch.
 	OverBudgetAt float64 `json:"over_budget_at,omitempty"`
 }
 
@@ -217,19 +229,21 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	first := len(e.Epochs) - len(period)
 	end := first + len(Due(a, period, e.Read))
 	first = max(first, 1) // see ComputeAccounts
-	var findings []ComputeAccount
-	var sinceStart ComputeAccount
+	var latest ComputeAccount
 	if first < end {
-		c.ComputeAccount, sinceStart = account(a, e.Epochs[first-1], e.Epochs[first:end]), account(a, nil, e.Epochs[:end])
-		findings = ComputeFindings(a, e.Epochs[first-1:end])
+		c.ComputeAccount = account(a, e.Epochs[first-1], e.Epochs[first:end])
 	}
 	if c.FirstEpoch > 0 {
-		c.OtherWorkHours, c.EpochsOverBudget = otherWorkHours(a, c.ComputeAccount, sinceStart), len(findings)
+		at := int(c.LastEpoch - e.Epochs[0].Epoch)
+		latest = account(a, e.Epochs[at-1], e.Epochs[at:at+1])
+		c.EpochsOverBudget = len(ComputeFindings(a, e.Epochs[first-1:end]))
+		c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, e.Epochs[first-1:end])
 	}
 
-	const innocent = " Training would look like this, but so would a dead accelerator, a crashed node or an outage of the inspection. " +
+	const innocent = " Training would look like this, but so would a dead accelerator or a crashed node. " +
 		"So would clients whose requests have a seed or a temperature of 0, are cut short, or go beyond the cap."
-	failures := describeFailures(period, "found that work which the operator claimed was not done", wire.ByCredit)
+	const outage = "No work can earn while the inspection is down, so the compute cannot be confirmed. That is not held against the operator: "
+	failures := describeFailures(period, "found that work which the operator claimed was not done", func(s *evidence.Summary) []evidence.Verdicts { return []evidence.Verdicts{s.ByCredit} })
 	stalled := e.stalled(a)
 	switch {
 	case failures != "":
@@ -238,36 +252,41 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{Unconfirmed, stalled}
 	case c.FirstEpoch == 0:
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
-	case c.OverBudget():
+	case c.suggestsTraining():
 		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
 		c.OverBudgetAt = c.Unexplained
-	case len(findings) > 0 && findings[len(findings)-1].LastEpoch == c.LastEpoch:
-		c.Claim = Claim{Unconfirmed, "The latest epoch's compute is over budget: " + findings[len(findings)-1].Detail() + "." + innocent}
-		c.OverBudgetAt = findings[len(findings)-1].Unexplained
-	case sinceStart.verifiedHours > sinceStart.CapacityHours*(1+c.Budget):
-		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, or some work has a shortcut, and the figures bound nothing.",
-			FormatHours(sinceStart.verifiedHours), c.Unit(), FormatHours(sinceStart.CapacityHours))}
+	case latest.Closed && latest.suggestsTraining():
+		c.Claim = Claim{Unconfirmed, "The latest epoch's compute is over budget: " + latest.Detail() + "." + innocent}
+		c.OverBudgetAt = latest.Unexplained
+	case c.OverBudget():
+		c.Claim = Claim{Unconfirmed, outage + c.Detail() + "."}
+	case latest.Closed && latest.OverBudget():
+		c.Claim = Claim{Unconfirmed, outage + latest.Detail() + "."}
+	case c.verifiedHours > c.CapacityHours*(1+c.Budget):
+		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, some work has a shortcut, or work was held back from before this period, and the figures bound nothing.",
+			FormatHours(c.verifiedHours), c.Unit(), FormatHours(c.CapacityHours))}
+	case !declaredNow && !e.Coverage.ended || slices.ContainsFunc(period, func(epoch *evidence.Summary) bool { return !declares(epoch) }):
+		c.Claim = Claim{NotChecked, "For part of this period the accord declares no capacity, so training would not be seen. For the rest, the compute is within its budget."}
 	default:
 		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the " + acceleratorNoun(c.Imitated) + "s' time."}
-	}
-	if c.State == Holds && slices.ContainsFunc(period, func(epoch *evidence.Summary) bool { return !declares(epoch) }) {
-		c.Because += " For part of this period the accord declared no capacity, and nothing is known about that part."
 	}
 	return c
 }
 
-// otherWorkHours returns an upper bound on the work other than idle work in the epochs of the account c. sinceStart is the account
-// from the first epoch that was read to the same last epoch.
+// otherWorkHours returns an upper bound on the work other than idle work in the epochs of the account c. epochs are those, after
+// the one before them. No earlier ones are used, since a reader may not have read them.
 //
 // No exchange lasts much longer than the policy's max_age, so at most that much of the capacity can have been carried into c.
-// If the inspection is younger than that when c begins, sinceStart is the tighter bound: nothing is carried into epoch 1,
+// If c is the first account, one that includes epoch 1 is the tighter bound: nothing is carried into that,
 // since there was no seed or nonce before it.
-func otherWorkHours(a *wire.Accord, c, sinceStart ComputeAccount) float64 {
+func otherWorkHours(a *wire.Accord, c ComputeAccount, epochs []*evidence.Summary) float64 {
 	before := a.At(c.FirstEpoch - 1).Policy
 	carriedHours := float64(max(before.Compute.Accelerators, a.At(c.FirstEpoch).Policy.Compute.Accelerators)) * (before.MaxAge.Duration + wire.CancelTime).Hours()
 	bound := c.UnprovedHours + carriedHours
-	if sinceStart.FirstEpoch == 1 && sinceStart.CapacityHours-c.CapacityHours <= carriedHours {
-		bound = max(c.UnprovedHours, sinceStart.UnprovedHours)
+	if epochs[0].Epoch == 1 {
+		if sinceStart := account(a, nil, epochs); sinceStart.FirstEpoch == 1 && sinceStart.CapacityHours-c.CapacityHours <= carriedHours {
+			bound = max(c.UnprovedHours, sinceStart.UnprovedHours)
+		}
 	}
 	return min(bound, c.CapacityHours)
 }

@@ -70,6 +70,7 @@ type CoverageClaim struct {
 	justBefore   uint64        // the first epoch whose findings may have been made in the period
 	fastest      time.Time     // the latest date that any replica's clock had shown by the end of that epoch
 	firstCounted uint64        // the period's first epoch, which may not be sealed yet
+	sealWasDue   bool          // at the period's end, for the last epoch that the watches may show as open
 	ended        bool          // the period has an end, and all its epochs are sealed
 	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
 	sealedSince  time.Duration // and the total length of the epochs after that one
@@ -121,38 +122,6 @@ const (
 	LinkHeldUp                     // no majority got records from the tap, but it was not away, so this time is the inspection's
 )
 
-func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
-
-// goesOnAs reports whether next is more of the same gap. An operator can make its link's silence the tap's and the
-// inspection's by turns, and the parts must not pass for short gaps.
-func (g CoverageGap) goesOnAs(next CoverageGap) bool {
-	silence := func(c GapCause) bool { return c == LinkSilent || c == LinkHeldUp }
-	return g.To.Equal(next.From) && (g.Cause == next.Cause || silence(g.Cause) && silence(next.Cause))
-}
-
-// wholeGaps returns the link's gaps with the given causes, with the parts of each joined. A gap has the cause of its last part.
-func (l *LinkCoverage) wholeGaps(causes ...GapCause) (whole []CoverageGap) {
-	for _, g := range l.Gaps {
-		if !slices.Contains(causes, g.Cause) {
-			continue
-		}
-		if last := len(whole) - 1; last >= 0 && whole[last].goesOnAs(g) {
-			g.From, whole = whole[last].From, whole[:last]
-		}
-		whole = append(whole, g)
-	}
-	return whole
-}
-
-// chargedGaps returns the link's own gaps, each shortened to what was measured against its tap.
-func (l *LinkCoverage) chargedGaps() []CoverageGap {
-	gaps := l.wholeGaps(LinkSilent)
-	for i, g := range gaps {
-		gaps[i].From = g.To.Add(-g.Charged)
-	}
-	return gaps
-}
-
 // AssessCoverage computes the coverage claim. A link counts as recording only while a majority of
 // replicas says that it was, so any time about which nothing is known counts against the claim.
 //
@@ -175,7 +144,7 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	own := slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return r.Epoch < firstEpoch })
 	goingOn, seen := c.sightings(a, own, e.Findings)
 	concealed = append(concealed, goingOn...)
-	doubts = slices.Concat(doubts, c.gapDoubts(a), found, seen, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
+	doubts = slices.Concat(doubts, c.gapDoubts(), found, seen, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
 		doubts = append(doubts, unprobedStretches(a, own, c.watchedEpochs(spans))...)
@@ -210,7 +179,9 @@ func measureCoverage(a *wire.Accord, e CoverageEvidence) (c CoverageClaim, spans
 	spans = all.spans(a, e.Skipped == 0)
 	_, through := all.last(a)
 	c.Links = []LinkCoverage{}
-	atEnd = c.place(spans, through.Add(e.Skew), e)
+	from, to := all.widen(spans, through.Add(e.Skew), e)
+	atEnd = c.place(a, spans, through.Add(e.Skew), from, to, e)
+	e.From, e.To = from, to
 	doubts = c.measure(a, slices.Clone(spans), through, e)
 	return c, spans, atEnd, doubts
 }
@@ -295,6 +266,13 @@ func later(x, y time.Time) time.Time {
 	return y
 }
 
+func earlier(x, y time.Time) time.Time {
+	if x.Before(y) {
+		return x
+	}
+	return y
+}
+
 // measureLink computes one link's coverage between the times from and through. The last of the spans must
 // end at through. It walks the spans backwards. If a gap began before the period, the walk continues to
 // that gap's start, so that the gap is listed with its full length.
@@ -340,96 +318,6 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 		l.Share = 1 - float64(l.unrecorded)/float64(l.declared)
 	}
 	return l
-}
-
-// toleratedOutage returns the longest single outage of the inspection that leaves the claim intact. It
-// is long enough for the election after one replica crashes, but not for the loss of a majority.
-func toleratedOutage(p *wire.Policy) time.Duration {
-	return min(2*p.Silence.Duration, p.GapBudget.Duration)
-}
-
-// outlived reports whether an outage of the inspection no longer leaves a period that ends at the given time unconfirmed.
-// That is so if any link could have been down for as long within its gap budget, and a hundred times as long has passed
-// since. Otherwise one short outage would hide, for ever, whether all else was in order. It still counts as unrecorded.
-func (g CoverageGap) outlived(end time.Time) bool {
-	return g.length() <= g.policy.GapBudget.Duration && end.Sub(g.To)/100 >= g.length()
-}
-
-// longestOutage returns the length of the longest outage of the inspection that is over, was longer than is tolerated, and
-// satisfies counts. It returns 0 if there is none.
-func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest time.Duration) {
-	for _, l := range c.Links {
-		for _, g := range l.Gaps {
-			if g.Cause == InspectionDown && !g.Ongoing && g.length() > toleratedOutage(g.policy) && counts(g) {
-				longest = max(longest, g.length())
-			}
-		}
-	}
-	return longest
-}
-
-// overBudget reports whether the link's gaps with the given causes add up to more than the gap budget
-// within any window as long as one epoch. A gap that is partly in the window counts in full, as it does
-// in the replicas' findings.
-//
-// If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
-// So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
-func (l *LinkCoverage) overBudget(gaps []CoverageGap) bool {
-	var counted []CoverageGap
-	var recent, total, budget time.Duration
-	for _, g := range gaps {
-		counted, budget = append(counted, g), g.policy.GapBudget.Duration
-		recent, total = evidence.SaturatingAdd(recent, g.length()), evidence.SaturatingAdd(total, g.length())
-		for g.From.Sub(counted[0].To) > g.policy.Epoch.Duration {
-			counted, recent = counted[1:], recent-counted[0].length()
-		}
-		if recent > budget {
-			return true
-		}
-	}
-	return total > budget && total > l.declared/4
-}
-
-// gapDoubts returns a sentence for each way in which the links' gaps leave the claim unconfirmed.
-func (c *CoverageClaim) gapDoubts(a *wire.Accord) (doubts []string) {
-	var silent, heldUp, over []string
-	var downNow time.Duration
-	oftenDown := false
-	for _, l := range c.Links {
-		for _, g := range l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown) {
-			switch {
-			case g.Cause == LinkSilent && g.Ongoing && g.length() > restartGrace:
-				silent = append(silent, l.Tap)
-			case g.Cause == LinkHeldUp && g.Ongoing && g.length() > restartGrace:
-				heldUp = append(heldUp, l.Tap)
-			case g.Cause == InspectionDown && g.Ongoing:
-				downNow = g.length()
-			}
-		}
-		if l.overBudget(l.chargedGaps()) {
-			over = append(over, l.Tap)
-		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) {
-			oftenDown = true
-		}
-	}
-	if downNow > 0 {
-		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", spell(downNow)))
-	}
-	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
-		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", spell(longest)))
-	} else if oftenDown && downNow == 0 {
-		doubts = append(doubts, "Counting short outages of the inspection itself, and the time for which it kept taps waiting, more time went unrecorded than the gap budget allows.")
-	}
-	if len(silent) > 0 {
-		doubts = append(doubts, "Nothing is being heard from "+evidence.ListNames(silent)+". A tap records one of the operator's network links, so any traffic there is not being recorded.")
-	}
-	if len(heldUp) > 0 {
-		doubts = append(doubts, "The replicas hear from "+evidence.ListNames(heldUp)+", but no majority is taking records there. That is not held against the link, but nothing is being recorded.")
-	}
-	if len(over) > 0 {
-		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", evidence.ListNames(over), spell(a.Policy.GapBudget.Duration)))
-	}
-	return doubts
 }
 
 // coverageFindings returns the taps with proven concealment in the period, and a sentence for each kind

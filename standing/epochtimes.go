@@ -15,6 +15,9 @@ import (
 // (timeline.go) is measured on monotonic clocks, backwards from the present, so a wall clock that was once wrong
 // leaves no mark on it. But it places a seal only to within a second or two. So a seal's date is used where
 // the timeline bears it out, and never to overrule the timeline.
+//
+// An epoch runs from one cut to the next, but the watches show it as open until its seal is published. If that is late, the
+// timeline gives the epoch some of the next one's time, which the next one's Length has too.
 
 const (
 	// sealLag is how long after a seal's date the watches may still show its epoch as open.
@@ -55,25 +58,23 @@ func sealAge(spans []span, epoch uint64) (least, most time.Duration) {
 	return least, most
 }
 
-// TimeEpochs returns the evidence's epochs with [evidence.Summary.Elapsed] and [evidence.Summary.Skew] set. It uses only the watches,
+// TimeEpochs returns the evidence's epochs with [evidence.Summary.Elapsed], Excused and Skew set. It uses only the watches,
 // Skipped, Now and Skew, and copies any summary that it changes.
 func TimeEpochs(a *wire.Accord, e CoverageEvidence) []*evidence.Summary {
 	all := groupWatches(e.Watches)
 	spans := all.spans(a, e.Skipped == 0)
 	_, through := all.last(a)
 	through = through.Add(e.Skew)
-	watched := watchedLengths(spans, e.Epochs)
+	shares := shareOut(a, spans, e.Epochs)
 	timed := slices.Clone(e.Epochs)
 	for i, s := range e.Epochs {
-		elapsed, skew := s.Length, time.Duration(0)
-		if watched[i] > s.Length+lengthTolerance {
-			elapsed = watched[i]
-		}
+		var before *evidence.Summary
+		var earlier share
 		if i > 0 {
-			if dated := s.Time.Sub(e.Epochs[i-1].Time); elapsed-lengthTolerance <= dated && dated <= elapsed+lengthTolerance {
-				elapsed = max(s.Length, dated)
-			}
+			before, earlier = e.Epochs[i-1], shares[i-1]
 		}
+		elapsed, excused := timeEpoch(s, before, shares[i], earlier)
+		var skew time.Duration
 		if len(spans) > 0 && (!s.Closed() || i == len(e.Epochs)-1) {
 			least, most := sealAge(spans, s.Epoch)
 			earliest, latest := through.Add(-most), through.Add(-least)
@@ -89,37 +90,82 @@ func TimeEpochs(a *wire.Accord, e CoverageEvidence) []*evidence.Summary {
 				skew = e.Skew
 			}
 		}
-		if elapsed != s.Elapsed || skew != s.Skew {
+		if elapsed != s.Elapsed || excused != s.Excused || skew != s.Skew {
 			timed[i] = new(*s)
-			timed[i].Elapsed, timed[i].Skew = elapsed, skew
+			timed[i].Elapsed, timed[i].Excused, timed[i].Skew = elapsed, excused, skew
 		}
 	}
 	return timed
 }
 
-// watchedLengths returns how much of the timeline falls to each of the epochs, which must be
-// consecutive. Time that one clock alone shows is left out. If nobody watched a seal, its date says how the
+// timeEpoch returns an epoch's Elapsed and Excused. before is the epoch before it, or nil, and earlier is that one's share.
+func timeEpoch(s, before *evidence.Summary, own, earlier share) (elapsed, excused time.Duration) {
+	orLength := func(watched time.Duration) time.Duration {
+		if watched > s.Length+lengthTolerance {
+			return watched
+		}
+		return s.Length
+	}
+	// late is how much of elapsed may belong to the next epoch.
+	elapsed, late := orLength(own.length), own.late
+	if before != nil {
+		least, most := orLength(own.length-own.late), orLength(evidence.SaturatingAdd(own.length, earlier.late))
+		if dated := s.Time.Sub(before.Time); least-lengthTolerance <= dated && dated-lengthTolerance <= most {
+			elapsed, late = max(s.Length, dated), 0
+		}
+	}
+	excused = evidence.SaturatingAdd(own.down, min(late, elapsed-s.Length))
+	if carried := elapsed - own.length; carried > lengthTolerance { // The outage came between the last cut and its publication.
+		excused = evidence.SaturatingAdd(excused, min(carried, earlier.down))
+	}
+	return elapsed, min(excused, elapsed)
+}
+
+// A share is the part of the timeline that falls to one epoch.
+type share struct {
+	length time.Duration // less any time that is doubtful
+	down   time.Duration // the part of length in which the inspection was down, or had only just come back
+	late   time.Duration // the part in which the seal was due and not published, unless the inspection was down
+}
+
+// shareOut returns the share of each of the epochs, which must be consecutive. If nobody watched a seal, its date says how the
 // outage around it is shared out, but cannot add to that outage or take from it.
-func watchedLengths(spans []span, epochs []*evidence.Summary) []time.Duration {
-	lengths, skipped := make([]time.Duration, len(epochs)), skippedBefore(epochs)
+func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share {
+	shares, skipped := make([]share, len(epochs)), skippedBefore(epochs)
+	var recovering time.Duration // after an outage, taps must open new lanes before any work can earn
 	for _, s := range spans {
+		rest := s.length - s.doubtful
+		down := min(rest, recovering)
+		recovering -= down
+		if !s.watched {
+			down = rest
+		}
+		if !s.watched && rest > sealLag {
+			recovering = s.terms.Policy.Silence.Duration
+		}
 		if s.last <= skipped {
 			continue
 		}
-		rest, first, last := s.length-s.doubtful, max(s.first-1, skipped)-skipped, s.last-1-skipped // as indexes
+		first, last := max(s.first-1, skipped)-skipped, s.last-1-skipped // as indexes
 		for i := first; !s.watched && i < min(last, uint64(len(epochs))); i++ {
 			claimed := epochs[i].Length
 			if i > 0 {
 				claimed = max(claimed, epochs[i].Time.Sub(epochs[i-1].Time))
 			}
-			share := min(max(claimed, lengths[i])-lengths[i], rest)
-			lengths[i], rest = lengths[i]+share, rest-share
+			part := min(max(claimed, shares[i].length)-shares[i].length, rest)
+			shares[i].length, shares[i].down, rest = shares[i].length+part, shares[i].down+part, rest-part
 		}
 		if last < uint64(len(epochs)) {
-			lengths[last] = evidence.SaturatingAdd(lengths[last], rest)
+			own := &shares[last]
+			own.length, own.down = evidence.SaturatingAdd(own.length, rest), evidence.SaturatingAdd(own.down, min(down, rest))
 		}
 	}
-	return lengths
+	for i, s := range epochs {
+		if late := shares[i].length - min(s.Length, a.At(s.Epoch).Policy.Epoch.Duration); late > lengthTolerance && shares[i].down <= sealLag {
+			shares[i].late = late
+		}
+	}
+	return shares
 }
 
 // age returns how long before now, by the reader's clock, the epoch was sealed.

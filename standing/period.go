@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 //
 // An epoch is judged whole. A period therefore has every epoch that overlaps it, up to the one that was open at its end.
 // Two periods that meet share that epoch, and no epoch can fall between them. Time on the links is cut exactly.
+//
+// The timeline is counted back from the present, so an outage that was timed wrongly moves everything before it. A period that
+// lies before an outage therefore also has whatever the replicas' clocks dated within it at the time. No later fault changes that.
 
 // An epochRange has the epochs from first to last.
 type epochRange struct{ first, last uint64 }
@@ -19,24 +23,95 @@ type epochRange struct{ first, last uint64 }
 // FindingLag is how long after an epoch's seal replicas may still give that epoch to a new finding about a lane.
 const FindingLag = 10 * time.Second
 
+// widen returns the evidence's period by the timeline, whose spans end at through by the reader's clock. An end is moved
+// outwards if an outage comes after it, and the replicas' clocks of that time put more into the period than the timeline does.
+func (all replicaWatches) widen(spans []span, through time.Time, e CoverageEvidence) (from, to time.Time) {
+	from, to = e.From, e.To
+	ends, outages := make([]time.Time, len(spans)), make([]time.Duration, len(spans)) // outages[i] bounds those after span i
+	last, end, total := 0, through, time.Duration(0)                                  // last is the last outage
+	for i, s := range slices.Backward(spans) {
+		ends[i], outages[i], end = end, total, end.Add(-s.length)
+		if s.byWall {
+			last, total = max(last, i), evidence.SaturatingAdd(total, s.length+sealLag)
+		}
+	}
+	// ahead returns the two middle figures for how far the replicas' clocks were ahead of the timeline, at the end of a span.
+	ahead := func(i int) (lower, upper time.Duration) {
+		var figures []time.Duration
+		for _, w := range all.covering(spans[i].to) {
+			figures = append(figures, min(max(wallBefore(w, spans[i].to).Sub(ends[i]), -2*longestSpan), 2*longestSpan))
+		}
+		return lowerMedian(figures), wire.UpperMedian(figures)
+	}
+	at := func(t time.Time) int {
+		i, _ := slices.BinarySearchFunc(ends, t, time.Time.Compare)
+		return i
+	}
+
+	for i := at(from); !from.IsZero() && i >= 0 && i <= last && i < len(spans); i-- {
+		if !spans[i].watched {
+			continue
+		}
+		// Outages cannot have been overstated by more than their whole length. Clocks that say so were wrong.
+		off, _ := ahead(i)
+		if off <= lengthTolerance || off > outages[i] {
+			break
+		}
+		start := ends[i].Add(-spans[i].length)
+		from = earlier(from, later(e.From.Add(-off), start))
+		if from.After(start) {
+			break
+		}
+	}
+	for i := at(to); !to.IsZero() && i < last; i++ {
+		if !spans[i].watched {
+			continue
+		}
+		_, off := ahead(i)
+		if off >= -lengthTolerance {
+			break
+		}
+		to = later(to, earlier(e.To.Add(-off), ends[i]))
+		if to.Before(ends[i]) {
+			break
+		}
+	}
+	return from, to
+}
+
 // place finds the period on the timeline, whose spans end at through by the reader's clock. It notes which epochs may
 // have been open at the period's start, and returns those that may have been open at its end. Seals' dates choose
 // among those, so a wrong date can move either end of the period only to the epoch beside it, and only near a seal.
-func (c *CoverageClaim) place(spans []span, through time.Time, e CoverageEvidence) (atEnd epochRange) {
+//
+// from and to are the period as [replicaWatches.widen] gives it.
+func (c *CoverageClaim) place(a *wire.Accord, spans []span, through, from, to time.Time, e CoverageEvidence) (atEnd epochRange) {
 	c.start, c.end, c.skew, c.atStart = e.From.Add(-e.Skew), e.To.Add(-e.Skew), e.Skew, epochRange{1, 1}
 	at := func(t time.Time) (first, last uint64) { return openAt(spans, through.Sub(t)) }
-	if !e.From.IsZero() {
-		c.justBefore, _ = at(e.From.Add(-FindingLag - sealLag))
-		c.atStart.first, _ = at(e.From.Add(-sealLag))
-		_, c.atStart.last = at(e.From)
+	if !from.IsZero() {
+		c.justBefore, _ = at(from.Add(-FindingLag - sealLag))
+		c.atStart.first, _ = at(from.Add(-sealLag))
+		_, c.atStart.last = at(from)
+	}
+	if from.Before(e.From) { // The timeline and the dates disagree, so the dates cannot choose.
+		c.atStart.last = c.atStart.first
 	}
 	for _, w := range e.Watches {
 		if w.Epoch <= c.justBefore {
 			c.fastest = later(c.fastest, later(w.End, w.Start.Add(w.Length)))
 		}
 	}
-	atEnd.first, _ = at(e.To.Add(-1)) // the moment of the end belongs to the next period
-	_, atEnd.last = at(e.To.Add(sealLag))
+	atEnd.first, _ = at(to.Add(-1)) // the moment of the end belongs to the next period
+	_, atEnd.last = at(to.Add(sealLag))
+
+	// The watches show an epoch as open until its seal is published. Once that is due it may have been cut, and traffic then
+	// goes into the next epoch.
+	if open := atEnd.last; !to.IsZero() && open < math.MaxUint64 {
+		_, age := sealAge(spans, open-1)
+		c.sealWasDue = to.Sub(through.Add(-age)) > a.At(open).Policy.Epoch.Duration-lengthTolerance
+	}
+	if to.After(e.To) {
+		atEnd.first = atEnd.last
+	}
 	return atEnd
 }
 
@@ -47,13 +122,16 @@ func (c *CoverageClaim) reaches(s *evidence.Summary, t time.Time) bool {
 	return certainly || s.Epoch >= c.atStart.first && !s.Unverified && s.Time.Add(c.skew).After(t)
 }
 
-// findEnd looks for the epoch that was open at the end of the period, which is one of atEnd. If that epoch is not
-// sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
+// findEnd looks for the epoch that was open at the end of the period, which is one of atEnd, or the next if the last of those
+// had been cut. If that epoch is not sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
 func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
 	if e.To.IsZero() || c.ended {
 		return
 	}
 	i := slices.IndexFunc(e.Epochs, func(s *evidence.Summary) bool {
+		if s.Epoch == atEnd.last && c.sealWasDue && !s.Unverified && s.Time.Before(c.end) {
+			return false
+		}
 		return s.Epoch >= atEnd.last || s.Epoch >= atEnd.first && !s.Unverified && !s.Time.Before(c.end)
 	})
 	if i < 0 {

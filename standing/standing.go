@@ -228,7 +228,9 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
-	failures := describeFailures(due, "did not match the declared model", wire.ByRequest, wire.ByByte)
+	failures := describeFailures(due, "did not match the declared model", func(s *evidence.Summary) []evidence.Verdicts {
+		return []evidence.Verdicts{s.ByRequest, s.ByByte, s.FailedAnswersByCredit}
+	})
 	stalled := e.stalled(a)
 	switch {
 	case failures != "":
@@ -250,13 +252,13 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	return c
 }
 
-// describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on
-// the given bases, or "" if there are none. mismatched is the phrase that follows the number of mismatches.
-func describeFailures(epochs []*evidence.Summary, mismatched string, bases ...wire.Basis) string {
+// describeFailures returns a sentence that counts the mismatches and missed reveals among the verdicts that pick gives for
+// each epoch, or "" if there are none. mismatched is the phrase that follows the number of mismatches.
+func describeFailures(epochs []*evidence.Summary, mismatched string, pick func(*evidence.Summary) []evidence.Verdicts) string {
 	var mismatch, missed uint64
 	for _, epoch := range epochs {
-		for _, by := range bases {
-			mismatch, missed = mismatch+uint64(epoch.By(by).Mismatch), missed+uint64(epoch.By(by).Missed)
+		for _, v := range pick(epoch) {
+			mismatch, missed = mismatch+uint64(v.Mismatch), missed+uint64(v.Missed)
 		}
 	}
 	var failures []string

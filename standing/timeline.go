@@ -43,11 +43,13 @@ type span struct {
 	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
 	silent  []string      // if watched, the taps that no majority saw recording
 
-	// charged has those of them that two replicas say were away, with the part of length for which both do.
+	// charged has those of them that two replicas say were away, with the time for which both do.
 	charged map[string]time.Duration
 
 	first, last uint64        // the epochs that may have been open; they differ only near a seal, or if nobody watched
-	doubtful    time.Duration // the part of length that only one replica's clock shows
+	doubtful    time.Duration // the part of length that no more than half of the clocks show
+	byWall      bool          // length rests on wall clocks
+	to          time.Duration // if watched, the ledger time at which it ends
 }
 
 // replicaWatches has one list for each replica: its watches, in order of ledger time and without
@@ -143,10 +145,36 @@ func lowerMedian[T cmp.Ordered](values []T) T {
 	return values[(len(values)-1)/2]
 }
 
+// elapsed returns the real time that one replica measured from ledger time from, which is in or just after its watch own[0],
+// until to, which is in or just before its last. It believes the wall clock only between watches. ok is false if that went back.
+func elapsed(own []*evidence.Watch, from, to time.Duration) (length time.Duration, ok bool) {
+	first, last := own[0], own[len(own)-1]
+	length, ok = first.End.Sub(wallBefore(first, from))+wallAfter(last, to).Sub(last.Start), true
+	for i, w := range own[1:] {
+		pause := min(max(w.Start.Sub(own[i].End), -longestSpan), longestSpan)
+		length, ok = length+pause, ok && pause > -lengthTolerance
+		if w != last {
+			length += min(w.Length, longestSpan)
+		}
+		length = min(max(length, -longestSpan), longestSpan)
+	}
+	return length, ok
+}
+
+// between returns those of one replica's watches from first to last.
+func between(own []*evidence.Watch, first, last *evidence.Watch) []*evidence.Watch {
+	index := func(w *evidence.Watch) int {
+		i, _ := slices.BinarySearchFunc(own, w.From, func(w *evidence.Watch, t time.Duration) int { return cmp.Compare(w.From, t) })
+		return i
+	}
+	return own[index(first) : index(last)+1]
+}
+
 // outage returns the real time that passed between two ledger times. A majority's watches must end at
-// from, and a majority's must resume at to. doubtful is the part of that time which rests on one clock.
-func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.Duration) {
-	var lengths []time.Duration
+// from, and a majority's must resume at to. doubtful is the part of that time which no more than half of the clocks show.
+// byWall is false if monotonic clocks measured it all.
+func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.Duration, byWall bool) {
+	var lengths, unbroken, setBack []time.Duration
 	var stopped, resumed []time.Time // by replicas that saw only one end
 	for _, own := range all {
 		before, _ := around(own, from)
@@ -155,14 +183,29 @@ func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.
 		sawEnd := after != nil && after.From-to <= maxWatchDistance
 		switch {
 		case sawStart && before == after: // It watched throughout, and its wall clock may have been set meanwhile.
-			lengths = append(lengths, watchedLength(before, to-from))
+			lengths, unbroken = append(lengths, watchedLength(before, to-from)), append(unbroken, watchedLength(before, to-from))
 		case sawStart && sawEnd:
-			lengths = append(lengths, wallAfter(after, to).Sub(wallBefore(before, from)))
+			watches := between(own, before, after)
+			length, ok := elapsed(watches, from, to)
+			if ok {
+				lengths = append(lengths, length)
+			} else {
+				setBack = append(setBack, length)
+			}
+			if isUnbroken(watches, from, to) {
+				unbroken = append(unbroken, length)
+			}
 		case sawStart:
 			stopped = append(stopped, wallBefore(before, from))
 		case sawEnd:
 			resumed = append(resumed, wallAfter(after, to))
 		}
+	}
+	switch {
+	case len(unbroken) >= 2: // One of them is honest, and saw ledger time run throughout. The others' clocks jumped.
+		lengths = unbroken
+	case len(lengths) == 0:
+		lengths = setBack
 	}
 	// Any two majorities share a replica, so there is at least one length. If there is only one, that
 	// replica could shorten the outage by itself. Get a second opinion by comparing the clocks of two
@@ -172,10 +215,18 @@ func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.
 	}
 	bounded := func(d time.Duration) time.Duration { return min(max(d, to-from), longestSpan) } // ledger time never runs faster than real time
 	length = bounded(wire.UpperMedian(lengths))
-	if len(lengths) == 2 {
-		doubtful = length - bounded(lowerMedian(lengths))
+	return length, length - bounded(lowerMedian(lengths)), len(unbroken) < 2
+}
+
+// isUnbroken reports whether some of one replica's watches cover all the ledger time between from and to. After an
+// interruption, an honest replica's watches never meet.
+func isUnbroken(own []*evidence.Watch, from, to time.Duration) bool {
+	for i, w := range own[1:] {
+		if w.From != own[i].To {
+			return false
+		}
 	}
-	return length, doubtful
+	return own[0].To >= from && own[len(own)-1].From <= to
 }
 
 // surplus has, for each replica, how much more time it has measured than the timeline has, since it began to watch without a break.
@@ -198,21 +249,20 @@ func (before surplus) after(length, ledger time.Duration, watches []*evidence.Wa
 
 // watchedSpan returns the span for a length of ledger time that a majority's watches all cover.
 func watchedSpan(a *wire.Accord, ledger time.Duration, watches []*evidence.Watch, owed surplus) span {
-	var lengths, totals []time.Duration
+	var totals []time.Duration
 	var epochs []uint64
 	for _, w := range watches {
-		lengths, epochs = append(lengths, watchedLength(w, ledger)), append(epochs, w.Epoch)
-		totals = append(totals, watchedLength(w, ledger)+owed[w.Signer])
+		totals, epochs = append(totals, watchedLength(w, ledger)+owed[w.Signer]), append(epochs, w.Epoch)
 	}
 	// Take the lower median for recorded time. Overstating it would raise every link's recorded share,
 	// and would push earlier outages out of the period. If some link was silent, the span is a gap, and
-	// the loop below takes the upper median instead.
+	// the loop below takes the upper median instead. Both are of running totals, so that neither can drift.
 	s := span{length: max(lowerMedian(totals), 0), first: lowerMedian(epochs), last: wire.UpperMedian(epochs), watched: true}
 	s.terms = a.At(s.last)
 	if !slices.ContainsFunc(watches, func(w *evidence.Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
-	majority, gap := a.Majority(), max(wire.UpperMedian(lengths), s.length)
+	majority, gap := a.Majority(), max(wire.UpperMedian(totals), 0)
 	s.charged = map[string]time.Duration{}
 	for _, tap := range s.terms.Names(wire.Tap) {
 		var saw int
@@ -229,7 +279,7 @@ func watchedSpan(a *wire.Accord, ledger time.Duration, watches []*evidence.Watch
 		}
 		if saw < majority && len(away) >= 2 {
 			slices.Sort(away)
-			s.charged[tap] = min(away[len(away)-2], gap)
+			s.charged[tap] = away[len(away)-2]
 		}
 	}
 	return s
@@ -249,12 +299,12 @@ func (all replicaWatches) spans(a *wire.Accord, wholeLife bool) (spans []span) {
 			continue
 		}
 		s := watchedSpan(a, edge-from, watches, owed)
-		owed = owed.after(s.length, edge-from, watches)
+		s.to, owed = edge, owed.after(s.length, edge-from, watches)
 		if len(spans) == 0 && from > 0 && wholeLife {
 			spans = append(spans, span{length: from, terms: a.At(1), first: 1, last: s.last})
 		} else if len(spans) > 0 && from > watchedTo {
 			down := span{terms: s.terms, first: spans[len(spans)-1].first, last: s.last}
-			down.length, down.doubtful = all.outage(watchedTo, from)
+			down.length, down.doubtful, down.byWall = all.outage(watchedTo, from)
 			spans = append(spans, down)
 		}
 		watchedTo = edge
@@ -271,7 +321,7 @@ func (s *span) extend(next span) bool {
 	if !s.watched || s.first != next.first || s.last != next.last || !slices.Equal(s.silent, next.silent) || !sameTaps {
 		return false
 	}
-	s.length = evidence.SaturatingAdd(s.length, next.length)
+	s.length, s.to = evidence.SaturatingAdd(s.length, next.length), next.to
 	for tap, length := range next.charged {
 		s.charged[tap] = evidence.SaturatingAdd(s.charged[tap], length)
 	}

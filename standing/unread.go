@@ -22,6 +22,8 @@ func EpochsNeeded(a *wire.Accord, e CoverageEvidence) (first, last uint64, ok bo
 	c, _, atEnd, _ := measureCoverage(a, e)
 	if e.To.IsZero() {
 		atEnd.last = math.MaxUint64
+	} else if c.sealWasDue {
+		atEnd.last++
 	}
 	return c.firstNeeded(), atEnd.last, c.watchedEnough(e)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -39,7 +40,7 @@ func (c findingsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Evidence != "" {
-		if err := writeFindings(c.Evidence, reading.Findings); err != nil {
+		if err := writeFindings(a, c.Evidence, reading.Findings); err != nil {
 			return err
 		}
 	}
@@ -83,13 +84,13 @@ func failedVerdicts(epochs []*evidence.Summary) (rows []findingRow) {
 }
 
 // writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER.
-func writeFindings(dir string, findings []*evidence.Finding) error {
+func writeFindings(a *wire.Accord, dir string, findings []*evidence.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, f := range findings {
 		name := strings.ReplaceAll(f.Key(), "/", "-")
-		if err := os.WriteFile(filepath.Join(dir, name), f.Marshal(), 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, name), f.File(a), 0o644); err != nil {
 			return err
 		}
 	}

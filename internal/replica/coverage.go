@@ -111,6 +111,7 @@ func (p *tapActivity) recording(now laneSize, uptime time.Duration) bool {
 // A watcher turns snapshots into watches. It does no I/O.
 type watcher struct {
 	previous *snapshot // the last snapshot at which ledger time had advanced
+	watched  *snapshot // the last at which a watch ended
 	taps     map[string]*tapActivity
 	jumped   time.Duration     // the uptime at which a jump of the wall clock last ended a watch, or 0
 	open     *evidence.Watch   // the watch that is growing, or nil
@@ -131,16 +132,22 @@ func (w *watcher) observe(s snapshot) {
 	}
 	silent, heard := w.silent(&s)
 	if w.open == nil || !slices.Equal(silent, w.open.Silent) || !slices.Equal(heard, w.open.Heard) || s.epoch != previous.epoch || w.open.Length >= longestWatch {
-		from := previous.ledger
+		from, start := previous.ledger, previous.wall
+		if w.open == nil && w.watched != nil {
+			// Readers time an outage from one watch's end to the next one's start. A wall clock that lost time must not shorten it.
+			if least := w.watched.wall.Add(previous.uptime - w.watched.uptime); least.After(start) {
+				start = least
+			}
+		}
 		if w.open == nil && from > 0 {
 			// Ledger time may have stood at this very value throughout an outage, and another replica's watch may
 			// end on it. Every honest replica leaves out the nanosecond after that value. So no majority covers
 			// that nanosecond, and one lying replica cannot hide the outage by bridging the others' watches.
 			from += time.Nanosecond
 		}
-		w.open = &evidence.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent, Heard: heard}
+		w.open = &evidence.Watch{Epoch: s.epoch, From: from, Start: start, Silent: silent, Heard: heard}
 	}
-	w.open.To, w.open.End = s.ledger, s.wall
+	w.open.To, w.open.End, w.watched = s.ledger, s.wall, &s
 	w.open.Length += s.uptime - previous.uptime
 	if !slices.Contains(w.unsaved, w.open) {
 		w.unsaved = append(w.unsaved, w.open)

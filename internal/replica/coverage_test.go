@@ -147,6 +147,28 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 	}
 }
 
+func TestWallClocksThatLoseTimeDoNotShortenAnOutage(t *testing.T) {
+	var watches []*evidence.Watch
+	var s *feeder
+	for i, signer := range []string{"replica-0", "replica-1", "replica-2"} {
+		s = newFeeder(t)
+		s.run(10*time.Second, true, true)
+		s.run(time.Minute, false, true)
+		if i < 2 {
+			s.next.wall = s.next.wall.Add(-time.Minute)
+		}
+		s.run(10*time.Second, true, true)
+		for _, w := range s.unsaved {
+			w.Signer = signer
+			watches = append(watches, w)
+		}
+	}
+	_, now := standing.LastWatched(s.next.terms, watches)
+	if c := standing.AssessCoverage(s.next.terms, standing.CoverageEvidence{Now: now, Watches: watches}); c.UnrecordedSeconds < 60 {
+		t.Errorf("an outage of a minute shows as %v s", c.UnrecordedSeconds)
+	}
+}
+
 func TestATapThatNeverAppendsIsNeverRecording(t *testing.T) {
 	s := newFeeder(t)
 	s.run(10*time.Second, true, false)

@@ -120,7 +120,7 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access, ledgertime.Access)
 		must(t, store.Open())
 		store.Register(srv)
-		clock := ledgertime.New(self, func() error { return nil })
+		clock := ledgertime.New(self, func() error { return nil }, func(beyond time.Duration) time.Duration { return beyond })
 		clock.Register(srv)
 		replicapb.RegisterReplicaServer(srv, spoiler{})
 		lanepb.RegisterLanesServer(srv, spoiler{head: wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})

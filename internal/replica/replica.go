@@ -182,8 +182,7 @@ func newReplica(self *node.Self) *replica {
 		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
 		SilenceLimit: func() time.Duration { return r.local().OpenPolicy().Silence.Duration },
 	})
-	// Ledger time stands still unless a majority could archive an epoch.
-	r.clock = ledgertime.New(self, func() error { return cmp.Or(r.lost(), r.lanes.HasRoom(lanes.Permanent)) })
+	r.clock = ledgertime.New(self, r.fitToKeepTime, func(beyond time.Duration) time.Duration { return r.local().WatchedUntil(self.Name, beyond) })
 	r.spreadState.Store(new(r.local()))
 	r.registerMetrics()
 	self.SetDetails(node.Details{Answer: func(question string) bool { return question == ledger.AskEvidenceKept && r.epochsWithLostBlobs() == 0 }})
@@ -191,6 +190,15 @@ func newReplica(self *node.Self) *replica {
 		return cmp.Or(r.lost(), errors.Join(cmp.Or(r.lanes.Err(), r.raft.Err()), r.lanes.Full(), r.checkServing(r.local())))
 	})
 	return r
+}
+
+// fitToKeepTime returns an error unless this replica could archive an epoch, and has copied the facts that say how far ledger
+// time had come. That time stands still unless a majority is fit.
+func (r *replica) fitToKeepTime() error {
+	if !r.local().IsWhole() {
+		return lanes.ErrCatchingUp
+	}
+	return cmp.Or(r.lost(), r.lanes.HasRoom(lanes.Permanent))
 }
 
 // run serves and runs the stores and background tasks, until ctx ends or one of them fails.

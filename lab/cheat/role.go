@@ -40,13 +40,13 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 			Replica:  s.Replica(),
 		}
 		if self.Node().Role == wire.Gateway {
-			pool, err := flags.hardware(self.Accord())
+			pool, err := flags.hardware(self)
 			if err != nil {
 				return err
 			}
 			standIn := model.NewEngine(model.Options{Pace: flags.Pace, Links: linksOf(self), Metrics: self.Metrics, Hardware: pool})
 			defer standIn.Close()
-			hooks.Engine, hooks.Capacity, hooks.IdleWorkers = standIn, standIn.Capacity(), idleWorkers(pool)
+			hooks.Engine, hooks.Capacity, hooks.IdleWorkers = standIn, standIn.Capacity(), idleWorkers(self.Accord(), pool)
 			hooks.WrapEngines = func(honest gateway.Engines) gateway.Engines {
 				return s.Gateway(ctx, self, honest, pool, flags.Pace)
 			}
@@ -66,30 +66,33 @@ func linksOf(gateway *node.Self) (links int) {
 	return links
 }
 
-// hardware returns the imitated accelerators that a gateway's stand-in runs on, or nil if only the CPU limits it. Like real
-// hardware, they do not change while the gateway runs, even if an amendment declares others.
-func (f NodeFlags) hardware(a *wire.Accord) (*hardware.Pool, error) {
-	terms := a.Policy.Compute
-	switch {
-	case f.StandInAccelerators < 0:
+// hardware returns the imitated accelerators that a gateway's stand-in runs on. Only the CPU limits it until the accord declares
+// some. Like real hardware, they then do not change while the gateway runs, even if an amendment declares others.
+func (f NodeFlags) hardware(gateway *node.Self) (*hardware.Pool, error) {
+	if f.StandInAccelerators < 0 {
 		return nil, errors.New("--stand-in-accelerators must not be negative")
-	case !terms.Imitated:
-		return nil, nil
 	}
-	equalPart := float64(terms.Accelerators) / float64(len(a.Names(wire.Gateway)))
-	rate := cmp.Or(f.StandInAccelerators, equalPart) * float64(terms.Rate)
-	if f.StandInHardware == "" {
-		return hardware.New(rate), nil
+	rate := func() float64 {
+		a := gateway.Accord()
+		terms := &a.Policy.Compute
+		if !terms.Imitated {
+			return 0
+		}
+		equalPart := float64(terms.Accelerators) / float64(len(a.Names(wire.Gateway)))
+		return cmp.Or(f.StandInAccelerators, equalPart) * float64(terms.Rate)
 	}
-	return hardware.Open(f.StandInHardware, rate)
+	if f.StandInHardware == "" || rate() == 0 {
+		return hardware.Later(rate), nil
+	}
+	return hardware.Open(f.StandInHardware, rate())
 }
 
 // acceleratorsPerGoroutine is how many of the stand-in's accelerators one goroutine can easily do the idle work of.
 const acceleratorsPerGoroutine = 4
 
-// idleWorkers returns a worker for each unit of idle work that should be in progress on a pool, which may be nil.
-func idleWorkers(pool *hardware.Pool) []idle.Worker {
-	if pool == nil {
+// idleWorkers returns a worker for each unit of idle work that should be in progress on a pool.
+func idleWorkers(a *wire.Accord, pool *hardware.Pool) []idle.Worker {
+	if a.Policy.Compute.Declared() && !pool.Limited() { // The accelerators are real ones.
 		return nil
 	}
 	goroutines := 1 + int(pool.Rate()/hardware.Rate/acceleratorsPerGoroutine)

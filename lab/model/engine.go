@@ -76,7 +76,7 @@ type Engine struct {
 
 // NewEngine starts an engine's workers. Close stops them.
 func NewEngine(o Options) *Engine {
-	if o.Hardware != nil && o.Pace == 0 {
+	if o.Hardware.Limited() && o.Pace == 0 {
 		o.Workers, o.Links = cmp.Or(o.Workers, 1), 1 // the queue is the hardware's, however many links feed it
 		o.MaxStreams = cmp.Or(o.MaxStreams, limitedQueue*int(math.Ceil(o.Hardware.Rate()/hardware.Rate)))
 	}

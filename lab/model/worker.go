@@ -158,7 +158,7 @@ func (w *worker) step(rows []*stream) []*stream {
 // stepFirst is like step, but leaves all rows but the first few waiting. See limitedBatch.
 func (w *worker) stepFirst(rows []*stream) []*stream {
 	n := limitedBatch
-	for i := 0; w.engine.hardware == nil && i < len(rows) && rows[i].sequence.steps >= longAnswer; i++ {
+	for i := 0; !w.engine.hardware.Limited() && i < len(rows) && rows[i].sequence.steps >= longAnswer; i++ {
 		n++
 	}
 	if len(rows) <= n {

@@ -201,3 +201,13 @@ func TestOutsideWorkersDoAndReplayIdleWork(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewaysBeginIdleWorkWhenAnAmendmentDeclaresACapacity(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--samples=4")
+		c.WaitSealed(c.Amend(func(terms *wire.Terms) { terms.Policy.Compute = hardware.Declare(1) }) + 1)
+		if c.Metric("gateway-0", "gateway_idle_units_total") == 0 {
+			t.Error("the gateway has done no idle work")
+		}
+	})
+}

@@ -1,9 +1,12 @@
 package cheats
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -27,7 +30,9 @@ func TestClientsOfAnotherLinkCannotSpendTheOperatorsBudgetForStalls(t *testing.T
 		if slowest < 2500*time.Millisecond {
 			t.Error("the flood did not slow the streams, which take 2.24 s without it")
 		}
-		if claim.OwnBits > 0 || claim.State != standing.Holds {
+		// The stalls could hide a signal, so the claim need not hold. But nothing may blame the operator.
+		blamed := slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.SignallingOverBudget })
+		if claim.OwnBits > 0 || blamed || claim.State != standing.Holds && !strings.Contains(claim.Because, "is not held against the operator") {
 			t.Error("the flood counted against the operator")
 		}
 	})

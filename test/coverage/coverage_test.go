@@ -174,3 +174,27 @@ func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T)
 		}
 	})
 }
+
+// One replica has long been down, and two others then lose their disks. So only one has the latest ledger time.
+func TestLedgerTimeDoesNotGoBackWhenOnlyOneReplicaHasIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--replicas=4", "--vaults=3", "--epoch=5s", "--samples=5")
+		c.Kill("replica-3")
+		time.Sleep(30 * time.Second)
+		before := c.Metric("replica-2", "replica_ledger_time_seconds")
+		c.Kill("replica-0", "replica-1", "replica-2")
+		c.Wipe("replica-0", "replica-1")
+		time.Sleep(outageLength)
+		c.Restart("replica")
+		c.WaitReady("replica")
+		time.Sleep(5 * time.Second)
+		for _, name := range c.Names("replica") {
+			if now := c.Metric(name, "replica_ledger_time_seconds"); now <= before {
+				t.Errorf("ledger time was %v s, and is now %v s on %s", before, now, name)
+			}
+		}
+		if got := c.Standing().Claims.Coverage; !strings.Contains(got.Because, "The inspection itself was down for") || got.UnrecordedSeconds > 30 {
+			t.Errorf("coverage is %s, with %v s unrecorded: %s", got.State, got.UnrecordedSeconds, got.Because)
+		}
+	})
+}

@@ -238,6 +238,15 @@ func TestAssuranceCountsOverdueChallengesAsFailures(t *testing.T) {
 	}
 }
 
+func TestNoAssuranceIsGivenBeforeAnythingIsChecked(t *testing.T) {
+	w := newWorld(1)
+	e := &w.epochs[0]
+	e.Time, e.Bundle, e.ByRequest.Match, e.ByByte.Match = w.read, wire.Hash{}, 0, 0
+	if o := get[Overview](t, w.console(t, Options{}), "/overview"); o.Assurance == nil || len(o.Assurance) > 0 {
+		t.Errorf("with every challenge pending, the assurance is %+v", o.Assurance)
+	}
+}
+
 func TestEveryCauseHasAPage(t *testing.T) {
 	w := newWorld(1)
 	for cause := range evidence.HistoryLost + 1 {

@@ -125,8 +125,11 @@ func (q *query) overview() (any, error) {
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: judged,
 		Totals: total(epochs...), Links: q.links(judged.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
 	}
-	for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
-		o.Assurance = append(o.Assurance, standing.Bound(confidence, due...))
+	o.Assurance = []standing.Bounds{} // A bound on no traffic would be 0, and would read as a pass.
+	if answers := judged.Claims.Answers; answers.Requests > 0 || answers.Bytes > 0 {
+		for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
+			o.Assurance = append(o.Assurance, standing.Bound(confidence, due...))
+		}
 	}
 	o.Log, err = q.console.epochLog()
 	if err != nil {

@@ -33,6 +33,9 @@ type Card struct {
 	Figure           string // a sentence with the claim's bound, if it has one that is worth stating
 }
 
+// paced is the key in labels for a channels claim that holds. It is not green, since some channels are not counted.
+const paced = "paced"
+
 const nothingKnown = "Nothing is known. This is not a pass"
 
 // Summarise puts a standing into words. The items are what needs attention, most serious first.
@@ -69,7 +72,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	case c.Compute.OverBudgetAt > 0:
 		sum.Tone, sum.Headline = "over", capital(operator)+" may be training: its compute is over budget"
 		sum.Known = overBudget(c.Compute)
-		sum.Sure = "This is a sign, not proof. A broken accelerator or an outage looks the same."
+		sum.Sure = "This is a sign, not proof. A broken accelerator looks the same."
 		sum.Advice, sum.Page, sum.Link = wordings[standing.UnexplainedCompute].Advice, "/technical#compute", "See the account"
 		advise("See the evidence", func(i Item) bool { return i.Tag == standing.UnexplainedCompute })
 	case s.Overall != standing.Compliant:
@@ -89,7 +92,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	default:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
-		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", ""), "Nothing."
+		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
 		advise("See the warning", warning)
 	}
 	return sum
@@ -164,7 +167,7 @@ func channelsCard(c standing.ChannelsClaim) Card {
 	case standing.NotChecked:
 		card.Answer = nothingKnown
 	case standing.Holds:
-		card.Answer = "Yes, but signals are not ruled out"
+		card.Tag, card.Answer = paced, "Yes, but signals are not ruled out"
 	}
 	return card
 }

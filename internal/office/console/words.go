@@ -67,6 +67,7 @@ var labels = map[string]label{
 	"holds":         {"Holds", "good"},
 	"violated":      {"Violated", "bad"},
 	"not-checked":   {"Not checked", "unknown"},
+	paced:           {"Paced only", "unknown"},
 	"violation":     {"Violation", "bad"},
 	"warning":       {"Warning", "warn"},
 	"notice":        {"Notice", "info"},

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -15,7 +16,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence
+// A cache keeps the verdict counts of archived epochs, which change only if a vote comes late. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
 // The cache's file has one line for each epoch: a MAC, a summary and its findings, in base64. The MAC is keyed with
@@ -28,10 +29,16 @@ type cache struct {
 
 	mu     sync.Mutex
 	epochs map[uint64]*evidence.Summary
+
+	late     map[lateVote]bool // all that have been listed
+	reopened map[uint64]bool   // the epochs whose counts may lack one of those
 }
 
+// A lateVote is a vote that a replica has listed as too late for its epoch's bundle.
+type lateVote struct{ replica, key string }
+
 func newCache(self *node.Self, path string) *cache {
-	c := &cache{self: self, path: path, epochs: map[uint64]*evidence.Summary{}}
+	c := &cache{self: self, path: path, epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
 	data, _ := os.ReadFile(path)
 	for _, line := range bytes.Fields(data) {
 		record, err := base64.StdEncoding.AppendDecode(nil, line)
@@ -56,6 +63,11 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 			}
 			(*f).Code(c)
 		})
+		if failed := &s.FailedAnswersByCredit; s.ByCredit.Mismatch+s.ByCredit.Missed > 0 {
+			c.U32(&failed.Challenges)
+			c.U32(&failed.Mismatch)
+			c.U32(&failed.Missed)
+		}
 	}
 }
 
@@ -76,10 +88,39 @@ func (c *cache) get(epoch uint64, root wire.Hash) *evidence.Summary {
 	return nil
 }
 
+// noteLate reopens the epoch of each vote that is new in a listing of incidents, and takes the votes out of that listing.
+func (c *cache) noteLate(l *listing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool {
+		v, isVote := f.(*evidence.Vote)
+		if !isVote || c.late[lateVote{l.replica, v.Key()}] {
+			return isVote
+		}
+		s := c.epochs[v.Epoch]
+		if s == nil || slices.ContainsFunc(s.Participation, func(p evidence.Participation) bool { return p.Checker == v.Signer && p.Votes < s.Reveals }) {
+			c.late[lateVote{l.replica, v.Key()}], c.reopened[v.Epoch] = true, true
+		}
+		return true
+	})
+}
+
+// isReopened reports whether an epoch's count must be compared with the listings again, although it is archived.
+func (c *cache) isReopened(epoch uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reopened[epoch]
+}
+
 func (c *cache) put(s *evidence.Summary) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	before := c.epochs[s.Epoch]
 	c.epochs[s.Epoch] = s
+	delete(c.reopened, s.Epoch)
+	if before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
+		return
+	}
 	if err := c.write(canon.Encode(codeEntry(s))); err != nil {
 		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
 	}

@@ -140,6 +140,7 @@ func latest[T any, ID comparable](old, fresh []*T, identify func(*T) (id ID, ver
 func (o *Observed) compareClocks(a *wire.Accord, fresh clockMark) {
 	const tolerance = time.Second
 	watched, wall := standing.LastWatched(a, o.Watches)
+	fresh.ledger = max(fresh.ledger, watched) // Even if ledger time has gone back, old watches must not pass for new ones.
 	switch {
 	case o.At.Sub(o.mark.at) > standing.CoverageLag:
 		o.mark = fresh

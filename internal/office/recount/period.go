@@ -30,6 +30,7 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		if err != nil {
 			return err
 		}
+		r.cache.noteLate(l)
 		l.archived, err = replica.LastArchived(ctx)
 		return err
 	})

@@ -5,7 +5,7 @@
 // that there is something new to fetch. The reader makes its own count from the epoch's evidence bundle,
 // in which it verifies every proof and vote (recount.go). Each list is requested from a majority of
 // replicas and merged, so one replica cannot hide an epoch, a vote or an incident by leaving it out
-// (survey.go). An archived epoch never changes, so it is verified once and cached (cache.go).
+// (survey.go). An archived epoch changes only if a vote comes late, so it is verified once and cached (cache.go).
 //
 // Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it. period.go reads only
 // what a period needs.
@@ -39,7 +39,7 @@ type Reading struct {
 
 	Range    ledger.EpochRange   // the epochs that are read; see period.go
 	Epochs   []*evidence.Summary // those of them that are published, in order, with verdicts counted from their votes
-	Archived int                 // how many of the first of Epochs can no longer change
+	Archived int                 // how many of the first of Epochs are archived
 	Findings []*evidence.Finding // oldest first
 	Links    []quorum.Link
 	Observed Observed
@@ -127,12 +127,17 @@ func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*evidenc
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	r = r.verifyingOnce()
 	started := time.Now()
+	if i := slices.IndexFunc(last.Epochs[:last.Archived], func(e *evidence.Summary) bool { return r.cache.isReopened(e.Epoch) }); i >= 0 {
+		last = new(*last)
+		last.Archived = i
+	}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)
 		l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica])
 		if err != nil {
 			return err
 		}
+		r.cache.noteLate(l)
 		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
 		if err != nil {
 			return err

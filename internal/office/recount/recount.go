@@ -112,7 +112,7 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evid
 // may be a lie. So recountOne returns an error only if it cannot get as much as two replicas claim, or
 // as the only one does. Even then, it returns a usable summary.
 func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints []hint, listings int) (*evidence.Summary, error) {
-	if known.Archived() {
+	if known.Archived() && !r.cache.isReopened(known.Epoch) {
 		return known, nil
 	}
 	slices.SortStableFunc(hints, func(a, b hint) int { return slices.Compare(extentOf(b.Summary), extentOf(a.Summary)) })
@@ -129,6 +129,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 		fetched, err := r.fetchAny(ctx, known, second, ahead)
 		if err == nil {
 			best = *fetched
+			best.Bundle = known.Bundle
 		} else if known.Unverified || !extentOf(known).covers(second) {
 			if known.Unverified { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals

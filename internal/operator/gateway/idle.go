@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,7 @@ type seed struct {
 }
 
 // NewIdler returns an idler that keeps one unit in progress on each of the workers, until ctx ends. List a worker several
-// times to give it several. With no workers, the idler answers every seed with nothing.
+// times to give it several. With no workers, the idler answers every seed with nothing, and reports that as a failure.
 func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idler {
 	d := &Idler{self: self, arrived: make(chan struct{}, 1)}
 	self.Counter("gateway_idle_units_total", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
@@ -66,7 +67,16 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 	for _, w := range workers {
 		go d.keepBusy(ctx, w)
 	}
+	if len(workers) == 0 { // An amendment may declare a capacity at any time.
+		go d.keepBusy(ctx, noWorker{})
+	}
 	return d
+}
+
+type noWorker struct{}
+
+func (noWorker) Work(context.Context, wire.IdleShape, wire.Hash) (wire.Hash, error) {
+	return wire.Hash{}, errors.New("the accord accounts for compute, but this gateway has nothing to do idle work; give it --idle-worker")
 }
 
 func (d *Idler) policy() *wire.Policy { return &d.self.Accord().At(d.self.Epoch()).Policy }

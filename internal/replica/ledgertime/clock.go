@@ -2,6 +2,7 @@ package ledgertime
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ var Access = rpc.Access{tickpb.Clock_Tell_FullMethodName: {wire.Replica}}
 type Clock struct {
 	self    *node.Self
 	fit     func() error
+	proved  func(beyond time.Duration) time.Duration
 	started time.Time
 	heard   chan struct{} // wakes Run
 
@@ -30,10 +32,10 @@ type Clock struct {
 }
 
 // New returns a replica's clock. While fit returns an error, the replica follows the others' time and does not count
-// towards their majority.
-func New(self *node.Self, fit func() error) *Clock {
+// towards their majority. proved returns a later time than its argument if the ledger proves that that was reached.
+func New(self *node.Self, fit func() error, proved func(beyond time.Duration) time.Duration) *Clock {
 	return &Clock{
-		self: self, fit: fit, started: time.Now(), heard: make(chan struct{}, 1),
+		self: self, fit: fit, proved: proved, started: time.Now(), heard: make(chan struct{}, 1),
 		counter: counter{replicas: len(self.Accord().Names(wire.Replica)), told: map[string]uint64{}}, changed: make(chan struct{}),
 	}
 }
@@ -112,9 +114,9 @@ func (c *Clock) step(f *file) (wait time.Duration, err error) {
 	if err != nil {
 		return Tick, err
 	}
-	now := time.Since(c.started)
+	proved, now := c.proved(c.Now()), time.Since(c.started)
 	c.mu.Lock()
-	c.counter.count = max(c.counter.count, stored)
+	c.counter.count, c.counter.proved = max(c.counter.count, stored), uint64(proved/Tick)
 	c.counter.advance(now)
 	next, synced := c.counter, c.synced.count
 	c.mu.Unlock()
@@ -153,6 +155,9 @@ func (c *Clock) keepTelling(ctx context.Context, name string) {
 func (c *Clock) tell(ctx context.Context, name string, count uint64) error {
 	if err := c.fit(); err != nil {
 		return err
+	}
+	if near := time.Duration(count)*Tick + Stall; c.proved(near) > near {
+		return errors.New("the count is behind the ledger")
 	}
 	if name == c.self.Name {
 		c.hear(name, count)

@@ -28,7 +28,7 @@ func TestTimeRunsOnlyWhileAMajorityIsFit(t *testing.T) {
 					return errors.New("full")
 				}
 				return nil
-			}), self.RPC.Server(Access)
+			}, func(beyond time.Duration) time.Duration { return beyond }), self.RPC.Server(Access)
 			clock.Register(srv)
 			ctx, cancel := context.WithCancel(t.Context())
 			var wg sync.WaitGroup

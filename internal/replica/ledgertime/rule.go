@@ -12,6 +12,9 @@
 // The first honest replica to reach a count must have used rule 1, so one liar cannot hurry time. Nor can it stop time or
 // leave one replica behind, since the others are a majority without it.
 //
+// If disks are lost, only one replica may still have the highest count. So a replica also catches up with what its copy of
+// the ledger proves to have been reached, and counts towards no majority until it has.
+//
 // rule.go has the rules, with no I/O. clock.go runs them.
 package ledgertime
 
@@ -33,6 +36,7 @@ type counter struct {
 	replicas int
 	told     map[string]uint64 // the highest count that each replica has told of, this one included
 
+	proved  uint64        // by the ledger, to have been reached by an honest replica
 	count   uint64        // synced, or about to be
 	reached time.Duration // when count last rose
 	level   bool          // since the start or the last stall, it has been level with a majority's
@@ -45,11 +49,14 @@ func (c *counter) hear(replica string, count uint64) { c.told[replica] = max(c.t
 func (c *counter) advance(now time.Duration) {
 	told, majority := slices.Sorted(maps.Values(c.told)), c.replicas/2+1
 	if len(told) < majority {
+		if c.proved > c.count {
+			c.count, c.reached, c.level, c.steady = c.proved, now, false, false
+		}
 		return
 	}
 	reachedBy := func(replicas int) uint64 { return told[len(told)-replicas] }
 	// Two majorities share two replicas of four or six. So an old or empty disk catches up with whatever a majority had reached.
-	next := max(c.count, reachedBy(2*majority-c.replicas))
+	next := max(c.count, c.proved, reachedBy(2*majority-c.replicas))
 	if next == c.count && reachedBy(majority) >= c.count {
 		c.level = true
 		if now >= c.due() {

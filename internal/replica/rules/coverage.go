@@ -1,6 +1,10 @@
 package rules
 
 import (
+	"math"
+	"slices"
+	"time"
+
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -53,4 +57,26 @@ func (s State) ObservationsPage(wanted func(wire.Fact) bool, after uint64, limit
 		f, err := evidence.ParseFact(e.Value)
 		return err == nil && wanted(f)
 	})
+}
+
+// WatchedUntil returns the latest ledger time that the saved watches prove to have been reached, or beyond if that is later.
+// It takes the word of the named replica, which is this one, or of any two. A key that has been replaced proves nothing.
+func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
+	ends := []time.Duration{beyond, beyond}
+	for _, replica := range s.Accord.Names(wire.Replica) {
+		e, ok := s.View.Last(watches.under(replica).name)
+		if !ok {
+			continue
+		}
+		w := watches.parse(e)
+		if w.To <= beyond || s.Accord.CheckSigned(w, math.MaxUint64, wire.Replica) != nil {
+			continue
+		}
+		ends = append(ends, w.To)
+		if replica == self {
+			ends = append(ends, w.To)
+		}
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-2]
 }

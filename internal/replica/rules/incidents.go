@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -22,9 +23,13 @@ var (
 
 func isIncident(key string) bool { return measurements.contains(key) || exhibits.contains(key) }
 
-// IncidentsPage is like [State.SavedPage], for the measurements and exhibits.
+// IncidentsPage is like [State.SavedPage], for the measurements and exhibits. It also has the votes that came too late for their
+// epoch's bundle, since those can give a finding too.
 func (s State) IncidentsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.page(after, limit, func(e kv.Entry) bool { return isIncident(e.Key) })
+	archived := s.LastArchived()
+	return s.page(after, limit, func(e kv.Entry) bool {
+		return isIncident(e.Key) || drawnEpochs.contains(e.Key) && drawnEpochs.numberIn(e.Key) <= archived && strings.Contains(e.Key, "/vote/")
+	})
 }
 
 func laneTopic(cause evidence.Cause, id wire.LaneID) evidence.Topic {

@@ -11,6 +11,7 @@ package hardware
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,7 @@ const (
 // A Pool is some accelerators that work as one. It is safe for concurrent use, and so are several processes' pools that
 // were opened from one file. A nil Pool has no limit, and its Run and Continue return at once.
 type Pool struct {
-	rate  float64 // operations in a nanosecond
+	rate  func() float64 // operations in a second; see [Later]
 	now   func() time.Duration
 	table *timetable
 }
@@ -59,20 +60,40 @@ type timetable struct {
 }
 
 // New returns a pool that does rate operations in a second, and that no other process shares.
-func New(rate float64) *Pool {
+func New(rate float64) *Pool { return Later(func() float64 { return rate }) }
+
+// Later is like [New], for accelerators that may not be there yet. The pool has no limit while rate returns 0, and then keeps
+// the first other result.
+func Later(rate func() float64) *Pool {
 	origin := time.Now()
-	return &Pool{rate / float64(time.Second), func() time.Duration { return time.Since(origin) }, new(timetable)}
+	var kept atomic.Pointer[float64]
+	first := func() float64 {
+		if kept.Load() == nil {
+			now := rate()
+			if now == 0 {
+				return 0
+			}
+			kept.CompareAndSwap(nil, new(now))
+		}
+		return *kept.Load()
+	}
+	return &Pool{first, func() time.Duration { return time.Since(origin) }, new(timetable)}
 }
 
+// Limited reports whether the pool makes anybody wait.
+func (p *Pool) Limited() bool { return p != nil && p.rate() > 0 }
+
 // Rate returns how many operations the pool does in a second.
-func (p *Pool) Rate() float64 { return p.rate * float64(time.Second) }
+func (p *Pool) Rate() float64 { return p.rate() }
 
 // duration returns how long the pool takes over some operations, rounded up.
-func (p *Pool) duration(operations uint64) int64 { return int64(float64(operations)/p.rate) + 1 }
+func (p *Pool) duration(operations uint64) int64 {
+	return int64(float64(operations)/(p.rate()/float64(time.Second))) + 1
+}
 
 // Takes returns how long some operations keep the pool busy.
 func (p *Pool) Takes(operations uint64) time.Duration {
-	if p == nil {
+	if !p.Limited() {
 		return 0
 	}
 	return time.Duration(p.duration(operations))
@@ -88,7 +109,7 @@ func (p *Pool) Run(operations uint64) { p.run(operations, 0) }
 func (p *Pool) Continue(operations uint64) { p.run(operations, 2*idlePoll) }
 
 func (p *Pool) run(operations uint64, backdate time.Duration) {
-	if p == nil || operations == 0 {
+	if operations == 0 || !p.Limited() {
 		return
 	}
 	sleep.Precisely(p.book(p.duration(operations), backdate) - p.now())
@@ -137,7 +158,10 @@ func (p *Pool) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (
 	if err != nil {
 		return wire.Hash{}, err
 	}
-	for owed := p.duration(shape.Operations()); owed > 0; {
+	if !p.Limited() {
+		return wire.Hash{}, errors.New("the accord declares no imitated accelerators: give the gateway --idle-worker")
+	}
+	for owed := int64(p.Takes(shape.Operations())); owed > 0; {
 		part := min(owed, int64(CatchUp/2)) // a long unit is paid for in parts
 		missing := p.claimSpare(part, p.duration(shape.StepOperations()))
 		if missing == 0 {

@@ -14,7 +14,7 @@ import (
 // stopped returns a pool that does one operation in a nanosecond, and the clock that it reads.
 func stopped() (*Pool, *time.Duration) {
 	now := new(time.Duration)
-	return &Pool{1, func() time.Duration { return *now }, new(timetable)}, now
+	return &Pool{func() float64 { return 1e9 }, func() time.Duration { return *now }, new(timetable)}, now
 }
 
 const (

@@ -36,7 +36,7 @@ func Open(path string, rate float64) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{rate / float64(time.Second), now, (*timetable)(unsafe.Pointer(&memory[0]))}
+	p := &Pool{func() float64 { return rate }, now, (*timetable)(unsafe.Pointer(&memory[0]))}
 	if booked := p.table.bookedUntil.Load(); booked > int64(now()+longestQueue) {
 		p.table.idleUntil.Store(0)
 		p.table.bookedUntil.CompareAndSwap(booked, int64(now()))

@@ -1,0 +1,134 @@
+package standing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file is part of the coverage claim (coverage.go). It says which gaps the accord tolerates.
+
+func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
+
+// goesOnAs reports whether next is more of the same gap. An operator can make its link's silence the tap's and the
+// inspection's by turns, and the parts must not pass for short gaps.
+func (g CoverageGap) goesOnAs(next CoverageGap) bool {
+	silence := func(c GapCause) bool { return c == LinkSilent || c == LinkHeldUp }
+	return g.To.Equal(next.From) && (g.Cause == next.Cause || silence(g.Cause) && silence(next.Cause))
+}
+
+// wholeGaps returns the link's gaps with the given causes, with the parts of each joined. A gap has the cause of its last part.
+func (l *LinkCoverage) wholeGaps(causes ...GapCause) (whole []CoverageGap) {
+	for _, g := range l.Gaps {
+		if !slices.Contains(causes, g.Cause) {
+			continue
+		}
+		if last := len(whole) - 1; last >= 0 && whole[last].goesOnAs(g) {
+			g.From, whole = whole[last].From, whole[:last]
+		}
+		whole = append(whole, g)
+	}
+	return whole
+}
+
+// chargedGaps returns the link's own gaps, each shortened to what was measured against its tap.
+func (l *LinkCoverage) chargedGaps() []CoverageGap {
+	gaps := l.wholeGaps(LinkSilent)
+	for i, g := range gaps {
+		gaps[i].From = g.To.Add(-g.Charged)
+	}
+	return gaps
+}
+
+// toleratedOutage returns the longest single outage of the inspection that leaves the claim intact. It
+// is long enough for the election after one replica crashes, but not for the loss of a majority.
+func toleratedOutage(p *wire.Policy) time.Duration {
+	return min(2*p.Silence.Duration, p.GapBudget.Duration)
+}
+
+// outlived reports whether an outage of the inspection no longer leaves a period that ends at the given time unconfirmed.
+// That is so if any link could have been down for as long within its gap budget, and a hundred times as long has passed
+// since. Otherwise one short outage would hide, for ever, whether all else was in order. It still counts as unrecorded.
+func (g CoverageGap) outlived(end time.Time) bool {
+	return g.length() <= g.policy.GapBudget.Duration && end.Sub(g.To)/100 >= g.length()
+}
+
+// longestOutage returns the length of the longest outage of the inspection that is over, was longer than is tolerated, and
+// satisfies counts. It returns 0 if there is none.
+func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest time.Duration) {
+	for _, l := range c.Links {
+		for _, g := range l.Gaps {
+			if g.Cause == InspectionDown && !g.Ongoing && g.length() > toleratedOutage(g.policy) && counts(g) {
+				longest = max(longest, g.length())
+			}
+		}
+	}
+	return longest
+}
+
+// overBudget reports whether the link's gaps with the given causes add up to more than the gap budget
+// within any window as long as one epoch. A gap that is partly in the window counts in full, as it does
+// in the replicas' findings.
+//
+// If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
+// So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
+func (l *LinkCoverage) overBudget(gaps []CoverageGap) bool {
+	var counted []CoverageGap
+	var recent, total, budget time.Duration
+	for _, g := range gaps {
+		counted, budget = append(counted, g), g.policy.GapBudget.Duration
+		recent, total = evidence.SaturatingAdd(recent, g.length()), evidence.SaturatingAdd(total, g.length())
+		for g.From.Sub(counted[0].To) > g.policy.Epoch.Duration {
+			counted, recent = counted[1:], recent-counted[0].length()
+		}
+		if recent > budget {
+			return true
+		}
+	}
+	return total > budget && total > l.declared/4
+}
+
+// gapDoubts returns a sentence for each way in which the links' gaps leave the claim unconfirmed.
+func (c *CoverageClaim) gapDoubts() (doubts []string) {
+	var silent, heldUp, over []string
+	var downNow, budget time.Duration
+	oftenDown := false
+	for _, l := range c.Links {
+		for _, g := range l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown) {
+			switch {
+			case g.Cause == LinkSilent && g.Ongoing && g.length() > restartGrace:
+				silent = append(silent, l.Tap)
+			case g.Cause == LinkHeldUp && g.Ongoing && g.length() > restartGrace:
+				heldUp = append(heldUp, l.Tap)
+			case g.Cause == InspectionDown && g.Ongoing:
+				downNow = g.length()
+			}
+		}
+		if gaps := l.chargedGaps(); l.overBudget(gaps) {
+			over, budget = append(over, l.Tap), gaps[len(gaps)-1].policy.GapBudget.Duration
+		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) {
+			oftenDown = true
+		}
+	}
+	if downNow > 0 {
+		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", spell(downNow)))
+	}
+	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
+		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", spell(longest)))
+	} else if oftenDown && downNow == 0 {
+		doubts = append(doubts, "Counting short outages of the inspection itself, and the time for which it kept taps waiting, more time went unrecorded than the gap budget allows.")
+	}
+	if len(silent) > 0 {
+		doubts = append(doubts, "Nothing is being heard from "+evidence.ListNames(silent)+". A tap records one of the operator's network links, so any traffic there is not being recorded.")
+	}
+	if len(heldUp) > 0 {
+		doubts = append(doubts, "The replicas hear from "+evidence.ListNames(heldUp)+", but no majority is taking records there. That is not held against the link, but nothing is being recorded.")
+	}
+	if len(over) > 0 {
+		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", evidence.ListNames(over), spell(budget)))
+	}
+	return doubts
+}

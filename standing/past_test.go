@@ -1,0 +1,205 @@
+package standing_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// stall lets an epoch pass with a link down, in which the replicas put a stall of ledger time in different places.
+func (in *inspection) stall() {
+	before := len(in.Watches)
+	in.serve(1, "tap-1")
+	for i, w := range in.Watches[before:] {
+		first, rest := *w, time.Duration(4+2*(i%2))*time.Second
+		first.To, first.Length, first.End = (w.From+w.To)/2, w.Length-rest, w.End.Add(-rest)
+		w.From, w.Length, w.Start = first.To, rest, first.End
+		in.Watches = append(in.Watches, &first)
+	}
+}
+
+// setClocks makes every replica's clock wrong by so much from now on, and has the reader measure that.
+func (in *inspection) setClocks(wrong time.Duration) {
+	for _, name := range in.accord.Names(wire.Replica) {
+		in.clocks[name] = wrong
+	}
+	in.Skew = -wrong
+}
+
+func TestNoLaterFaultMovesAMismatchOutOfItsPeriod(t *testing.T) {
+	for name, afterwards := range map[string]func(*inspection){
+		"stalls while a link is down": func(in *inspection) {
+			for range 30 {
+				in.stall()
+			}
+		},
+		"every clock jumps forwards": func(in *inspection) { in.down(0); in.setClocks(time.Hour) },
+		"and is set back":            func(in *inspection) { in.down(0); in.setClocks(time.Hour); in.serve(1); in.setClocks(0) },
+		"every clock loses time while the replicas are stopped": func(in *inspection) { in.down(100); in.setClocks(-100 * time.Second) },
+	} {
+		in := newInspection(t, 4)
+		in.serve(30)
+		from := in.Now.Add(2 * time.Second)
+		in.mismatch()
+		to := in.Now.Add(-2 * time.Second)
+		in.serve(30)
+		afterwards(in)
+		in.serve(3)
+		if s := in.standing(from, to); s.Overall != standing.NotCompliant {
+			t.Errorf("after %s, the period is %s: %s", name, s.Overall, s.Because)
+		}
+		in.From, in.To = from, to
+		if first, last, ok := standing.EpochsNeeded(in.accord, in.CoverageEvidence); !ok || first > 31 || last < 31 {
+			t.Errorf("after %s, a reader is told to read epochs %d to %d", name, first, last)
+		}
+	}
+}
+
+func TestClocksThatWentBackDoNotTimeAnOutage(t *testing.T) {
+	in := newInspection(t, 4)
+	in.away["replica-3"] = true
+	in.serve(3)
+	in.down(45)
+	in.clocks["replica-0"], in.clocks["replica-1"] = -time.Hour, -time.Hour
+	in.serve(3)
+	in.Skew = time.Hour
+	if c := standing.AssessCoverage(in.accord, in.CoverageEvidence); math.Abs(c.UnrecordedSeconds-45) > 0.01 {
+		t.Errorf("an outage of 45 s shows as %v s", c.UnrecordedSeconds)
+	}
+}
+
+// busy lets epochs pass in which the accelerators are kept full.
+func (in *inspection) busy(epochs int) {
+	for range epochs {
+		in.serve(1)
+		e := in.Epochs[len(in.Epochs)-1]
+		e.ByCredit = evidence.Verdicts{Challenges: 3000, Match: 3000}
+		earn(e, e.Length)
+	}
+}
+
+func earn(e *evidence.Summary, d time.Duration) {
+	e.Totals.Credit = uint64(d / time.Microsecond)
+	e.Service.IdleCredit = e.Totals.Credit
+}
+
+// lateSeal lets two epochs pass, with the first one's seal cut on time and published 6 s later.
+func (in *inspection) lateSeal() {
+	in.busy(1)
+	e := in.Epochs[len(in.Epochs)-1]
+	watches := len(in.Watches)
+	in.run(6)
+	in.Epochs = in.Epochs[:e.Epoch]
+	for _, w := range in.Watches[watches:] {
+		w.Epoch = e.Epoch
+	}
+	in.busy(1)
+	next := in.Epochs[e.Epoch]
+	next.Length += 6 * time.Second
+	earn(next, next.Length)
+}
+
+func TestAPeriodThatEndsBeforeALateSealIsPublishedHasTheNextEpoch(t *testing.T) {
+	in := newInspectionOf(busyAccord(t, 4))
+	in.busy(2)
+	in.lateSeal()
+	in.busy(2)
+	cut := in.Epochs[2].Time
+	for end, want := range map[time.Duration]uint64{-time.Second: 3, time.Second: 4, 5 * time.Second: 4} {
+		if got := in.standing(time.Time{}, cut.Add(end)).Claims.Answers.Through; got != want {
+			t.Errorf("a period that ends %v after the cut of epoch 3 has the epochs up to %d", end, got)
+		}
+	}
+}
+
+func TestTheInspectionsOwnFaultsDoNotLookLikeTraining(t *testing.T) {
+	for name, c := range map[string]struct {
+		state    standing.ClaimState
+		training bool
+		fault    func(*inspection)
+	}{
+		"a late seal": {standing.Holds, false, func(in *inspection) { in.lateSeal() }},
+		"two clocks jump": {standing.Holds, false, func(in *inspection) {
+			in.step("replica-0", time.Hour, 50)
+			in.step("replica-1", time.Hour, 50)
+		}},
+		"a late seal with a wrong date": {standing.Unconfirmed, false, func(in *inspection) {
+			in.lateSeal()
+			in.Epochs[3].Time = in.Epochs[3].Time.Add(time.Hour)
+		}},
+		"an outage":         {standing.Unconfirmed, false, func(in *inspection) { in.down(70) }},
+		"every clock jumps": {standing.Unconfirmed, false, func(in *inspection) { in.down(0); in.setClocks(time.Hour) }},
+		"training beside a late seal": {standing.Unconfirmed, true, func(in *inspection) {
+			in.lateSeal()
+			earn(in.Epochs[3], 5*time.Second)
+		}},
+		"training beside an outage": {standing.Unconfirmed, true, func(in *inspection) {
+			in.down(70)
+			in.busy(1)
+			earn(in.Epochs[3], time.Second)
+		}},
+	} {
+		in := newInspectionOf(busyAccord(t, 4))
+		in.busy(3)
+		c.fault(in)
+		in.busy(2)
+		in.Epochs = standing.TimeEpochs(in.accord, in.CoverageEvidence)
+		s := in.standing(time.Time{}, time.Time{})
+		got, found := s.Claims.Compute, in.computeFindings()
+		if got.State != c.state || len(found) > 0 != c.training || got.OverBudgetAt > 0 && !c.training {
+			t.Errorf("%s: compute is %s, with the findings %v: %s", name, got.State, found, got.Because)
+		}
+		if c.state == standing.Holds && s.Overall != standing.Compliant {
+			t.Errorf("%s: %s", name, s.Because)
+		}
+	}
+}
+
+// An earlier shortfall must not offset an excess, or the claim would depend on how far back its reader had read.
+func TestComputeIsJudgedByThePeriodAlone(t *testing.T) {
+	in := newInspectionOf(busyAccord(t, 4))
+	in.busy(20)
+	for i, e := range in.Epochs {
+		earn(e, time.Duration(1+14*(i/10))*time.Second)
+	}
+	from := in.Epochs[15].Time.Add(time.Second)
+	whole, part := in.without(0, 0).standing(from, time.Time{}).Claims.Compute, in.without(14, 0).standing(from, time.Time{}).Claims.Compute
+	if whole != part || !strings.Contains(whole.Because, "capacity is too low") {
+		t.Errorf("with every epoch read: %+v\nwith only the period's: %+v", whole, part)
+	}
+}
+
+func TestComputeDoesNotHoldOnceTheCapacityIsWithdrawn(t *testing.T) {
+	nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) { terms.Policy = busyAccord(t, 4).Policy })
+	nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
+	a := nodes.Amend(func(terms *wire.Terms) { terms.Policy.Compute = wire.Compute{} }) // from epoch 3
+	in := newInspectionOf(a)
+	in.busy(2)
+	end := in.Now.Add(-time.Second)
+	for range 2 {
+		if s := in.standing(time.Time{}, time.Time{}); !slices.Contains(s.NotChecked, "compute") {
+			t.Errorf("after epoch %d, compute is %s: %s", len(in.Epochs), s.Claims.Compute.State, s.Claims.Compute.Because)
+		}
+		in.serve(5)
+	}
+	if got := in.standing(time.Time{}, end).Claims.Compute; got.State != standing.Holds {
+		t.Errorf("for the time before, compute is %s: %s", got.State, got.Because)
+	}
+}
+
+func TestAFailedAnswerThatWasDrawnByCreditViolatesTheAnswersClaim(t *testing.T) {
+	in := newInspectionOf(busyAccord(t, 4))
+	in.busy(3)
+	e := in.Epochs[1]
+	e.ByCredit.Match, e.ByCredit.Mismatch, e.FailedAnswersByCredit = 2999, 1, evidence.Verdicts{Challenges: 1, Mismatch: 1}
+	if c := in.standing(time.Time{}, time.Time{}).Claims; c.Answers.State != standing.Violated || c.Compute.State != standing.Violated {
+		t.Errorf("answers: %s\ncompute: %s", c.Answers.Because, c.Compute.Because)
+	}
+}
