@@ -61,7 +61,8 @@ const (
 	// last epoch of that accord which the office had accepted. See [wire.Loss].
 	HistoryLost
 	// ReceiptUnproven is like ReceiptMissing, but so few replicas vouch for the lane's end that one of
-	// them could have lost the record by lying. It cannot happen with four or six replicas.
+	// them could have lost the record by lying. With four or six replicas, it means instead that the lane ended when most replicas
+	// restarted together, so that their disks may be old copies.
 	ReceiptUnproven
 	// AbortsOverBudget means that the operator cut short too many answers in Epoch, or too much output. Count is their
 	// number, and Unanswered[ByOperator] their size.
@@ -261,7 +262,7 @@ func (f *Finding) Detail() string {
 	case ReceiptMissing:
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", e.NonInclusion.Index(), f.Lane)
 	case ReceiptUnproven:
-		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap or one replica has lied", f.Lane, e.NonInclusion.Index())
+		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap has lied, or the replicas have lost the record", f.Lane, e.NonInclusion.Index())
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:

@@ -194,7 +194,7 @@ func (e *Exhibit) checkProof(a *wire.Accord) error {
 		if err := e.NonInclusion.Verify(a); err != nil {
 			return err
 		}
-		if proved := e.NonInclusion.Cause(a); proved != e.Cause {
+		if proved := e.NonInclusion.Cause(a); proved != e.Cause && e.Cause != ReceiptUnproven { // Replicas may have reasons to claim less.
 			return fmt.Errorf("the evidence is for a finding of %s", proved)
 		}
 		return nil

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tapseal/tapseal/core/rpc"
@@ -12,6 +15,16 @@ type Machine interface {
 	rpc.Network
 	// Now returns the date and time, which may be wrong and may jump. To measure a duration, use [time.Now].
 	Now() time.Time
+	// OpenFile opens a file for reading and writing, and creates it and its folder if need be. It is for the tap, which links no file layer.
+	OpenFile(path string) (File, error)
+}
+
+// A File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
 }
 
 // System is the operating system's Machine.
@@ -19,3 +32,11 @@ type System struct{ rpc.TCP }
 
 // Now implements [Machine].
 func (System) Now() time.Time { return time.Now() }
+
+// OpenFile implements [Machine].
+func (System) OpenFile(path string) (File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+}

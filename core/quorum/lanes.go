@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -69,4 +70,23 @@ func (c *Client) LaneMask(id wire.LaneID) wire.Hash {
 	mac := hmac.New(sha256.New, c.Self.Secrets.Signing[:])
 	mac.Write(append(c.Self.Accord().Domain("lane-mask"), id.String()...))
 	return wire.Hash(mac.Sum(nil))
+}
+
+// A LaneSize is what a tap remembers of the ledger: the last lane that it opened, and how many of its records were committed.
+type LaneSize struct {
+	Lane uint64 // 0 if it remembers none
+	Size uint64
+}
+
+func (l *LaneSize) Code(c *canon.Coder) {
+	c.U64(&l.Lane)
+	c.U64(&l.Size)
+}
+
+// RemindOfLane tells a replica what self, which must be a tap, remembers. If the replicas have all restarted and lack those records,
+// their disks are old copies. They then stop for good, and the error wraps [ErrHistoryLost].
+func (c *Client) RemindOfLane(ctx context.Context, l LaneSize) (*replicapb.Empty, error) {
+	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
+		return r.Remind(ctx, &replicapb.Data{Data: canon.Encode(l.Code)})
+	})
 }

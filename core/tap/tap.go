@@ -3,7 +3,7 @@
 // answer to the client until the hash is committed, which means that a majority of replicas has synced it.
 //
 // The hashes go into a lane, an append-only log that only this tap writes and that the replicas store.
-// A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
+// A tap never resumes a lane, so it needs no disk for one (memory.go has the one thing that it saves). It opens a new lane each time it starts, and
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
 // The tap's wall clock has three uses. It gives each request a date, which is committed, for chat templates that read one.
@@ -70,6 +70,7 @@ type tap struct {
 	session atomic.Pointer[session]     // nil between lanes
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
+	memory  memory
 
 	firstTick time.Time // of a release schedule; see ticks.go
 
@@ -122,6 +123,12 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	// The lane and the relay last until the HTTP server has drained, since it serves until then.
 	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var background sync.WaitGroup
+	t.memory.self = self
+	file := t.memory.open()
+	background.Go(func() { t.memory.keep(lanes, file, func() { t.remember(t.session.Load()) }) })
+	for _, replica := range self.Accord().Names(wire.Replica) {
+		background.Go(func() { t.memory.remindWhileStalled(lanes, quorum.New(self).Pinned(replica)) })
+	}
 	background.Go(func() { t.openLanes(lanes) })
 	background.Go(func() {
 		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) { t.attestations.Store(&ts) })
@@ -164,12 +171,7 @@ func (t *tap) whyNoLane() error {
 func (t *tap) openLanes(ctx context.Context) {
 	client := quorum.New(t.self)
 	for ctx.Err() == nil {
-		id, err := client.OpenLane(ctx)
-		if err == nil {
-			// Fetching the ledger's status also fetches the accord's amendments. Without those, the tap
-			// might serve a model that is no longer declared.
-			_, err = client.Await(ctx, func(quorum.Status) bool { return true })
-		}
+		id, err := t.openLane(ctx, client)
 		if err != nil {
 			t.noLane.Store(&laneRefusal{err, time.Now()})
 			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
@@ -185,9 +187,37 @@ func (t *tap) openLanes(ctx context.Context) {
 		t.session.Store(s)
 		err = s.maintain(lane)
 		t.session.Store(nil)
+		t.remember(s)
 		drop()
 		s.connections.Wait()
 		t.self.Log.Info("lane ended", "lane", id, "why", err)
+	}
+}
+
+// openLane claims the tap's next lane.
+func (t *tap) openLane(ctx context.Context, client *quorum.Client) (id wire.LaneID, _ error) {
+	_, err := quorum.Retry(ctx, func() (any, error) { return nil, t.memory.remindMajority(ctx, client) })
+	if err == nil {
+		id, err = client.OpenLane(ctx)
+	}
+	if err != nil {
+		return id, err
+	}
+	if id.Number <= t.memory.latest.Load().Lane { // Receipts from the two would contradict each other.
+		return id, fmt.Errorf("the replicas have forgotten that lane %s was used", id)
+	}
+	t.memory.raise(quorum.LaneSize{Lane: id.Number})
+	// Fetching the ledger's status also fetches the accord's amendments. Without those, the tap
+	// might serve a model that is no longer declared.
+	_, err = client.Await(ctx, func(quorum.Status) bool { return true })
+	return id, err
+}
+
+// remember notes how far a session's lane is committed. The session may be nil.
+func (t *tap) remember(s *session) {
+	if s != nil {
+		_, committed := s.writer.Sizes()
+		t.memory.raise(quorum.LaneSize{Lane: s.id.Number, Size: committed})
 	}
 }
 

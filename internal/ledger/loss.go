@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. Only the office may
+// Remind sends a replica the last seal that the caller knows, or nil if it knows none. The office and the checkers may
 // call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
 // which they cannot notice by themselves. They then stop permanently, and the error wraps [quorum.ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {

@@ -35,14 +35,16 @@ import (
 const readLimit = 3 * time.Second
 
 // checkReady returns an error unless this replica may count in a majority.
-func (r *replica) checkReady() error { return cmp.Or(r.lost(), r.lanes.Err()) }
+func (r *replica) checkReady() error {
+	return cmp.Or(r.lost(), r.lanes.Err(), r.checkReminded(r.local()))
+}
 
 // fresh returns a state that has every fact which was saved before the call. It needs a majority.
 func (r *replica) fresh(ctx context.Context) (rules.State, error) {
 	if err := r.checkReady(); err != nil {
 		return rules.State{}, err
 	}
-	if err := r.copying.do(ctx, r.copyMajority); err != nil {
+	if err := r.copying.do(ctx, func(ctx context.Context) error { return r.copyMajority(ctx, false) }); err != nil {
 		return rules.State{}, err
 	}
 	state := r.local()
@@ -50,6 +52,19 @@ func (r *replica) fresh(ctx context.Context) (rules.State, error) {
 		return state, lanes.ErrCatchingUp
 	}
 	return state, nil
+}
+
+// freshWhileHalted is like fresh, but also counts replicas that are halted. Its state is good only for checking reminders.
+func (r *replica) freshWhileHalted(ctx context.Context) (rules.State, error) {
+	if err := r.lanes.Err(); err != nil {
+		return rules.State{}, err
+	}
+	err := r.copyingHalted.do(ctx, func(ctx context.Context) error { return r.copyMajority(ctx, true) })
+	state := r.local()
+	if err == nil && !state.HasEverySeal() {
+		err = lanes.ErrCatchingUp
+	}
+	return state, err
 }
 
 // read is like fresh, and every later call of either, on any replica, has all of the state's facts too.
@@ -114,13 +129,13 @@ func (c *sharedCall) do(ctx context.Context, f func(context.Context) error) erro
 
 // copyMajority copies from all the other replicas at once. It returns when those that are done, and had caught up, make a
 // majority with this one.
-func (r *replica) copyMajority(ctx context.Context) error {
+func (r *replica) copyMajority(ctx context.Context, countHalted bool) error {
 	others := slices.DeleteFunc(r.self.Accord().Names(wire.Replica), func(name string) bool { return name == r.self.Name })
 	results := make(chan error, len(others))
 	for _, name := range others {
 		go func() {
-			run, err := r.copyPeer(ctx, name, 0)
-			if err == nil && run == 0 {
+			last, err := r.copyPages(ctx, name, 0)
+			if err == nil && (last.Run == 0 || last.Halted && !countHalted) {
 				err = fmt.Errorf("%s has not caught up", name)
 			}
 			results <- err
@@ -144,18 +159,27 @@ func (r *replica) copyMajority(ctx context.Context) error {
 // copyPeer saves the facts that another replica has saved since it was last asked, and returns that replica's run. Unless take is 0,
 // the other first copies and syncs this replica's facts up to that cursor.
 func (r *replica) copyPeer(ctx context.Context, name string, take uint64) (run uint64, _ error) {
+	last, err := r.copyPages(ctx, name, take)
+	if last.GetHalted() {
+		return 0, err
+	}
+	return last.GetRun(), err
+}
+
+// copyPages is like copyPeer, but returns the other's last reply.
+func (r *replica) copyPages(ctx context.Context, name string, take uint64) (*pb.Facts, error) {
 	peer := pb.NewReplicaClient(r.self.RPC.Dial(name))
 	for cursor := r.cursorOf(name); ; {
 		reply, err := peer.Saved(ctx, &pb.Cursor{After: cursor, Take: take})
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if err := r.savePage(ctx, name, reply.Facts); err != nil {
-			return 0, err
+			return nil, err
 		}
 		r.cursors.Store(name, reply.Cursor)
 		if ledger.IsLastPage(reply.Facts) {
-			return reply.Run, nil
+			return reply, nil
 		}
 		cursor = reply.Cursor
 	}
@@ -206,7 +230,7 @@ func (s service) Saved(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	}
 	state := s.local()
 	page := s.page(state, req.After, rules.State.SavedPage)
-	page.Run, page.Amendments = run, state.Accord.AmendmentCount()
+	page.Run, page.Halted, page.Amendments = run, s.halted() != nil, state.Accord.AmendmentCount()
 	return page, nil
 }
 

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -19,19 +24,21 @@ import (
 // Once a majority of the replicas' disks is lost, nobody knows which epochs were published, or with which roots. The
 // replicas must then never publish again under this accord, or an epoch could get a second root.
 //
-// Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were
-// restored from old copies, so the office keeps reminding each replica of the last seal that it accepted.
-// A replica which finds that a majority knows nothing of that seal marks its own store, and stops for good.
+// Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were restored from old copies,
+// so other nodes remind them: the office and the checkers of the last seal, and each tap of how far its lane was committed. A
+// replica which finds that a majority knows nothing of that marks its own store, and stops for good.
+//
+// That can only follow a cold start, in which too few replicas kept running to vouch for the disks. After one, a replica
+// counts in no majority until it has had the reminders. [rules.State.Awaited] says which it needs.
 
-const (
-	// reminderWait is how long a replica that has just caught up waits for the office's reminder before it cosigns
-	// seals without one. Cosigning is what publishes a seal, so a rolled-back ledger should be found out first. But
-	// the replica cannot wait for ever, because epochs must be published while the office is down.
-	reminderWait = 2 * time.Second
+const lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
+	`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
 
-	lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
-		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
-)
+// A reminderWait is what a replica has heard since its cold start, or since the process began.
+type reminderWait struct {
+	heard sync.Map                  // its keys name the nodes that have found nothing missing
+	since atomic.Pointer[time.Time] // when the replica could first take reminders, or nil
+}
 
 // checkNotRolledBack returns an error if the store records that it was found to be an old copy.
 func checkNotRolledBack(state rules.State) error {
@@ -50,23 +57,87 @@ func (r *replica) lost() error {
 	return checkNotRolledBack(r.local())
 }
 
-// Remind answers the office's reminder. It compares the store with the last seal that the office accepted, if there
-// is one, and lets this replica cosign if they agree. Neither the office nor a replica can stop the replicas on its own word: the
-// seal must bear a majority's cosignatures.
-func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
-	s.observer.Called(rpc.Caller(ctx).Name, time.Since(s.started))
-	err := s.checkReady()
-	if err == nil && len(req.Data) > 0 {
-		err = s.checkAccepted(ctx, req.Data)
+// halted is like lost, but also returns an error while this replica awaits reminders.
+func (r *replica) halted() error { return cmp.Or(r.lost(), r.checkReminded(r.local())) }
+
+func (r *replica) checkReminded(state rules.State) error {
+	if !state.AwaitsReminders() {
+		return nil
 	}
-	if err == nil {
-		s.allowCosigning()
-	}
-	return new(pb.Empty), toStatus(err)
+	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s", strings.Join(r.awaited(state), ", "))
 }
 
-// checkAccepted compares the store with an encoded seal that the office accepted.
-// If they differ, it marks the store as rolled back, and returns an error that says so.
+// noteColdStart is the hook by which the lane store reports one: see [lanes.Hooks]. The wait is saved, so that no restart ends it.
+func (r *replica) noteColdStart(sizes map[wire.LaneID]uint64) error {
+	r.reminders.Store(new(reminderWait))
+	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes) })
+	r.endWaitIfOver()
+	return r.store.Sync()
+}
+
+// laneSize returns how many records of a lane this replica has, or 0 if it cannot tell.
+func (r *replica) laneSize(id wire.LaneID) uint64 {
+	size, _ := r.lanes.Size(id)
+	return size
+}
+
+func (r *replica) awaited(state rules.State) []string {
+	wait, waited := r.reminders.Load(), time.Duration(0)
+	if since := wait.since.Load(); since != nil {
+		waited = time.Since(*since)
+	}
+	return state.Awaited(waited, func(name string) bool { _, ok := wait.heard.Load(name); return ok }, r.laneSize)
+}
+
+func (r *replica) endWaitIfOver() {
+	if state := r.local(); state.AwaitsReminders() && len(r.awaited(state)) == 0 {
+		r.change(func(rules.State) kv.Txn { return rules.EndWait() })
+	}
+}
+
+// timeWait is the task that ends the wait for reminders that do not come. Time counts once this replica could act on one.
+func (r *replica) timeWait(ctx context.Context, state rules.State) error {
+	if wait := r.reminders.Load(); state.AwaitsReminders() && wait.since.Load() == nil {
+		if _, err := r.freshWhileHalted(ctx); err == nil {
+			wait.since.Store(new(time.Now()))
+		}
+	}
+	r.endWaitIfOver()
+	if grown := state.ClearGrown(r.laneSize); len(grown.DeletePrefix) > 0 {
+		r.change(func(state rules.State) kv.Txn { return state.ClearGrown(r.laneSize) })
+	}
+	return nil
+}
+
+// Remind compares the store with what the caller remembers, if anything.
+func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
+	caller, wait := rpc.Caller(ctx), s.reminders.Load()
+	if caller.Role == wire.Office {
+		s.observer.Called(caller.Name, time.Since(s.started))
+	}
+	err := cmp.Or(s.lost(), s.lanes.Err())
+	switch {
+	case err != nil || len(req.Data) == 0:
+	case caller.Role == wire.Tap:
+		err = s.checkLane(ctx, caller.Name, req.Data)
+	default:
+		err = s.checkAccepted(ctx, req.Data)
+	}
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	if _, again := wait.heard.LoadOrStore(caller.Name, nil); !again {
+		s.change(func(state rules.State) kv.Txn { return state.NoteReminder(caller.Name) })
+		s.endWaitIfOver()
+	}
+	if caller.Role == wire.Office {
+		s.allowCosigning()
+	}
+	return new(pb.Empty), nil
+}
+
+// checkAccepted compares the store with an encoded seal. If they differ, it marks the store as rolled back, and returns an error
+// that says so. Nobody can stop the replicas on its own word in this way: the seal must bear a majority's cosignatures.
 func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
 	accepted := new(wire.Published)
 	if err := wire.Unmarshal(data, accepted); err != nil {
@@ -75,7 +146,7 @@ func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
 	if state := r.local(); accepted.Seal.Epoch <= state.LastSealed() && state.Contradiction(&accepted.Seal) == "" {
 		return nil
 	}
-	state, err := r.fresh(ctx)
+	state, err := r.freshWhileHalted(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,22 +158,59 @@ func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
 		r.save(accepted)
 		return nil
 	}
+	return r.recordRollback(why)
+}
+
+// checkLane is like checkAccepted, for what a tap remembers of its lane.
+func (r *replica) checkLane(ctx context.Context, tap string, data []byte) error {
+	var known quorum.LaneSize
+	if err := canon.Decode(data, known.Code); err != nil {
+		return rejected(err)
+	}
+	id := wire.LaneID{Tap: tap, Number: known.Lane}
+	// lacks reports whether a state lacks the lane, or has fewer of its records. An open lane has the given size.
+	lacks := func(state rules.State, size func(wire.LaneID) uint64) bool {
+		if closed, ok := state.Closed(id); ok {
+			return closed.Size < known.Size
+		}
+		return id.Number > state.LatestLane(tap) || id.Number > 0 && size(id) < known.Size
+	}
+	if state := r.local(); !state.UnheardSinceColdStart(tap, r.laneSize) || !lacks(state, r.laneSize) {
+		return r.lanes.Err() // Sizes read as 0 if the lanes have failed meanwhile.
+	}
+	state, err := r.freshWhileHalted(ctx)
+	if err != nil {
+		return err
+	}
+	highest := []wire.Head{{}}
+	if state.IsOpen(id) {
+		if highest, err = r.cut(ctx, []rules.Edge{{Previous: rules.HeadIn(state.Seal(state.LastSealed()), id)}}); err != nil {
+			return err
+		}
+	}
+	if !lacks(state, func(wire.LaneID) uint64 { return highest[0].Size }) || !state.UnheardSinceColdStart(tap, r.laneSize) {
+		return nil
+	}
+	return r.recordRollback(fmt.Sprintf("%s had committed %d records of its lane %d, and the replicas lack some", tap, known.Size, known.Lane))
+}
+
+func (r *replica) recordRollback(why string) error {
 	r.change(func(rules.State) kv.Txn { return rules.RecordRollback(why) })
 	return errors.Join(r.lost(), r.store.Sync())
 }
 
-// awaitReminder lets cosigning begin even if no reminder comes. It waits until this replica can answer calls, and then
-// gives the office reminderWait.
+// awaitReminder lets cosigning begin even if the office sends no reminder. Cosigning is what publishes a seal, so after any start the
+// office first has [rules.ReminderWait], even if this replica has never heard of it.
 func (r *replica) awaitReminder(ctx context.Context) {
 	for {
-		if _, err := r.fresh(ctx); err == nil {
+		if _, err := r.freshWhileHalted(ctx); err == nil {
 			break
 		}
 		if !sleep.For(ctx, rules.TickEvery/2) {
 			return
 		}
 	}
-	if sleep.For(ctx, reminderWait) {
+	if sleep.For(ctx, rules.ReminderWait) {
 		r.allowCosigning()
 	}
 }

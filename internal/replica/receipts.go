@@ -108,7 +108,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, known := lookup.release.Lane, &evidence.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
-	if state.HasExhibit(id, evidence.ReceiptMissing, evidence.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
+	if state.HasExhibit(id, evidence.ReceiptMissing) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
 		return nil
 	}
 	switch {
@@ -132,7 +132,11 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if err := known.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: known.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: known})
+	cause := known.Cause(state.Accord)
+	if state.MayHaveLost(known) {
+		cause = evidence.ReceiptUnproven
+	}
+	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}, NonInclusion: known})
 }
 
 // saveComplaint syncs a complaint, which the task pursue then follows up.
@@ -152,10 +156,15 @@ func (r *replica) pursue(ctx context.Context, state rules.State) error {
 		if err != nil {
 			return err
 		}
-		if lookups[0].status.State != ledger.Missing || state.HasExhibit(release.Lane, evidence.ReceiptMissing, evidence.ReceiptUnproven) {
+		missing := lookups[0].status.State == ledger.Missing
+		if missing {
+			if err := r.complain(ctx, state, &lookups[0]); err != nil {
+				return err
+			}
+		}
+		// While the lane is open, an exhibit that claims less may be a liar's, and the complaint may yet prove more.
+		if !missing || state.HasExhibit(release.Lane, evidence.ReceiptMissing) || !lookups[0].Unsealed() && state.HasExhibit(release.Lane, evidence.ReceiptUnproven) {
 			r.change(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
-		} else if err := r.complain(ctx, state, &lookups[0]); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -85,6 +85,7 @@ type replica struct {
 	pageTurns          sync.Map    // from another replica's name to its *pageTurn
 	cursors            sync.Map    // from another replica's name to the cursor of its last reply
 	copying, spreading sharedCall
+	copyingHalted      sharedCall
 	spreadState        atomic.Pointer[rules.State]   // the last that a majority is known to have saved
 	shown              atomic.Pointer[quorum.Status] // likewise, of the status alone
 
@@ -107,6 +108,7 @@ type replica struct {
 	proofCache proofCache
 	forks      sync.Map // from wire.LaneID to an *wire.Fork that is not yet saved
 
+	reminders      atomic.Pointer[reminderWait]
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
 
@@ -170,6 +172,7 @@ func newReplica(self *node.Self) *replica {
 		runID: rand.Uint64() | 1<<63, started: time.Now(), refusals: rate.Sometimes{Interval: time.Second},
 	}
 	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch
+	r.reminders.Store(new(reminderWait))
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
@@ -178,7 +181,7 @@ func newReplica(self *node.Self) *replica {
 	r.lanes = lanes.NewStore(self, lanes.Hooks{
 		Admit:  r.admitAppend,
 		Fork:   func(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
-		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r},
+		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r}, ColdStart: r.noteColdStart,
 		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
 		SilenceLimit: func() time.Duration { return r.local().OpenPolicy().Silence.Duration },
 	})
@@ -198,7 +201,7 @@ func (r *replica) fitToKeepTime() error {
 	if !r.local().IsWhole() {
 		return lanes.ErrCatchingUp
 	}
-	return cmp.Or(r.lost(), r.lanes.HasRoom(lanes.Permanent))
+	return cmp.Or(r.halted(), r.lanes.HasRoom(lanes.Permanent))
 }
 
 // run serves and runs the stores and background tasks, until ctx ends or one of them fails.
@@ -242,7 +245,7 @@ func (r *replica) admitAppend(id wire.LaneID) error {
 
 // checkServing returns an error if taps must not serve, because what they served would not be audited in time.
 func (r *replica) checkServing(state rules.State) error {
-	if err := checkNotRolledBack(state); err != nil {
+	if err := cmp.Or(checkNotRolledBack(state), r.checkReminded(state)); err != nil {
 		return err
 	}
 	if r.epochAge(state) > rules.ServiceLimit(state.OpenPolicy()) {

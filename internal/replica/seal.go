@@ -99,7 +99,7 @@ func (r *replica) beginReport(ctx context.Context, epoch uint64) *wire.HeadRepor
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	state, _ := r.await(ctx, r.local(), func(state rules.State) bool { return state.LastSealed()+1 >= epoch })
-	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil || r.lost() != nil {
+	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil || r.halted() != nil {
 		return nil
 	}
 	age, previousAge := r.epochAge(state), time.Duration(0)

@@ -46,7 +46,7 @@ var access = rpc.Access{
 	pb.Replica_Archived_FullMethodName:   outside,
 	pb.Replica_Submit_FullMethodName:     {wire.Tap, wire.Office},
 	pb.Replica_Draw_FullMethodName:       {wire.Office, wire.Checker},
-	pb.Replica_Remind_FullMethodName:     {wire.Office},
+	pb.Replica_Remind_FullMethodName:     {wire.Office, wire.Checker, wire.Tap},
 	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
 	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 

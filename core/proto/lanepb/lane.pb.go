@@ -13,12 +13,11 @@
 package lanepb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -591,6 +590,7 @@ func (x *Hello) GetIncarnations() []uint64 {
 // It is answered with lanes, retired, blob_summaries, dropped and genesis.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cold          bool                   `protobuf:"varint,1,opt,name=cold,proto3" json:"cold,omitempty"` // the caller is catching up, and too few replicas have kept running to vouch for the disks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +623,13 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
 	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Inventory) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 // Survey asks for the state of some lanes, and may fence them first. It is answered with lanes, one for each item.
@@ -1748,8 +1755,9 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bhandover\x18\x1e \x01(\v2\x16.tapseal.lane.HandoverH\x00R\bhandoverB\x06\n" +
 	"\x04kind\"+\n" +
 	"\x05Hello\x12\"\n" +
-	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\v\n" +
-	"\tInventory\"\xb1\x01\n" +
+	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\x1f\n" +
+	"\tInventory\x12\x12\n" +
+	"\x04cold\x18\x01 \x01(\bR\x04cold\"\xb1\x01\n" +
 	"\x06Survey\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.tapseal.lane.Survey.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x1a`\n" +

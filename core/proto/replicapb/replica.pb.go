@@ -431,6 +431,7 @@ type Facts struct {
 	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many amendments the ledger holds, so that a reader knows if its accord is behind
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`             // ledger time, in nanoseconds; only Observations sets it
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`              // names the replica's process, or is 0 until that has caught up; only calls between replicas set it
+	Halted        bool                   `protobuf:"varint,20,opt,name=halted,proto3" json:"halted,omitempty"`        // the replica awaits reminders or has stopped for good, and so counts in no majority; only Saved sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +499,13 @@ func (x *Facts) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *Facts) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 // Progress gives the last epoch to have passed each stage, and the number of amendments.
@@ -1216,7 +1224,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x12\n" +
-	"\x04take\x18\x05 \x01(\x04R\x04take\"{\n" +
+	"\x04take\x18\x05 \x01(\x04R\x04take\"\x93\x01\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
@@ -1224,7 +1232,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"amendments\x18\x03 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"\xbc\x01\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06halted\x18\x14 \x01(\bR\x06halted\"\xbc\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +

@@ -69,7 +69,8 @@ type ReplicaClient interface {
 	Save(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes half of an wire.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
-	// Remind takes the last wire.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
+	// Remind takes what the caller remembers of the ledger, if anything: from the office or a checker a wire.Published, and from a tap
+	// a quorum.LaneSize. Replicas that know nothing of it stop for good.
 	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
@@ -413,7 +414,8 @@ type ReplicaServer interface {
 	Save(context.Context, *Submission) (*Results, error)
 	// Draw takes half of an wire.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(context.Context, *Data) (*Facts, error)
-	// Remind takes the last wire.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
+	// Remind takes what the caller remembers of the ledger, if anything: from the office or a checker a wire.Published, and from a tap
+	// a quorum.LaneSize. Replicas that know nothing of it stop for good.
 	Remind(context.Context, *Data) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(context.Context, *Epoch) (*Facts, error)

@@ -90,8 +90,8 @@
 //
 // # What is not detected
 //
-// A majority of old copies looks like a healthy cluster. Only the office can notice that, because it
-// remembers a seal that the ledger then lacks.
+// A majority of old copies looks like a healthy cluster. Only other nodes can notice that, so package replica asks them
+// after a cold start (see [Hooks]).
 //
 // If a blob is damaged on one replica while its other copies are lost, the blob is gone, and no replica
 // reports ErrDisksLost. Reading the blob then fails with [ErrNoBlob]. Only the ledger knows which blobs there should be, so

@@ -76,6 +76,7 @@ type incarnation struct {
 	// runID is random. By it, other replicas can tell that this one has restarted, even before it has a number.
 	runID  uint64
 	number atomic.Uint64         // zero until it is ready, and then constant
+	cold   atomic.Bool           // it is starting together with most of the others; see join
 	space  atomic.Pointer[space] // the free space on the disk, as last measured
 
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written

@@ -58,7 +58,8 @@ func (inc *incarnation) join(ctx context.Context) error {
 		return fmt.Errorf("incarnation number %d is taken", number)
 	}
 
-	if sources, err = inc.askAgain(ctx, sources, inventory); err != nil {
+	cold := !inc.meetEveryQuorum(countCaughtUp(sources))
+	if sources, err = inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{Cold: cold}}}); err != nil {
 		return err
 	}
 	if inc.isMajority(inc.lostDisks(sources)) {
@@ -71,6 +72,11 @@ func (inc *incarnation) join(ctx context.Context) error {
 	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
 	}
+	if cold || inc.cold.Load() {
+		if err := inc.noteColdStart(); err != nil {
+			return err
+		}
+	}
 	inc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})
 	if err := inc.logStore.Sync(); err != nil {
 		return err
@@ -78,6 +84,31 @@ func (inc *incarnation) join(ctx context.Context) error {
 	handover.Discard(inc.disk)
 	inc.number.Store(number)
 	return nil
+}
+
+// meetEveryQuorum reports whether n replicas are so many that every majority includes one of them.
+func (inc *incarnation) meetEveryQuorum(n int) bool { return !inc.isMajority(inc.replicas - n) }
+
+func countCaughtUp(replies []reply) (n int) {
+	for _, r := range replies {
+		if r.CaughtUp {
+			n++
+		}
+	}
+	return n
+}
+
+// noteColdStart tells the ledger that something confirmed may be in no running replica's memory, so that only the disks vouch for it.
+func (inc *incarnation) noteColdStart() error {
+	if inc.ColdStart == nil {
+		return nil
+	}
+	sizes := map[wire.LaneID]uint64{}
+	for _, id := range inc.logStore.Lanes() {
+		state, _ := inc.logStore.Lane(id)
+		sizes[id] = state.Head.Size
+	}
+	return inc.ColdStart(sizes)
 }
 
 // copyFacts makes the companion store catch up. It fails if a source restarts meanwhile.

@@ -66,6 +66,10 @@ type Hooks struct {
 	SilenceLimit func() time.Duration
 	TapLied      func(ctx context.Context, id wire.LaneID, shown *wire.Release) bool
 
+	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
+	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
+	ColdStart func(sizes map[wire.LaneID]uint64) error
+
 	// Facts is the replica's other store, which catches up and resumes together with this one.
 	Facts Companion
 }

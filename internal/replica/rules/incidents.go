@@ -121,6 +121,11 @@ func (s State) firstUnusedLane(tap string, cause evidence.Cause) (lane uint64) {
 	return lane
 }
 
+// mayDate reports whether this replica may measure a valid exhibit, and so help to make it a finding.
+func (s State) mayDate(e *evidence.Exhibit) bool {
+	return !s.reusesProbes(e) && (e.Cause != evidence.ReceiptMissing || !s.MayHaveLost(e.NonInclusion))
+}
+
 // reusesProbes reports whether an exhibit would make a new finding from probes that an earlier one may have used.
 func (s State) reusesProbes(e *evidence.Exhibit) bool {
 	used := func(p evidence.Probe) bool { return p.Lane.Number < s.firstUnusedLane(e.Subject, e.Cause) }

@@ -85,6 +85,15 @@ var (
 	// lost is there if the replicas' disks were found to be old copies, and says how. It stops this replica for good.
 	lostKey = key[string]{own + "lost", text}
 
+	// waiting is "yes" from a cold start until other nodes have had their chance to show that the disks are old copies.
+	waitingKey = key[string]{own + "waiting", text}
+
+	// reminder/NODE is there if the node has ever sent this replica a reminder.
+	reminders = prefix[string]{own + "reminder/", text}
+
+	// cold/TAP/LANE holds the size that the lane had at the latest cold start at which it was open, or its tap's last.
+	coldSizes = byLane(own+"cold/", expiredKey.codec)
+
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
 

@@ -2,14 +2,16 @@ package rules
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // If a majority of the replicas' disks is restored from old copies, the replicas look healthy but may have forgotten a
-// published seal. The office therefore keeps sending them the last seal that it accepted. This file compares the store with that
-// seal, and marks it if they differ. loss.go in package replica acts on the mark. Each replica marks only itself.
+// published seal. Other nodes therefore remind them of what they know. This file compares the store with those
+// reminders, and marks it if they differ. loss.go in package replica acts on the mark. Each replica marks only itself.
 
 // Contradiction says how the store differs from a seal that was once published, or returns "" if it does not. If s has all that a
 // majority had saved after the seal was published, a difference means that a majority of the disks were restored from old copies.
@@ -24,7 +26,7 @@ func (s State) Contradiction(accepted *wire.Seal) string {
 				return ""
 			}
 		}
-		return fmt.Sprintf("the office accepted epoch %d, and the replicas have published only %d", epoch, s.LastSealed())
+		return fmt.Sprintf("epoch %d was published, and the replicas now have only %d", epoch, s.LastSealed())
 	}
 	held := root
 	if seal := s.Seal(epoch); seal != nil {
@@ -43,3 +45,104 @@ func RecordRollback(why string) kv.Txn { return put(lostKey.entry(why)) }
 
 // RolledBack reports whether the store is marked as an old copy, and why.
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }
+
+const (
+	// ReminderWait is how long a replica waits for every reminder. It cannot wait for ever, since the audit must go on while a node is down.
+	ReminderWait = 2 * time.Second
+	// tapWait is how long it waits for the first tap. Only taps know what was committed since the last seal, and nothing is served without one.
+	tapWait = 10 * time.Second
+)
+
+// NoteColdStart returns the change that makes this replica wait for reminders, and notes how far each tap's lanes then reached.
+func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
+	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
+	for _, tap := range s.Accord.Names(wire.Tap) {
+		lanes = append(lanes, wire.LaneID{Tap: tap, Number: s.LatestLane(tap)})
+	}
+	for _, id := range lanes {
+		closed, _ := s.Closed(id)
+		change.Put = append(change.Put, coldSizes.at(id).entry(max(sizes[id], closed.Size)))
+	}
+	return change
+}
+
+// AwaitsReminders reports whether this replica has had a cold start, and must not yet count in any majority.
+func (s State) AwaitsReminders() bool { return waitingKey.get(s) != "" }
+
+// EndWait returns the change after which it no longer does.
+func EndWait() kv.Txn { return put(waitingKey.entry("")) }
+
+// NoteReminder returns the change after which this replica waits for the named node at a cold start.
+func (s State) NoteReminder(name string) kv.Txn {
+	if reminders.named(name).exists(s) {
+		return kv.Txn{}
+	}
+	return put(reminders.named(name).entry(""))
+}
+
+// Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
+// cold start, and heard says who has found nothing missing. size gives the size of a lane.
+//
+// It waits briefly for all who have ever reminded it. It then needs half of the office and the checkers, however long that takes.
+func (s State) Awaited(waited time.Duration, heard func(name string) bool, size func(wire.LaneID) uint64) []string {
+	var taps, inspectors []string
+	tapsHeard, inspectorsHeard := 0, 0
+	for _, n := range s.Accord.Nodes {
+		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
+		case !reminders.named(n.Name).exists(s):
+		case n.Role != wire.Tap && heard(n.Name):
+			inspectorsHeard++
+		case n.Role != wire.Tap:
+			inspectors = append(inspectors, n.Name)
+		case heard(n.Name) || !s.UnheardSinceColdStart(n.Name, size):
+			tapsHeard++
+		case s.IsOpen(id) && !s.HasGap(id):
+			taps = append(taps, n.Name)
+		}
+	}
+	if waited >= ReminderWait && len(inspectors) <= inspectorsHeard {
+		inspectors = nil
+	}
+	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
+		taps = nil
+	}
+	return append(inspectors, taps...)
+}
+
+// UnheardSinceColdStart reports whether a tap has neither opened a lane nor added a record since this replica's last cold start. Only
+// then may its word show that the disks are old copies. Otherwise a tap's key could end the accord whenever it liked.
+func (s State) UnheardSinceColdStart(tap string, size func(wire.LaneID) uint64) bool {
+	id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
+	was, noted := coldSizes.at(id).lookup(s)
+	if id.Number == 0 {
+		return noted && s.LastSealed() == 0
+	}
+	if closed, ok := s.Closed(id); ok {
+		return noted && closed.Size <= was
+	}
+	return noted && size(id) <= was
+}
+
+// MayHaveLost reports whether a proof that a record is missing could also follow from old copies that nobody noticed. That is so if it
+// rests on the end of a lane that has not grown since a cold start, or on that lane's having no successor.
+func (s State) MayHaveLost(p *evidence.NonInclusionProof) bool {
+	id := p.Release.Lane
+	switch {
+	case p.Head != nil:
+		return false
+	case p.Closing != nil:
+		was, noted := coldSizes.at(id).lookup(s)
+		return noted && HeadIn(&p.Closing.Seal, id).Size <= was
+	}
+	return s.LatestLane(id.Tap) > 0 && s.UnheardSinceColdStart(id.Tap, func(wire.LaneID) uint64 { return 0 })
+}
+
+// ClearGrown deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it.
+func (s State) ClearGrown(size func(wire.LaneID) uint64) (change kv.Txn) {
+	for _, id := range coldSizes.lanes(s) {
+		if id.Number == 0 && s.LastSealed() > 0 || id.Number > 0 && s.IsOpen(id) && size(id) > coldSizes.at(id).get(s) {
+			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name)
+		}
+	}
+	return change
+}

@@ -237,7 +237,7 @@ func (o *Observer) dateExhibits(s State) {
 		} else if measurements.contains(entry.Key) {
 			e = s.exhibit(measurements.parse(entry).Topic)
 		}
-		if e == nil || s.reusesProbes(e) || slices.ContainsFunc(o.taken, func(m *evidence.Measurement) bool { return m.Topic == e.Topic }) {
+		if e == nil || !s.mayDate(e) || slices.ContainsFunc(o.taken, func(m *evidence.Measurement) bool { return m.Topic == e.Topic }) {
 			continue
 		}
 		o.measure(s, evidence.Measurement{Topic: e.Topic}, final)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/test/support/disktest"
@@ -111,6 +112,24 @@ func (p *Process) Folder(path string) disk.Disk {
 	prefix := strings.TrimPrefix(strings.TrimPrefix(filepath.Clean(path), p.dir)+"/", "/")
 	return folder{p, prefix}
 }
+
+// OpenFile implements node.Machine.
+func (p *Process) OpenFile(path string) (node.File, error) {
+	d, name := p.Folder(filepath.Dir(path)), filepath.Base(path)
+	f, err := d.Open(name, disk.WriteExisting)
+	if disk.Classify(err) == disk.Absent {
+		f, err = d.Open(name, disk.CreateNew)
+	}
+	return namedFile{f, d}, err
+}
+
+// A namedFile's sync also makes its name durable, as on common file systems.
+type namedFile struct {
+	disk.File
+	folder disk.Disk
+}
+
+func (f namedFile) Sync() error { return errors.Join(f.File.Sync(), f.folder.SyncNames()) }
 
 var errDead = errors.New("the process is dead")
 

@@ -1,0 +1,160 @@
+package replicas
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// backUpAll copies the disks of some nodes. The result kills them, and puts the copies back.
+func (c *testCluster) backUpAll(who ...string) (restore func()) {
+	var restores []func()
+	for _, name := range c.Names(who...) {
+		restores = append(restores, c.Backup(name))
+	}
+	return func() {
+		c.Kill(who...)
+		for _, restore := range restores {
+			restore()
+		}
+	}
+}
+
+// wantSilentUntilStopped fails the test if a replica answers, or a request is served, before the replicas have found out that their
+// disks are old.
+func (c *testCluster) wantSilentUntilStopped() {
+	c.t.Helper()
+	office, stopped := ledger.New(c.As("office-0")), 0
+	bubble.Within(20*time.Second, func() bool {
+		stopped = 0
+		for _, name := range c.Names("replica") {
+			if _, err := office.Pinned(name).Status(c.t.Context()); err == nil {
+				c.t.Fatalf("%s answers from an old copy", name)
+			} else if strings.Contains(err.Error(), "went back in time") {
+				stopped++
+			}
+		}
+		if c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() {
+			c.t.Fatal("a request was served")
+		}
+		return stopped == len(c.Names("replica"))
+	})
+	if stopped < len(c.Names("replica")) {
+		c.t.Fatalf("only %d replicas have stopped", stopped)
+	}
+}
+
+// Whichever node still knows better must stop replicas on old copies, before they answer or serve (P1, P2).
+func TestAnyNodeThatRemembersStopsReplicasOnOldCopies(t *testing.T) {
+	for what, test := range map[string]struct {
+		epoch        string
+		wiped, rerun []string // The office is down unless it is rerun.
+	}{
+		"a tap that keeps running":        {"1h", nil, nil},
+		"a tap that restarts":             {"1h", nil, []string{"tap", "office", "checker"}},
+		"the checkers, which restart too": {"1s", []string{"tap", "office"}, []string{"tap", "office", "checker"}},
+	} {
+		t.Run(what, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch="+test.epoch)
+				c.AllowHalt()
+				time.Sleep(2 * time.Second)
+				restore := c.backUpAll("replica")
+				c.Chat(3)
+				time.Sleep(4 * time.Second)
+				restore()
+				c.Kill("office")
+				if test.wiped != nil {
+					c.Wipe(test.wiped...)
+				}
+				if test.rerun != nil {
+					c.Crash(test.rerun...)
+				}
+				c.Restart(append(test.rerun, "replica")...)
+				c.wantSilentUntilStopped()
+			})
+		})
+	}
+}
+
+func TestReplicasThatStartLongBeforeTheOthersWaitForThem(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1s")
+		c.AllowHalt()
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		time.Sleep(4 * time.Second)
+		restore()
+		c.Kill("tap", "office", "checker")
+		c.Restart("replica")
+		c.waitReason("replica-0", "waiting to hear from")
+		before := c.Metric("replica-0", "replica_published_epoch")
+		for _, name := range c.Names("replica") { // One after another, so that none has a cold start again.
+			time.Sleep(4 * time.Second)
+			c.Restart(name)
+		}
+		time.Sleep(4 * time.Second)
+		if now := c.Metric("replica-0", "replica_published_epoch"); now != before {
+			t.Fatalf("epoch %v has a second root", now)
+		}
+		c.Restart("checker-0", "checker-1")
+		c.wantSilentUntilStopped()
+	})
+}
+
+func TestSoundReplicasGoOnAfterAColdStartWithoutTheOfficeOrOneTap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 2}, "--vaults=3", "--samples=4", "--epoch=2s")
+		answers := c.Chat(3)
+		time.Sleep(2 * time.Second)
+		c.Crash("replica", "tap", "office", "checker")
+		c.Restart("replica", "tap-0", "checker")
+		if !bubble.Within(5*time.Second, func() bool { return c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() }) {
+			t.Fatalf("nothing is served: %v", c.Ready("replica-0"))
+		}
+		c.Restart("office", "tap-1")
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+func TestATapsWordStopsNobodyOnceItHasWrittenAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
+		c.Restart("replica")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		time.Sleep(time.Second)
+		for _, name := range c.Names("replica") {
+			_, err := quorum.New(c.As("tap-0")).Pinned(name).RemindOfLane(t.Context(), quorum.LaneSize{Lane: 9, Size: 9})
+			c.must(err)
+		}
+		c.Chat(1)
+	})
+}
+
+// If every disk goes back together, nobody can notice. A record that is lost in that way must not convict the operator (P7).
+func TestARecordThatNobodyRemembersIsNoConcealment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+		restore := c.backUpAll(c.Names()...)
+		lost, err := evidence.ParseReceipt(c.Chat(1)[0].Receipt)
+		c.must(err)
+		restore()
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		_, err = c.Ledger().Complain(t.Context(), lost.Release)
+		c.must(err)
+		bubble.Eventually(t, "a finding about the receipt", func() (found bool) {
+			for _, f := range c.Findings() {
+				found = found || f.Cause == evidence.ReceiptUnproven || f.Cause == evidence.ReceiptMissing
+			}
+			return found
+		})
+		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
