@@ -26,6 +26,7 @@ const (
 type StateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Barrier       bool                   `protobuf:"varint,1,opt,name=barrier,proto3" json:"barrier,omitempty"` // first commit an empty command, so that the state includes it
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`       // first move on to at least this term
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +66,13 @@ func (x *StateRequest) GetBarrier() bool {
 		return x.Barrier
 	}
 	return false
+}
+
+func (x *StateRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type StateReply struct {
@@ -244,9 +252,10 @@ var File_proto_raftkvpb_raftkv_proto protoreflect.FileDescriptor
 
 const file_proto_raftkvpb_raftkv_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/raftkvpb/raftkv.proto\x12\x0etapseal.raftkv\"(\n" +
+	"\x1bproto/raftkvpb/raftkv.proto\x12\x0etapseal.raftkv\"<\n" +
 	"\fStateRequest\x12\x18\n" +
-	"\abarrier\x18\x01 \x01(\bR\abarrier\"Q\n" +
+	"\abarrier\x18\x01 \x01(\bR\abarrier\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"Q\n" +
 	"\n" +
 	"StateReply\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x15\n" +

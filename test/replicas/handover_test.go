@@ -4,10 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -119,4 +121,40 @@ func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Of four replicas, any two that keep running hold everything. So a third can come back from them, whatever the age of its disk.
+func TestWithOneOfFourDeadAnotherComesBackFromACrashOrAnOldCopy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s")
+		restore := c.Backup("replica-0")
+		heal := c.Isolate("replica-2")
+		answers := c.Chat(3) // Of the two that keep running, only replica-1 is given these.
+		c.Crash("replica-3")
+		restore()
+		heal()
+		for _, name := range []string{"replica-0", "replica-1", "replica-2"} {
+			c.Crash(name)
+			c.Restart(name)
+			c.WaitReady(name)
+			c.wantServing()
+		}
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+// Each of two clean stops needs two witnesses that keep running, and with a third replica dead there is only one.
+func TestWithOneOfFourDeadTwoOthersComeBackFromCleanStops(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s")
+		c.Kill("replica-3")
+		c.Stop("replica-0")
+		c.Stop("replica-1")
+		c.Restart("replica-0", "replica-1")
+		bubble.Within(15*time.Second, func() bool { return c.Ready("replica-0") == nil })
+		knownbug.Shows(t, c.Ready("replica-0"), "own disk may be an old copy")
+		c.Restart("replica-3")
+		c.wantServing()
+	})
 }

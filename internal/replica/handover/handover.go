@@ -19,7 +19,7 @@
 //
 // Resuming is wrong only if some run in between has acknowledged something. Such a run came into service in one of
 // two ways, and in both a holder has heard from it. If it resumed from the same note, every holder has. If it caught up,
-// it had answers from at least n/2+1 of the n-1 other replicas, in a cluster of n. Only n/2 of those n-1 are not
+// it had answers from at least (n+1)/2 of the n-1 other replicas, in a cluster of n. Fewer of those n-1 are not
 // holders, so at least one of the answers came from a holder.
 //
 // For example, of five replicas A stops, and B and C hold its tokens. A's next run catches up from C, D and E, and
@@ -49,8 +49,8 @@ import (
 const Timeout = 3 * time.Second
 
 // Holders returns how many tokens a note has in a cluster of n replicas. It is the smallest number of the n-1 other
-// replicas that overlaps any n/2+1 of them: one in a cluster of three or four, and two in one of five or six.
-func Holders(n int) int { return (n - 1) / 2 }
+// replicas that overlaps any (n+1)/2 of them: one in a cluster of three, two in one of four or five, and three in one of six.
+func Holders(n int) int { return n / 2 }
 
 // File is the name of the note, in the folder of the store that it describes.
 const File = "handover"

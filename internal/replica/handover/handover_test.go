@@ -11,7 +11,7 @@ import (
 func TestHoldersCannotBeAvoidedAndAreFewEnoughToBeRunning(t *testing.T) {
 	for n := 3; n <= 9; n++ {
 		majority := n/2 + 1
-		if rest := n - 1 - Holders(n); rest >= majority {
+		if rest := n - 1 - Holders(n); rest > n-majority {
 			t.Errorf("of %d replicas, one could catch up from the %d that hold no token", n, rest)
 		}
 		if Holders(n) > majority-1 {

@@ -61,6 +61,10 @@
 //     disk, with a digest of its state. If the holders now redeem (accept) the tokens, the disk holds the very last
 //     state of the previous incarnation. The replica keeps that incarnation's number, so to the others this too is a pause.
 //
+//   - At a start that can do neither, in a cluster of four or six, it may catch up from ready replicas that are only half of the
+//     cluster. Every quorum includes one of them, so the argument for catching up holds as it is, however old the disk. But
+//     that one source may be a liar. So this way is only for a disk that shows no loss, as after a crash.
+//
 // Otherwise the replica waits, and [Store.Err] says for what. In particular it refuses to catch up, with
 // [ErrDisksLost], while a majority of disks are empty or damaged, because a confirmed write may have been
 // on those alone. Such a disk is called lost, and stays so until its replica has caught up in full. A damaged tile can

@@ -101,7 +101,8 @@ func (inc *incarnation) isSuperseded(id wire.LaneID) bool {
 // lists has the lanes in each source's inventory.
 //
 // As many of the sources as two majorities share acknowledged such a fence too, so the word of fewer is not enough. A source
-// that has not caught up counts among them, since it may have lost the fence with its disk.
+// that has not caught up counts among them, since it may have lost the fence with its disk. If the sources are only half of the cluster,
+// one of them may be all that acknowledged it.
 func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 	fences := make([]map[wire.LaneID]bool, len(sources))
 	for i, states := range lists {
@@ -117,7 +118,7 @@ func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 				witnesses++
 			}
 		}
-		if s.Fenced && witnesses >= inc.accord().Overlap() {
+		if s.Fenced && (witnesses >= inc.accord().Overlap() || inc.areOnlyHalf(sources)) {
 			inc.logStore.RaiseFlags(s.Head.Lane, logstore.Flags{Fenced: true})
 		}
 	}

@@ -40,16 +40,20 @@ var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or d
 // The commit point is the sync of logstore.Metadata.Genesis, the flag that says that this disk has lost nothing.
 // If the disk was found empty or damaged, and the replica crashes before that sync, the disk still counts as lost.
 //
-// If there are too few sources, join tries to resume from a clean stop instead (handover.go).
+// If there are too few sources, join tries to resume from a clean stop instead (handover.go). Failing that, half of an
+// even cluster will do for a disk that shows no loss: see "How a replica comes back" in doc.go.
 func (inc *incarnation) join(ctx context.Context) error {
 	sources, err := inc.findSources(ctx)
 	if err != nil {
-		if resuming := inc.resume(ctx); resuming != nil {
+		resuming := inc.resume(ctx)
+		if resuming == nil {
+			return nil
+		}
+		if !inc.meetEveryQuorum(len(sources)) || !inc.isWhole() || len(inc.damagedTiles()) > 0 {
 			return handover.Explain(err, resuming)
 		}
-		return nil
 	}
-	number := max(inc.logStore.Metadata().Incarnations[inc.me], vouchedNumber(sources, inc.me)) + 1
+	number := max(inc.logStore.Metadata().Incarnations[inc.me], highestNumber(sources, inc.me)) + 1
 	inc.raiseNumber(inc.me, number)
 	if sources, err = inc.askAgain(ctx, sources, inc.registration(inc.me, number)); err != nil {
 		return err
@@ -154,6 +158,8 @@ var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Invento
 //
 // A majority that includes replicas which are starting would not do. One of those may have lost a write, and the
 // only replica that still has it may be the one left out. Among all the others, at least one has kept each write.
+//
+// With errTooFew it returns the replies of those that have caught up.
 func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 	var all, caughtUp []reply
 	for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
@@ -166,7 +172,7 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 		}
 	}
 	if len(all) < inc.replicas-1 {
-		return nil, errTooFew
+		return caughtUp, errTooFew
 	}
 	return all, nil
 }

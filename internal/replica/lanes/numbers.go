@@ -9,7 +9,8 @@ import (
 // This file keeps a replica's list of incarnation numbers, which goes out with each of its replies (rule 3 in doc.go).
 //
 // A number that is too low could let an acknowledgement outlive its disk. One that is too high keeps two replicas from
-// counting together. So a replica takes another's number only from that replica itself, or from two others.
+// counting together. So a replica takes another's number only from that replica itself, or from two others,
+// unless half of the cluster is all that it can ask.
 
 // registration returns the question by which a replica registers a number for itself.
 func (env *environment) registration(replica int, number uint64) *pb.Question {
@@ -41,14 +42,33 @@ func (inc *incarnation) learnNumbers(inventories []reply) {
 		inc.raiseNumber(r.from, r.Incarnations[r.from])
 	}
 	for _, replica := range inc.others() {
-		inc.raiseNumber(replica, vouchedNumber(inventories, replica))
+		number := vouchedNumber(inventories, replica)
+		if inc.areOnlyHalf(inventories) {
+			number = highestNumber(inventories, replica)
+		}
+		inc.raiseNumber(replica, number)
 	}
+}
+
+// areOnlyHalf reports whether the sources are half of an even cluster, so that just one of them may know what a majority was told.
+func (inc *incarnation) areOnlyHalf(sources []reply) bool { return !inc.isMajority(len(sources)) }
+
+// highestNumber returns the highest number that a source gives for a replica, since one that was registered with only half of the
+// cluster may be known to no second. The limit keeps a liar from using the numbers up.
+func highestNumber(sources []reply, replica int) uint64 {
+	const limit = 1 << 16
+	vouched, highest := vouchedNumber(sources, replica), uint64(0)
+	for _, r := range sources {
+		highest = max(highest, r.Incarnations[replica])
+	}
+	return vouched + min(highest-vouched, limit)
 }
 
 // vouchedNumber returns the highest number that two of the sources give for a replica.
 //
-// That is enough for a number that was ever used. It was registered with a majority that does not count its owner, and
-// at most half of the disks are lost. So a replica that has lost it has two sources that have not, or the owner itself.
+// That is enough for a number that was registered with a majority that does not count its owner, since at most half of the disks are
+// lost. So a replica that has lost it has two sources that have not, or the owner itself. The owner is then always a source, unless
+// two sources have the number, and if it has lost the number too, it will register a higher one before it serves again.
 func vouchedNumber(sources []reply, replica int) uint64 {
 	numbers := make([]uint64, len(sources))
 	for i, r := range sources {

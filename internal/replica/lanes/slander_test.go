@@ -113,8 +113,7 @@ func TestALateAnswerDoesNotUndoARegistration(t *testing.T) {
 func TestOneReplicaCannotSpoilAnothersCleanStop(t *testing.T) {
 	s := newScript(t, 4)
 	s.crash(s.replica(D))
-	s.reach(B, B, C) // so that C holds B's token
-	stopped := s.replica(B).inc
+	stopped := s.replica(B).inc // A and C hold its tokens
 	must(t, s.on(B, func(inc *incarnation) error { return inc.handOver(context.Background()) }))
 	s.crash(s.replica(B))
 	for run := range uint64(2) {

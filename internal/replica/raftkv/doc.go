@@ -29,7 +29,10 @@
 //     barrier, and copies the result (Store.fromBarrier). The absent peer may hold a forgotten promise, but can no
 //     longer use it: an entry that is not before the barrier cannot commit, and a candidate without it cannot win.
 //
-// The last two are the start-up guard. If neither is open, the store waits, and [Store.Err] says for what.
+//   - At a start when exactly half of the stores are running, it has them move to a later term, and takes the most advanced
+//     log (Store.fromHalf).
+//
+// The last three are the start-up guard. If none is open, the store waits, and [Store.Err] says for what.
 //
 // A store that takes its state from peers also records a vote for itself in the term that it adopts, so it cannot vote
 // twice in that term or in an earlier one. One hole would remain: a candidate on an old disk can stand twice in one

@@ -49,6 +49,9 @@ func (s *Store) recoverPromises(ctx context.Context) error {
 			running = append(running, a.name)
 		}
 	}
+	if 2*len(running) == len(s.names) {
+		return s.fromHalf(ctx, first)
+	}
 	if len(running) <= len(s.names)/2 {
 		return absent
 	}
@@ -100,6 +103,34 @@ func (s *Store) fromBarrier(ctx context.Context, donor string) error {
 		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
 	}
 	return s.adopt(ctx, a, max(a.term, s.state.Load().term))
+}
+
+// termLeap is more elections than an absent peer can have begun unknown to half of the stores. Before each, it asks a majority.
+const termLeap = 1 << 10
+
+// fromHalf recovers from running peers that are half of an even cluster, and so cannot commit a barrier. first is a survey that they answered.
+//
+// Every majority includes one of them. So once they have all left the terms in which this store may have promised anything, no
+// forgotten promise can complete a majority, and the most advanced of their logs holds every entry that was committed.
+func (s *Store) fromHalf(ctx context.Context, first []answer) error {
+	var term uint64
+	for _, a := range first {
+		term = max(term, a.term+termLeap)
+	}
+	best := first[s.id-1]
+	for _, was := range first {
+		if !was.voting {
+			continue
+		}
+		a, err := s.ask(ctx, was.name, &raftkvpb.StateRequest{Term: term})
+		if err != nil || a.runID != was.runID {
+			return errors.Join(fmt.Errorf("%s went silent or restarted", was.name), err)
+		}
+		if a.last().compare(best.last()) > 0 {
+			best = a
+		}
+	}
+	return s.adopt(ctx, best, max(term, best.term))
 }
 
 // adopt makes a store's state this one's own, in the given term. It records a vote for this store in that term, in place of

@@ -74,6 +74,34 @@ func TestRestoredBackupLosesNoConfirmedWrite(t *testing.T) {
 	}
 }
 
+func TestHalfOfAnEvenClusterBringsAnOldCopyUpToDate(t *testing.T) {
+	for _, n := range []int{4, 6} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c := startCluster(t, n)
+				leader, followers := c.roles()
+				old := c.backup(followers[0])
+				behind := followers[n/2:]
+				for _, h := range behind {
+					c.isolate(h)
+				}
+				c.create(leader, "k", "first")
+				c.kill(leader, followers[0])
+				c.kill(followers[1 : n/2-1]...) // so that one running store has the key
+				c.heal()
+				c.restore(followers[0], old)
+				c.start(followers[0])
+				c.eventually("the old copy passes the guard", func() bool { return passedGuard(followers[0]) })
+				if got := followers[0].store.Load().state.Load(); string(got.applyTo(got.last().index, func(uint64) {}).values["k"]) != "first" {
+					t.Error("it lacks a confirmed write")
+				}
+				c.create(behind[0], "k", "second")
+				c.expect("k", "first", followers[0], behind[0])
+			})
+		})
+	}
+}
+
 func TestWithoutTheGuardARestoredBackupLosesAConfirmedWrite(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)

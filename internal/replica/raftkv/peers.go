@@ -33,7 +33,25 @@ func (svc service) State(ctx context.Context, req *raftkvpb.StateRequest) (*raft
 			return nil, grpcstatus.Error(codes.Unavailable, err.Error())
 		}
 	}
+	if err := s.reachTerm(ctx, s.idOf(rpc.Caller(ctx).Name), req.Term); err != nil {
+		return nil, err
+	}
 	return &raftkvpb.StateReply{State: s.state.Load().encode(), RunId: s.runID, Voting: s.voting.Load()}, nil
+}
+
+// reachTerm returns once this store has synced that it is in the given term or a later one, as if a peer's message had told it so.
+func (s *Store) reachTerm(ctx context.Context, peer, term uint64) error {
+	inbox := s.inbox
+	for now := s.state.Load(); now.term < term; now = s.state.Load() {
+		select {
+		case inbox <- &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &peer, To: &s.id, Term: &term}:
+			inbox = nil
+		case <-now.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // Step passes a peer's Raft messages to the loop. It refuses them until the guard has been passed.
