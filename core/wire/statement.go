@@ -83,6 +83,15 @@ func (a *Accord) CheckSigned(s Statement, epoch uint64, roles ...Role) error {
 	return fmt.Errorf("the %s lacks a valid signature by %q as %s", s.Kind(), sig.Signer, roles)
 }
 
+// SignedWithReplacedKey reports whether s is signed with a key that its signer once had, and that was retired before the given epoch.
+func (a *Accord) SignedWithReplacedKey(s Statement, epoch uint64) bool {
+	sig := s.signed()
+	current := a.keysSince(sig.Signer, epoch, Roles)
+	return slices.ContainsFunc(a.keysSince(sig.Signer, AnyEpoch, Roles), func(key Key) bool {
+		return !slices.Contains(current, key) && key.signs(a.message(s), sig.Signature)
+	})
+}
+
 // SignedWithOneKey reports whether one node, in the given role, signed both statements with the same key.
 func (a *Accord) SignedWithOneKey(s, t Statement, role Role) bool {
 	return s.signed().Signer == t.signed().Signer && slices.ContainsFunc(a.keysSince(s.signed().Signer, AnyEpoch, []Role{role}), func(key Key) bool {

@@ -176,7 +176,7 @@ func (r *replica) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Relea
 	if r.local().ProvesLie(id) {
 		return true
 	}
-	if shown == nil || shown.Lane != id || shown.Verify(r.self.Accord()) != nil {
+	if shown == nil || shown.Lane != id || shown.Verify(r.self.Accord()) != nil || !r.local().InForce(shown) {
 		return false
 	}
 	state, err := r.fresh(ctx)
@@ -196,6 +196,10 @@ func (r *replica) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Relea
 func (r *replica) saveForks(context.Context, rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(wire.LaneID), value.(*wire.Fork)
+		if state := r.local(); !state.InForce(&fork.Short) || !state.InForce(&fork.Long) { // Whoever stole the key may have made it since.
+			r.forks.Delete(id)
+			continue
+		}
 		if err := r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
 			return err
 		}

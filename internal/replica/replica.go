@@ -36,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -106,6 +107,7 @@ type replica struct {
 	observer   rules.Observer
 	counts     rules.VoteCountCache
 	proofCache proofCache
+	vouching   evidence.Vouching
 	forks      sync.Map // from wire.LaneID to an *wire.Fork that is not yet saved
 
 	reminders      atomic.Pointer[reminderWait]
@@ -183,6 +185,7 @@ func newReplica(self *node.Self) *replica {
 		Fork:   func(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r}, ColdStart: r.noteColdStart,
 		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
+		ByLanesKey:   func(h *wire.Head) bool { return r.local().ByLanesKey(h.Lane, h) },
 		SilenceLimit: func() time.Duration { return r.local().OpenPolicy().Silence.Duration },
 	})
 	r.clock = ledgertime.New(self, r.fitToKeepTime, func(beyond time.Duration) time.Duration { return r.local().WatchedUntil(self.Name, beyond) })

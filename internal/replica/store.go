@@ -157,6 +157,9 @@ func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) e
 		}
 		if !isVote(i) {
 			valid[i] = r.local().Wanted(data)
+			if valid[i] != nil && !r.vouching.Offer(from, r.local().NeedsVouching(valid[i])) {
+				valid[i] = nil
+			}
 			r.adopt(valid[i]) // An amendment may change the keys of the facts that follow it.
 		}
 		if r.local().Revises(valid[i], from) {

@@ -78,6 +78,7 @@ func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, erro
 	if err != nil {
 		return last, err
 	}
+	r.dropUnvouched(listings)
 	o := last
 	o.cursors = map[string]uint64{}
 	maps.Copy(o.cursors, last.cursors)

@@ -4,11 +4,38 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
+
+// dropUnvouched removes from the listings what rests on a replaced key, unless two replicas have listed it: see [evidence.Vouching].
+// A reading from less than a quorum keeps all, so that it hides no finding.
+func (r *Reader) dropUnvouched(listings []*listing) {
+	a := r.self.Accord()
+	if a.AmendmentCount() == 0 || a.Overlap() < 2 || len(listings) < a.Majority() {
+		return
+	}
+	parts := map[wire.Fact][]wire.Hash{}
+	offer := func(l *listing, f wire.Fact) {
+		parts[f] = evidence.RestsOnReplacedKeys(a, math.MaxUint64, f)
+		r.vouching.Offer(l.replica, parts[f])
+	}
+	for _, l := range listings {
+		for _, f := range l.incidents {
+			offer(l, f)
+		}
+		for _, w := range l.observations.Watches {
+			offer(l, w)
+		}
+	}
+	for _, l := range listings {
+		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool { return !r.vouching.Offer(l.replica, parts[f]) })
+		l.observations.Watches = slices.DeleteFunc(l.observations.Watches, func(w *evidence.Watch) bool { return !r.vouching.Offer(l.replica, parts[w]) })
+	}
+}
 
 // deriveFindings gives r the incidents of the last reading and all that any replica listed, and then the findings that
 // follow from those and from its epochs. It passes over what only one replica has measured, of which a liar could list any amount.

@@ -39,6 +39,7 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 	}
 	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
 	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived
+	r.dropUnvouched(listings)
 	start.deriveFindings(new(Reading), listings, r.quorum()) // An early finding can have a date in the period, and then needs its watches.
 
 	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
@@ -101,6 +102,7 @@ func (r *Reader) observeEarlier(ctx context.Context, o Observed, n uint64) (Obse
 	if len(listings) < r.quorum() { // They will not be listed again.
 		return o, fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
 	}
+	r.dropUnvouched(listings)
 	var earlier ledger.Observations
 	for _, l := range listings {
 		earlier.Watches = append(earlier.Watches, r.othersWatches(l)...)

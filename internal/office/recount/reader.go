@@ -71,22 +71,23 @@ type Reader struct {
 	ledger   *ledger.Client
 	replicas []string // the names of the replicas that the reader asks
 	cache    *cache
+	vouching *evidence.Vouching
 }
 
 // NewReader returns a reader that asks as self, and caches what it has verified in the given file.
 // It works without the cache, only more slowly, if the file cannot be read or written.
 func NewReader(self *node.Self, cacheFile string) *Reader {
-	return &Reader{self, ledger.New(self), self.Accord().Names(wire.Replica), newCache(self, cacheFile)}
+	return &Reader{self, ledger.New(self), self.Accord().Names(wire.Replica), newCache(self, cacheFile), new(evidence.Vouching)}
 }
 
 // Pinned returns a reader that lists epochs and fetches their evidence from the named replica alone.
 func (r *Reader) Pinned(replica string) *Reader {
-	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache}
+	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache, r.vouching}
 }
 
 // verifyingOnce returns a reader for one task, which verifies each fact once although every replica lists it.
 func (r *Reader) verifyingOnce() *Reader {
-	return &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache}
+	return &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache, r.vouching}
 }
 
 // Epochs returns the published epochs from the given one on, with verdicts counted from verified votes.
@@ -171,6 +172,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err := next.completeEpochs(r.self.Accord()); err != nil {
 		return nil, err
 	}
+	r.dropUnvouched(listings)
 	next.deriveFindings(last, listings, r.quorum())
 	if trouble == nil && len(listings) >= r.quorum() {
 		trouble = r.spread(ctx, next)

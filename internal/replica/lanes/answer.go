@@ -67,9 +67,14 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil
 }
 
+// isGenuine reports whether a head that came from another replica is its tap's. A tap's own connection has proved its key.
+func (inc *incarnation) isGenuine(head *wire.Head) bool {
+	return head.Verify(inc.accord()) == nil && (head.Size == 0 || inc.ByLanesKey == nil || inc.ByLanesKey(head))
+}
+
 // fenceIfForked reports whether f, which may be nil, proves that a lane has two histories. If so, it fences the lane.
 func (inc *incarnation) fenceIfForked(f *wire.Fork) bool {
-	if f == nil || f.Verify(inc.accord()) != nil {
+	if f == nil || f.Verify(inc.accord()) != nil || !inc.isGenuine(&f.Short) || !inc.isGenuine(&f.Long) {
 		return false
 	}
 	inc.logStore.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})

@@ -103,7 +103,7 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*wi
 	have := make([]uint64, len(heads))
 	var wanted []int
 	for i, head := range heads {
-		if own, _ := inc.logStore.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(inc.accord()) != nil {
+		if own, _ := inc.logStore.Lane(head.Lane); head.Size > own.Head.Size && !inc.isGenuine(head) {
 			continue
 		}
 		statuses[i], have[i] = inc.offer(head, logstore.RecordRange{})

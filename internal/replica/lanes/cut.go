@@ -75,7 +75,7 @@ func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies [
 				continue
 			}
 			// A replica that holds a head's records does not look at the rest of it, so a liar could get a forged one into a seal.
-			if s.Head.Lane == edges[i].Previous.Lane && s.Head.Verify(inc.accord()) == nil {
+			if s.Head.Lane == edges[i].Previous.Lane && inc.isGenuine(&s.Head) {
 				candidates[i] = append(candidates[i], candidate{s.Head, r.from})
 			} else if forSeal { // The seal cannot use this replica's report.
 				return nil, unheldError{candidate{s.Head, r.from}}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -123,4 +124,21 @@ func TestOneReplicaCannotSpoilAnothersCleanStop(t *testing.T) {
 	s.start(s.replica(B))
 	s.wait()
 	s.want(s.replica(B).ready() && s.replica(B).inc.number.Load() == stopped.number.Load(), "B should have resumed")
+}
+
+func TestRecordsUnderAReplacedKeyAreNotCopiedFromAnotherReplica(t *testing.T) {
+	s := newScript(t, 4)
+	replaced := true
+	s.replica(B).inc.ByLanesKey = func(*wire.Head) bool { return !replaced }
+	s.reach(s.node, A)
+	s.write(s.simLane, 3)
+	held := func() uint64 {
+		s.wait()
+		_ = s.on(B, func(inc *incarnation) error { return inc.antiEntropy(context.Background()) })
+		state, _ := s.replica(B).inc.logStore.Lane(s.Lane())
+		return state.Head.Size
+	}
+	s.want(held() == 0, "B has copied them")
+	replaced = false
+	s.want(held() > 0, "B would not have copied them anyway")
 }

@@ -66,6 +66,9 @@ type Hooks struct {
 	SilenceLimit func() time.Duration
 	TapLied      func(ctx context.Context, id wire.LaneID, shown *wire.Release) bool
 
+	// ByLanesKey reports whether a verified head is signed with a key that may write its lane, and not with one that was replaced.
+	ByLanesKey func(*wire.Head) bool
+
 	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
 	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
 	ColdStart func(sizes map[wire.LaneID]uint64) error

@@ -85,6 +85,9 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 	if err := f.Verify(s.Accord); err != nil {
 		return nil, err
 	}
+	if len(s.NeedsVouching(f)) > 0 {
+		return nil, errors.New("it rests on a key that has been replaced")
+	}
 	return f, nil
 }
 

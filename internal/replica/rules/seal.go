@@ -192,6 +192,9 @@ func (s State) checkSeal(seal *wire.Seal) error {
 	if seal.Version != s.certifiedAccord().Version() {
 		return errors.New("the seal does not name the amendments that are certified")
 	}
+	if !s.hasOnlyLanesKeys(seal, previous) {
+		return errors.New("the seal has a head that is signed with a replaced key")
+	}
 	for _, id := range seal.Latest {
 		if id.Number > s.LatestLane(id.Tap) {
 			return fmt.Errorf("the seal has lane %s, which was never claimed", id)

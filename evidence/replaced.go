@@ -1,0 +1,84 @@
+package evidence
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A statement that belongs to no epoch verifies under any key that its signer ever had, since it must stay valid for ever. So
+// whoever has a replaced key can make new ones that verify. Nothing in such a statement shows its age, but its holders do: a genuine
+// one reached the replicas while the key was in force. It is therefore taken only from two replicas, of which one is honest.
+
+// RestsOnReplacedKeys returns a name for each part of a verified fact that is signed with a key which is not in force in an epoch.
+// It passes over facts that name their own epoch, for which [wire.Accord.CheckSigned] has done enough.
+func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wire.Hash) {
+	if a.AmendmentCount() == 0 {
+		return nil
+	}
+	replaced := func(s wire.Statement) bool { return a.SignedWithReplacedKey(s, epoch) }
+	check := func(s wire.Statement) {
+		if replaced(s) {
+			parts = append(parts, sha256.Sum256(wire.Marshal(s)))
+		}
+	}
+	switch f := f.(type) {
+	case *wire.LaneClaim, *wire.Attestation, *Probe, *Watch, *Note:
+		check(f)
+	case *Measurement, *Incident:
+		for _, m := range IncidentOf(f).Measurements() {
+			check(&m)
+		}
+	case *Exhibit:
+		var proof []wire.Statement
+		for i := range f.Probes {
+			proof = append(proof, &f.Probes[i])
+		}
+		if f.Fork != nil {
+			proof = append(proof, &f.Fork.Short, &f.Fork.Long)
+		}
+		if f.NonInclusion != nil {
+			proof = append(proof, &f.NonInclusion.Release)
+		}
+		if slices.ContainsFunc(proof, replaced) {
+			parts = append(parts, sha256.Sum256([]byte(f.Key()))) // Honest replicas may hold different exhibits on one topic.
+		}
+	}
+	return parts
+}
+
+// maxOffers bounds what one replica can make a [Vouching] remember.
+const maxOffers = 1 << 18
+
+// A Vouching remembers which replicas have offered the parts that [RestsOnReplacedKeys] names. The zero value is ready, and is safe
+// for concurrent use.
+type Vouching struct {
+	mu     sync.Mutex
+	first  map[wire.Hash]string // who first offered each part, or "" once a second has
+	offers map[string]int
+}
+
+// Offer notes that a replica holds some parts, and reports whether two replicas have now offered each.
+func (v *Vouching) Offer(replica string, parts []wire.Hash) (vouched bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.first == nil {
+		v.first, v.offers = map[wire.Hash]string{}, map[string]int{}
+	}
+	vouched = true
+	for _, part := range parts {
+		first, offered := v.first[part]
+		if offered && first != replica {
+			v.first[part] = ""
+			continue
+		}
+		vouched = false
+		if !offered && v.offers[replica] < maxOffers {
+			v.first[part] = replica
+			v.offers[replica]++
+		}
+	}
+	return vouched
+}

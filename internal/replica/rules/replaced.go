@@ -1,0 +1,58 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file keeps a key that an amendment has replaced from adding anything new. evidence/replaced.go has the idea.
+
+// NeedsVouching returns the parts of a verified fact that this replica may take only from two others.
+//
+// A store that has lost its facts takes them from any one, since a second may have lost them too. So does one of three or five, where
+// a fact may be on just one of the others.
+func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
+	if !s.IsWhole() || s.Accord.Overlap() < 2 {
+		return nil
+	}
+	parts := evidence.RestsOnReplacedKeys(s.Accord, s.LastSealed()+1, f)
+	if len(parts) == 0 || !s.Lacks(f) {
+		return nil
+	}
+	if e, ok := f.(*evidence.Exhibit); ok && e.NonInclusion != nil && e.Cause != evidence.ReceiptMissing && s.ByLanesKey(e.NonInclusion.Release.Lane, &e.NonInclusion.Release) {
+		return nil // It convicts nobody, and touches only a lane of the replaced key itself.
+	}
+	if in := evidence.IncidentOf(f); in != nil && s.incident(in.Topic) != nil {
+		held := evidence.RestsOnReplacedKeys(s.Accord, s.LastSealed()+1, s.incident(in.Topic))
+		parts = slices.DeleteFunc(parts, func(part wire.Hash) bool { return slices.Contains(held, part) })
+	}
+	return parts
+}
+
+// InForce reports whether a verified statement is signed with a key that has not been replaced before the open epoch.
+func (s State) InForce(st wire.Statement) bool {
+	return !s.Accord.SignedWithReplacedKey(st, s.LastSealed()+1)
+}
+
+// ByLanesKey reports whether a verified statement about a lane is signed with a key that is in force, or that claimed the lane.
+func (s State) ByLanesKey(id wire.LaneID, st wire.Statement) bool {
+	if s.InForce(st) {
+		return true
+	}
+	claim := s.LaneClaim(id)
+	return claim != nil && s.Accord.SignedWithOneKey(claim, st, wire.Tap)
+}
+
+// hasOnlyLanesKeys reports whether each head in a verified seal is either its lane's own, or was in the previous seal.
+func (s State) hasOnlyLanesKeys(seal, previous *wire.Seal) bool {
+	var heads []wire.Head
+	for _, e := range seal.Cut {
+		heads = append(heads, e.Head)
+	}
+	for _, f := range seal.Forks {
+		heads = append(heads, f.Short, f.Long)
+	}
+	return !slices.ContainsFunc(heads, func(h wire.Head) bool { return h != HeadIn(previous, h.Lane) && !s.ByLanesKey(h.Lane, &h) })
+}
