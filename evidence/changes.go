@@ -147,13 +147,18 @@ func Premature(s *wire.Seal, a *wire.Accord) bool {
 
 // CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
 // terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
-// are also a's.
+// are also a's. Only replicas may have other keys and addresses, since no amendment can replace them without their majority.
 func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error {
 	if l.Predecessor != a.ID() {
 		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.ID())
 	}
 	terms := successor.Terms
-	terms.Nonce = a.Nonce
+	terms.Nonce, terms.Nodes = a.Nonce, slices.Clone(terms.Nodes)
+	for i, n := range terms.Nodes {
+		if was, ok := a.Node(n.Name); ok && was.Role == wire.Replica {
+			terms.Nodes[i].Key, terms.Nodes[i].Addr = was.Key, was.Addr
+		}
+	}
 	if !bytes.Equal(canon.Encode(terms.Code), canon.Encode(a.Terms.Code)) {
 		return errors.New("the successor's terms are not those of this accord: one of the two copies may lack an amendment")
 	}

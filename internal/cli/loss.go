@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
@@ -76,16 +80,63 @@ func lastAccepted(self *node.Self) (epoch uint64, root wire.Hash, err error) {
 
 // checkLost returns nil only if some replica reports that the history is lost. Replicas that are merely
 // unreachable are no reason to end an accord.
-func checkLost(ctx context.Context, self *node.Self) error {
-	for _, name := range self.Accord().Names(wire.Replica) {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+//
+// The exception is when so many have lost their keys that the rest are no majority. Those that the successor replaces must then be silent.
+func checkLost(caller context.Context, self *node.Self, successor *wire.Accord) error {
+	a, left := self.Accord(), 0
+	for _, name := range a.Names(wire.Replica) {
+		ctx, cancel := context.WithTimeout(caller, 5*time.Second)
 		_, err := ledger.New(self).Pinned(name).Status(ctx)
 		cancel()
 		if errors.Is(err, quorum.ErrHistoryLost) {
 			return nil
 		}
+		was, _ := a.Node(name)
+		if now, _ := successor.Node(name); now.Key == was.Key || answers(caller, self, name) {
+			left++
+		}
 	}
-	return errors.New("no replica says that the history is lost, so nothing was signed; start every replica first, with an empty data folder if its disk is gone")
+	if left < a.Majority() {
+		return nil
+	}
+	return errors.New("no replica says that the history is lost, so nothing was signed; start every replica first, with an empty data folder if its disk is gone; " +
+		"if half of them have lost their keys too, give each a new one with --replace")
+}
+
+// answers reports whether a node is running, ready or not.
+func answers(ctx context.Context, self *node.Self, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(name)).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+	return err == nil
+}
+
+// replaceReplicas gives replicas the keys and addresses that the flags name.
+func replaceReplicas(t *wire.Terms, flags []string) error {
+	t.Nodes = slices.Clone(t.Nodes)
+	for _, flag := range flags {
+		name, file, _ := strings.Cut(flag, "=")
+		file, addr, _ := strings.Cut(file, "@")
+		i := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name && n.Role == wire.Replica })
+		if i < 0 {
+			return fmt.Errorf("--replace %s: the accord has no such replica", flag)
+		}
+		var public accord.Public
+		if err := config.Read(file, &public); err != nil {
+			return fmt.Errorf("--replace %s: %w", flag, err)
+		}
+		t.Nodes[i].Key, t.Nodes[i].Addr = public.Key, cmp.Or(addr, t.Nodes[i].Addr)
+	}
+	return nil
+}
+
+// describeReplaced prints each replica to which a successor gives another key or address.
+func describeReplaced(a, successor *wire.Accord) {
+	for _, now := range successor.Nodes {
+		if was, _ := a.Node(now.Name); was.Key != now.Key || was.Addr != now.Addr {
+			fmt.Printf("replaces  %s, with the key %x at %s; check both with its party\n", now.Name, now.Key[:], now.Addr)
+		}
+	}
 }
 
 func describeLoss(l *wire.Loss) {
@@ -95,7 +146,8 @@ func describeLoss(l *wire.Loss) {
 
 type lossDeclareCmd struct {
 	lossFlags
-	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
+	Out     string   `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
+	Replace []string `sep:"none" placeholder:"NAME=FILE.pub[@HOST:PORT]" help:"Give a replica whose host is lost a new key, and perhaps a new address. May be repeated."`
 }
 
 func (c lossDeclareCmd) Run(ctx context.Context) error {
@@ -108,17 +160,20 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer self.Close()
-	if err := checkLost(ctx, self); err != nil {
-		return err
-	}
 	loss := &wire.Loss{Predecessor: a.ID()}
 	if loss.Epoch, loss.Root, err = lastAccepted(self); err != nil {
 		return err
 	}
 	terms := a.Terms
 	terms.Nonce = wire.Hash(accord.NewSecret()) // gives the successor a new identity
+	if err := replaceReplicas(&terms, c.Replace); err != nil {
+		return err
+	}
 	successor, err := wire.NewAccord(terms)
 	if err != nil {
+		return err
+	}
+	if err := checkLost(ctx, self, successor); err != nil {
 		return err
 	}
 	loss.Office = loss.Sign(successor, self.Secrets.SigningKey())
@@ -126,6 +181,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	describe(successor)
+	describeReplaced(a, successor)
 	describeLoss(loss)
 	fmt.Printf("Give %s to the operator, for \"tapseal loss accept\".\n", c.Out)
 	return nil
@@ -150,6 +206,7 @@ func (c lossAcceptCmd) Run() error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	describe(successor)
+	describeReplaced(a, successor)
 	describeLoss(loss)
 	if !c.Sign {
 		fmt.Println("Nothing was signed. To agree, run this again with --sign.")

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -89,6 +90,38 @@ func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 	}
 	c.waitReason("replica-0", "went back in time")
 	c.acceptLoss(answer)
+}
+
+// No amendment can replace half of the replicas, so the successor must.
+func TestASuccessorReplacesReplicasThatHaveLostTheirKeys(t *testing.T) {
+	t.Parallel()
+	c := startReal(t, shape{replicas: 4, taps: 1})
+	c.waitEpochs(2)
+	fresh, file, lost := t.TempDir(), filepath.Join(t.TempDir(), "successor.toml"), c.replicas[:2]
+	harness.Must(t, append([]string{"keys", "new", "--dir", fresh}, lost...)...)
+	declare := []string{"loss", "declare", "--out", file}
+	for _, name := range lost {
+		declare = append(declare, "--replace", name+"="+filepath.Join(fresh, name+".pub"))
+	}
+	c.Kill(lost[0])
+	if result := c.Run(declare...); result.Exit != 2 || !strings.Contains(result.Stderr, "nothing was signed") {
+		t.Fatalf("with a majority running, the loss gave %+v", result)
+	}
+	c.stopWatching()
+	c.Wipe(lost...)
+	c.Must(declare...)
+	if shown := c.Run("loss", "accept", "--sign", file); shown.Exit != 0 || strings.Count(shown.Stdout, "replaces  ") != 2 {
+		t.Fatalf("the operator was shown %+v", shown)
+	}
+	c.Down()
+	for _, name := range lost {
+		c.must(os.Rename(filepath.Join(fresh, name+".key"), site.Dir(c.Dir).Key(name)))
+	}
+	c.Must("loss", "resume", file)
+	c.Up()
+	answers := c.Chat(2)
+	c.WantClean()
+	c.WantSealed(answers...)
 }
 
 // acceptLoss follows the runbook on a cluster that has lost its history, and checks that the cluster resumes under

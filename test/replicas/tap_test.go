@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -142,5 +143,25 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		}
 		c.wantNoFailure(tr)
 		c.wantNoFinding("tap-0 is honest", func(f *evidence.Finding) bool { return f.Subject == "tap-0" })
+	})
+}
+
+// The replica that is cut off from Raft's leader answers everything but a proposal, so a tap must not keep starting with it.
+func TestOneCutLinkBetweenReplicasFailsNoRequest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s", "--policy=overdue=4s")
+		first := c.replicas[int(quorum.New(c.As("tap-0")).Preferred.Load())%len(c.replicas)]
+		leader, _ := c.leader()
+		for ; leader == first; leader, _ = c.leader() {
+			c.Restart(first)
+			c.WaitReady("replica")
+		}
+		c.Partition([]string{first}, []string{leader})
+		time.Sleep(2 * time.Second)
+		stop := c.StartLoad(bubble.Load{Rate: 5})
+		time.Sleep(20 * time.Second)
+		if failed := stop().Failed(); len(failed) > 0 {
+			t.Errorf("%d requests failed", len(failed))
+		}
 	})
 }

@@ -185,6 +185,7 @@ func (r *Relay) post(ctx context.Context) {
 func (r *Relay) postEpoch(ctx context.Context, d *draw) {
 	if d.client == nil {
 		d.client = quorum.New(r.self) // A client limits its uploads, so epochs that wait for room must not share one.
+		d.client.Preferred.Store(r.posted.Load())
 	}
 	var openings []quorum.Opening
 	var owners []*posting
@@ -206,6 +207,7 @@ func (r *Relay) postEpoch(ctx context.Context, d *draw) {
 	}
 
 	results, _ := d.client.Reveal(ctx, d.Draw.Epoch, openings...) // Without results, the next tick tries again.
+	r.posted.Store(d.client.Preferred.Load())
 	for i := range results {
 		owners[i].posted = time.Now()
 	}

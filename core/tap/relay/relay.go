@@ -34,6 +34,7 @@ type Relay struct {
 	ledger   *quorum.Client
 	checking chan struct{}         // a semaphore: one call's openings are checked at a time
 	failure  atomic.Pointer[error] // see Err
+	posted   atomic.Uint32         // the replica that last took openings, as in [quorum.Client.Preferred], with which the next epoch begins
 
 	mu       sync.Mutex
 	changed  chan struct{}     // closed and replaced whenever the fields below may have changed
@@ -66,6 +67,7 @@ func New(self *node.Self) *Relay {
 		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64][]byte{},
 	}
 	r.failure.Store(new(error))
+	r.posted.Store(r.ledger.Preferred.Load())
 	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
 		return float64(r.statement().Offered)
 	})

@@ -23,6 +23,7 @@ const (
 	heartbeat     = 50 * time.Millisecond
 	electionTicks = 10 // so a dead leader is replaced after 0.5 to 1 s
 	proposeAgain  = electionTicks * heartbeat
+	longElection  = 3 * electionTicks * heartbeat
 	diskRetry     = 250 * time.Millisecond
 	keptEntries   = 16 // of those applied, so that a peer that is a little behind needs no snapshot
 )

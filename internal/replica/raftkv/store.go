@@ -66,6 +66,7 @@ type published struct {
 type status struct {
 	err    error
 	leader bool
+	since  time.Time
 }
 
 // A proposal is a command on its way through Raft. It is proposed again and again until it has been applied, since twice does no harm.
@@ -153,7 +154,9 @@ func (s *Store) IsLeader() bool { return s.status.Load().leader }
 
 // setStatus publishes and logs a status, if it has changed.
 func (s *Store) setStatus(next status) {
-	if old := s.status.Swap(&next); old.leader != next.leader || fmt.Sprint(old.err) != fmt.Sprint(next.err) {
+	if old := s.status.Load(); old.leader != next.leader || fmt.Sprint(old.err) != fmt.Sprint(next.err) {
+		next.since = time.Now()
+		s.status.Store(&next)
 		s.self.Log.Info("Raft's status has changed", "leader", next.leader, "problem", next.err)
 	}
 }
@@ -183,11 +186,12 @@ func (s *Store) Create(ctx context.Context, key string, value []byte, spent func
 }
 
 // commit waits until this store has applied a command. While there is no leader it waits, because that is usually brief.
+// Once that has lasted longer than an election it fails at once: the others may have a leader, and the caller should turn to them.
 func (s *Store) commit(ctx context.Context, c *raftkvpb.Command) error {
 	c.Id = rand.Uint64()
 	command, err := proto.Marshal(c)
-	if down := s.Err(); err != nil || down != nil && down != errNoLeader {
-		return errors.Join(err, down)
+	if now := s.status.Load(); err != nil || now.err != nil && (now.err != errNoLeader || time.Since(now.since) > longElection) {
+		return errors.Join(err, now.err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -21,10 +21,8 @@ const (
 	maxProbeReports = 16
 
 	// Only a seal closes a lane, and a seal lists every open lane. Too many would stop all sealing
-	// for good. So the taps have equal shares of reservedLanes, and a tap may go beyond its share only while fewer than
-	// commonLanes are open. The seal comes early before that, at [wire.CrowdedLanes].
-	reservedLanes = 400
-	commonLanes   = wire.CrowdedLanes + 128
+	// for good. laneLimits divides mostLanes among the taps.
+	mostLanes = 784
 
 	// Beyond its share, which is at most largestShare, a tap may open one lane in each laneInterval. That bounds the
 	// gaps and the early seals that it can cause.
@@ -113,6 +111,13 @@ func (s State) CheckRivals(f wire.Fact) error {
 	return nil
 }
 
+// laneLimits returns each tap's share of the open lanes, and the number of open lanes from which no tap may go beyond its share.
+// Each tap has at most one live lane. So by then [wire.CrowdedLanes] have ended, and the seal comes early to close them.
+func laneLimits(taps int) (share, common int) {
+	common = wire.CrowdedLanes + max(taps, 128)
+	return min(max(1, (mostLanes-common)/taps), largestShare), common
+}
+
 // admitLane limits how fast a tap claims new lanes.
 func (s State) admitLane(claim *wire.LaneClaim) error {
 	tap := claim.Lane.Tap
@@ -124,9 +129,9 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	}
 	open := s.OpenLanes()
 	all, own := len(open), len(slices.DeleteFunc(open, func(id wire.LaneID) bool { return id.Tap != tap }))
-	switch share := min(max(2, reservedLanes/len(s.Accord.Names(wire.Tap))), largestShare); {
-	case own < share:
-	case all >= commonLanes:
+	switch share, common := laneLimits(len(s.Accord.NamesSince(wire.Tap, s.LastSealed()+1))); {
+	case own < share && all < mostLanes:
+	case all >= min(common, mostLanes):
 		return fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, own)
 	case s.Now()-s.marked(claimedAt.named(tap)) < laneInterval:
 		return fmt.Errorf("%s has %d lanes open, and may open only one lane a second", tap, own)

@@ -53,6 +53,36 @@ func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
 	}
 }
 
+func TestAFewLinksThatFlapAmongManyNeverWaitForALane(t *testing.T) {
+	for _, n := range []int{150, wire.MaxTaps} {
+		w := rulestest.New(t, n, hourly)
+		taps := w.Accord.Names(wire.Tap)
+		for _, tap := range taps {
+			must(t, tryLane(w, tap))
+		}
+		for w.State().LastSealed() == 0 {
+			for _, tap := range taps[:16] {
+				w.Skip(time.Second / 16)
+				if err := tryLane(w, tap); err != nil && w.State().LastSealed() == 0 && len(w.State().OpenLanes()) < n+wire.CrowdedLanes {
+					t.Fatalf("of %d taps: %v", n, err)
+				}
+			}
+			w.Listen()
+			sealIfDue(w)
+		}
+	}
+}
+
+func TestAnAccordWithMoreTapsThanASealHoldsIsRefused(t *testing.T) {
+	terms := nodetest.New(t, nodetest.Counts{wire.Tap: wire.MaxTaps}).Accord.Terms
+	more, _ := nodetest.New(t, nil).Accord.Node("tap-0")
+	more.Name, more.Addr, more.Public = "one-more", "h:1", "http://h:2"
+	terms.Nodes = append(terms.Nodes, more)
+	if _, err := wire.NewAccord(terms); err == nil || !strings.Contains(err.Error(), "at most 256 taps") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // The names are the longest, and the tap that takes the common lanes goes first, so this is the largest seal.
 func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) {
 	w := rulestest.Of(t, nodetest.New(t, nodetest.Counts{wire.Tap: 64, wire.Replica: 6}, hourly, func(terms *wire.Terms) {
