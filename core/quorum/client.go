@@ -84,6 +84,8 @@ type Client struct {
 	Uploads   *semaphore.Weighted // limits the bytes of openings in flight to MaxUploads
 	Wary      bool                // the client does not stay with a slow replica
 	Checked   *sync.Map           // from a factID to its verification; if nil, a fact is verified each time
+
+	refused atomic.Pointer[wire.LaneClaim] // see OpenLane
 }
 
 // New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has

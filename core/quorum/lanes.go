@@ -40,29 +40,47 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 // so no two processes ever get the same lane. It retries through any outage, until ctx ends.
 //
 // It takes only a majority's word, so that a liar cannot give it a lane that has been used.
+//
+// A claim that is refused may still have been saved by some replica, and then spreads. So the next call makes the same claim again.
+// Another would leave an empty lane behind, which counts as a restart.
 func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
-	for {
-		links, err := Retry(ctx, func() ([]Link, error) { return c.AgreedLinks(ctx) })
+	for claim := c.refused.Swap(nil); ; claim = nil {
+		var err error
+		if claim == nil {
+			claim, err = c.nextClaim(ctx)
+		}
 		if err != nil {
 			return wire.LaneID{}, err
 		}
-		i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == c.Self.Name })
-		if i < 0 {
-			return wire.LaneID{}, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
-		}
-		claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: links[i].Lane + 1}}
-		rand.Read(claim.Nonce[:])
-		claim.Mask = c.LaneMask(claim.Lane)
-		c.Self.Sign(claim)
 		results, err := Retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
 		if err != nil {
 			return wire.LaneID{}, err
 		}
 		if !errors.Is(results[0], ErrConflict) {
+			if results[0] != nil {
+				c.refused.Store(claim)
+			}
 			return claim.Lane, results[0]
 		}
 		sleep.For(ctx, time.Duration(claim.Nonce[0])*time.Millisecond) // Two processes that claim at once can both lose.
 	}
+}
+
+// nextClaim returns a signed claim to the lane after self's latest.
+func (c *Client) nextClaim(ctx context.Context) (*wire.LaneClaim, error) {
+	links, err := Retry(ctx, func() ([]Link, error) { return c.AgreedLinks(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == c.Self.Name })
+	if i < 0 {
+		return nil, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
+	}
+	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: links[i].Lane + 1}}
+	rand.Read(claim.Nonce[:])
+	claim.Mask = c.LaneMask(claim.Lane)
+	c.Self.Sign(claim)
+	return claim, nil
 }
 
 // LaneMask returns the [wire.LaneClaim.Mask] of one of self's lanes.

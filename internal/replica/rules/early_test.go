@@ -61,8 +61,8 @@ func TestAFewLinksThatFlapAmongManyNeverWaitForALane(t *testing.T) {
 			must(t, tryLane(w, tap))
 		}
 		for w.State().LastSealed() == 0 {
+			w.Skip(time.Second)
 			for _, tap := range taps[:16] {
-				w.Skip(time.Second / 16)
 				if err := tryLane(w, tap); err != nil && w.State().LastSealed() == 0 && len(w.State().OpenLanes()) < n+wire.CrowdedLanes {
 					t.Fatalf("of %d taps: %v", n, err)
 				}

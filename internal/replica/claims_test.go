@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+// Each replica rations a tap's claims by its own clock, so one may take a claim that the others refuse.
+func TestAClaimThatOnlyOneReplicaTookCostsTheTapNoLane(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4, wire.Tap: 64}, func(p *wire.Policy) { p.Epoch.Duration = time.Hour })
+		c.pass(2 * time.Second)
+		const share = 6
+		tap := c.client("tap-0")
+		for range share {
+			_, err := tap.OpenLane(c.ctx)
+			must(t, err)
+		}
+		time.Sleep(10 * time.Millisecond)
+		c.replicas["replica-1"].change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{"own/time/claimed/"}} })
+		_, err := tap.OpenLane(c.ctx)
+		want(t, err, quorum.ErrRejected)
+		c.pass(3 * time.Second)
+		if id, err := tap.OpenLane(c.ctx); err != nil || id.Number != share+1 {
+			t.Errorf("the next lane is %s: %v", id, err)
+		}
+	})
+}
