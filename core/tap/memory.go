@@ -105,11 +105,13 @@ func (m *memory) keep(ctx context.Context, file node.File, look func()) {
 	}
 }
 
-// remindWhileStalled keeps reminding one replica while no records are being committed, until ctx ends.
+// remindWhileStalled keeps reminding one replica while no records are being committed, until ctx ends. It also does so until the
+// replica has taken a reminder, by which that knows to wait for this tap.
 func (m *memory) remindWhileStalled(ctx context.Context, replica *quorum.Client) {
-	for sleep.For(ctx, remindEvery) {
-		if latest := m.latest.Load(); time.Since(latest.at) > stalledAfter {
-			_, _ = replica.RemindOfLane(ctx, latest.LaneSize) // The next round tries again.
+	for taken := false; sleep.For(ctx, remindEvery); {
+		if latest := m.latest.Load(); !taken || time.Since(latest.at) > stalledAfter {
+			_, err := replica.RemindOfLane(ctx, latest.LaneSize)
+			taken = err == nil
 		}
 	}
 }
@@ -117,6 +119,9 @@ func (m *memory) remindWhileStalled(ctx context.Context, replica *quorum.Client)
 // remindMajority returns nil once a majority of the replicas has found nothing missing. The tap must open no lane before that, or
 // it might take the number of one that they have lost.
 func (m *memory) remindMajority(ctx context.Context, client *quorum.Client) error {
+	if m.latest.Load().Lane == 0 {
+		return nil
+	}
 	_, err := quorum.FromMajority(ctx, client, func(ctx context.Context, replica *quorum.Client) (any, error) {
 		return replica.RemindOfLane(ctx, m.latest.Load().LaneSize)
 	})

@@ -24,7 +24,9 @@ func TestReplacingALiarsKeyHidesNoConcealment(t *testing.T) {
 		c.As(liar).Sign(postdated)
 		inventing(c, liar, func() []wire.Fact { return []wire.Fact{ahead, postdated} })
 		c.Restart(c.Names()...)
-		awaitFinding(t, c, evidence.Bypassed, "tap-0")
+		bubble.Eventually(t, "a finding with the liar's date, which counts only if it spreads before the key is retired", func() bool {
+			return slices.ContainsFunc(findingsDespiteSlander(t, c), func(f *evidence.Finding) bool { return f.Topic() == postdated.Topic })
+		})
 
 		c.Wrap(liar, func(usual daemon.Role) daemon.Role { return usual })
 		c.WaitReady("replica")
