@@ -64,17 +64,18 @@ type CoverageClaim struct {
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	start, end   time.Time     // of the period, as it was asked for, but by the replicas' clocks
-	skew         time.Duration // as in [CoverageEvidence]
-	atStart      epochRange    // by the replicas' watches, the period's first epoch is one of these
-	justBefore   uint64        // the first epoch whose findings may have been made in the period
-	fastest      time.Time     // the latest date that any replica's clock had shown by the end of that epoch
-	firstCounted uint64        // the period's first epoch, which may not be sealed yet
-	sealWasDue   bool          // at the period's end, for the last epoch that the watches may show as open
-	ended        bool          // the period has an end, and all its epochs are sealed
-	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
-	sealedSince  time.Duration // and the total length of the epochs after that one
-	unread       uint64        // the last epoch that was not read, if the period needs it; otherwise 0
+	start, end    time.Time     // of the period, as it was asked for, but by the replicas' clocks
+	skew          time.Duration // as in [CoverageEvidence]
+	atStart       epochRange    // by the replicas' watches, the period's first epoch is one of these
+	justBefore    uint64        // the first epoch whose findings may have been made in the period
+	fastest       time.Time     // the latest date that any replica's clock had shown by the end of that epoch
+	firstCounted  uint64        // the period's first epoch, which may not be sealed yet
+	fromBeginning bool          // the period begins before the first watch of this accord
+	sealWasDue    bool          // at the period's end, for the last epoch that the watches may show as open
+	ended         bool          // the period has an end, and all its epochs are sealed
+	lastEpoch     uint64        // if so, the last of them, or 0 if the inspection had not begun
+	sealedSince   time.Duration // and the total length of the epochs after that one
+	unread        uint64        // the last epoch that was not read, if the period needs it; otherwise 0
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -154,8 +155,9 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 		c.Claim = Claim{Violated, "In this period, traffic was concealed on " + evidence.ListNames(concealed) + "."}
 	case c.unread > 0:
 		c.Claim = Claim{Unconfirmed, c.unreadDoubt()}
-	case len(doubts) > 0:
-		c.Claim = Claim{Unconfirmed, strings.Join(doubts, " ")}
+	case c.lossDoubt(a) != "" || len(doubts) > 0:
+		doubts = append([]string{c.lossDoubt(a)}, doubts...)
+		c.Claim = Claim{Unconfirmed, strings.TrimSpace(strings.Join(doubts, " "))}
 	default:
 		worst := 1.0
 		for _, l := range c.Links {
@@ -238,6 +240,7 @@ func (c *CoverageClaim) measure(a *wire.Accord, spans []span, wall time.Time, e 
 		}
 	}
 	c.From = later(end, e.From).UTC()
+	c.fromBeginning = first == 0 && e.Skipped == 0 && e.From.Before(end)
 	for _, tap := range inAccordOrder(a, taps) {
 		l := measureLink(tap, spans, c.From, c.Through)
 		if n := len(l.Gaps); past && n > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -201,5 +202,25 @@ func TestAFailedAnswerThatWasDrawnByCreditViolatesTheAnswersClaim(t *testing.T) 
 	e.ByCredit.Match, e.ByCredit.Mismatch, e.FailedAnswersByCredit = 2999, 1, evidence.Verdicts{Challenges: 1, Mismatch: 1}
 	if c := in.standing(time.Time{}, time.Time{}).Claims; c.Answers.State != standing.Violated || c.Compute.State != standing.Violated {
 		t.Errorf("answers: %s\ncompute: %s", c.Answers.Because, c.Compute.Because)
+	}
+}
+
+func TestNothingHoldsForAPeriodThatReachesBackIntoALostAccord(t *testing.T) {
+	nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) { terms.Policy = busyAccord(t, 4).Policy })
+	successor, loss := nodes.Successor().Accord, &wire.Loss{Predecessor: nodes.Accord.ID(), Epoch: 7}
+	loss.Office = loss.Sign(successor, nodes.Secrets["office-0"].SigningKey())
+	loss.Operator = loss.Sign(successor, nodes.Secrets[accord.OperatorName].SigningKey())
+	in := newInspectionOf(must(successor.WithLoss(loss)))
+	began := in.Now
+	in.busy(5)
+	for _, from := range []time.Time{{}, began.Add(-time.Hour)} {
+		s := in.standing(from, time.Time{})
+		holds := slices.ContainsFunc(s.Claims.All(), func(c standing.NamedClaim) bool { return c.State == standing.Holds })
+		if holds || !strings.Contains(s.Because, "record was lost") {
+			t.Errorf("since %v, the standing is %s: %s", from, s.Overall, s.Because)
+		}
+	}
+	if s := in.standing(began.Add(time.Second), time.Time{}); s.Overall != standing.Compliant {
+		t.Errorf("the successor's own time is %s: %s", s.Overall, s.Because)
 	}
 }

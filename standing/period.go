@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -224,6 +225,16 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.
 		return nil
 	}
 	return []string{"Soon after this period, something that " + evidence.ListNames(taps) + " signed was found to be off the record. The signing may have been within it."}
+}
+
+// lossDoubt returns a sentence if the period reaches back into an accord whose record was lost, and otherwise "".
+func (c *CoverageClaim) lossDoubt(a *wire.Accord) string {
+	loss := a.Loss()
+	if loss == nil || !c.fromBeginning {
+		return ""
+	}
+	return fmt.Sprintf("This period reaches back to an earlier accord, whose record was lost after its epoch %d. Any violations in it, and the outage that followed, are not shown here: see the office's archive. To judge this accord alone, choose a period that begins after %s UTC.",
+		loss.Epoch, c.From.Add(time.Second).Format("2 Jan 2006, 15:04:05"))
 }
 
 // cutSpans removes the given length of time from the end of a timeline.

@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -154,7 +155,7 @@ type Evidence struct {
 // always names that claim.
 func Assess(a *wire.Accord, e Evidence) Standing {
 	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
-	e.Doubt = strings.TrimSpace(e.Doubt + " " + e.Coverage.unreadDoubt())
+	e.Doubt = strings.TrimSpace(e.Doubt + " " + cmp.Or(e.Coverage.unreadDoubt(), e.Coverage.lossDoubt(a)))
 	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,

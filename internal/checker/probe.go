@@ -209,6 +209,24 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	if found == broken {
 		found = p.explainBreak(ctx, link)
 	}
+	if release != nil {
+		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
+		// that its record is in the lane.
+		var status ledger.ReleaseStatus
+		p.retry(ctx, keptReceipts, func() (err error) {
+			status, err = p.ledger.Complain(ctx, *release)
+			return err
+		})
+		switch {
+		case status.State == ledger.Missing: // The complaint makes a finding, but only one for each lane.
+			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
+			return
+		case status.State == ledger.Expired && p.isRecent(sent): // No record of this probe can have expired yet.
+			found = unreceipted
+		case status.State == ledger.Expired && p.isRecent(ended):
+			found = odd
+		}
+	}
 
 	fact := &evidence.Probe{Lane: wire.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
 	cryptorand.Read(fact.Nonce[:])
@@ -217,10 +235,6 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 		return p.ledger.Save(ctx, fact)
 	}
 	switch {
-	case release != nil:
-		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
-		// that its record is in the lane.
-		p.retry(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
@@ -308,7 +322,7 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 	if !p.retry(ctx, keptBypasses, lookUp) {
 		return found, nil, false
 	}
-	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && time.Since(sent) < shortestWindow(a) {
+	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && p.isRecent(sent) {
 		return unreceipted, nil, !p.retired(ctx, tap)
 	}
 	return found, release, true
@@ -324,13 +338,15 @@ func movedSince(old, now *wire.Accord, tap string) bool {
 	})
 }
 
-// shortestWindow returns the shortest receipt window that the accord has had. No record is forgotten sooner than that.
-func shortestWindow(a *wire.Accord) time.Duration {
+// isRecent reports whether a record that was made at the given time must still be kept. That is so for the shortest receipt
+// window that the accord has had. Half of that is allowed for the replicas' errors in measuring it.
+func (p *prober) isRecent(t time.Time) bool {
+	a := p.self.Accord()
 	window := a.At(0).Policy.ReceiptWindow.Duration
 	for _, m := range a.Amendments() {
 		window = min(window, m.Terms.Policy.ReceiptWindow.Duration)
 	}
-	return window
+	return max(time.Since(t), time.Since(t.Round(0))) < window/2 // The monotonic clock stops while a machine is suspended.
 }
 
 // couldSeeBypass reports whether a dark probe is evidence that the link was serving no output. The probe

@@ -105,6 +105,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 		"a replaced key":                         {known: edits{rekey}, signer: "tap-0", state: committed, want: tested},
 		"a replaced key, outside its lane":       {known: edits{rekey}, signer: "tap-0", state: missing, want: bypass},
 		"a replaced key, for a forgotten record": {known: edits{rekey}, signer: "tap-0", state: expired, want: bypass},
+		"the tap's key, for a forgotten record":  {signer: "tap-0", state: expired, want: bypass},
 		"a swap that was undone":                 {missed: edits{swap, swap}, signer: "tap-1", state: committed, want: noTest},
 		"no receipt, while the link had moved":   {missed: edits{swap, swap}, want: ignored},
 		"no receipt, after the link came back":   {known: edits{swap, swap}, want: bypass},
@@ -150,11 +151,15 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 			}}
 			live := quorum.Link{Tap: "tap-0", Lane: 1}
 			p.links.Store(&linkStatus{[]quorum.Link{live}, time.Now().Add(time.Hour)})
+			p.counters.enter(known, 1, time.Now())
 			p.probe(t.Context(), live)
+			if doubt := p.counters.pending()[0].Doubt("tap-0"); doubt.Bypassed+doubt.Odd > 0 != (c.want == bypass || c.state == missing) {
+				t.Errorf("the report has the doubt %+v", doubt)
+			}
 
 			got, history := ignored, p.counters.record("tap-0")
 			switch {
-			case len(r.probes) > 0 && (<-r.probes).Outcome == evidence.ProbeBypass && !history.receipted:
+			case len(r.probes) > 0 && (<-r.probes).Outcome == evidence.ProbeBypass && (!history.receipted || r.complained.Load()):
 				got = bypass
 			case len(r.probes) > 0:
 				got = "some other report"
