@@ -211,12 +211,17 @@ func ParseProofs(data []byte) (proofs []wire.Proof, err error) {
 }
 
 // SealReply fetches and verifies a published seal, and returns the replica's reply for a tap to pass on.
-func (c *Client) SealReply(ctx context.Context, epoch uint64) (*replicapb.Facts, error) {
-	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Facts, error) {
-		reply, err := r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
+func (c *Client) SealReply(ctx context.Context, epoch uint64) (*replicapb.Facts, *wire.Published, error) {
+	type answer struct {
+		reply     *replicapb.Facts
+		published *wire.Published
+	}
+	a, err := Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (a answer, err error) {
+		a.reply, err = r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
 		if err == nil {
-			_, _, err = c.ParseSeal(ctx, r, epoch, reply)
+			a.published, _, err = c.ParseSeal(ctx, r, epoch, a.reply)
 		}
-		return reply, err
+		return a, err
 	})
+	return a.reply, a.published, err
 }

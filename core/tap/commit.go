@@ -35,6 +35,7 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
+	admitted   uint64      // the lane's highest exchange number when the frame was recorded
 	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
 	frame      link.Frame  // with no pieces, for a connection's end
 	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
@@ -102,6 +103,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	defer s.writer.Flush() // once s.mu is free, since admissions need that
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	m.admitted = s.counters.Admitted
 	worked := false
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]

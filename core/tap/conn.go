@@ -168,6 +168,7 @@ func (c *conn) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, m.admitted, msg.Stored, msg.Checkpoint)
 		c.committing <- m
 	}
 }

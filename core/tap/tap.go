@@ -181,6 +181,7 @@ func (t *tap) openLanes(ctx context.Context) {
 		t.noLane.Store(nil)
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
+		t.relay.BeginLane(id)
 		s := t.newSession(lane, id)
 		writer := s.writer
 		t.seals.add(&releasedLane{id: id, committed: func() uint64 { _, committed := writer.Sizes(); return committed }})

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -23,10 +25,40 @@ const storedData = "stored-data"
 // surveyData asks every vault about the stored data.
 func surveyData(ctx context.Context, self *node.Self) Line { return judgeData(askVaults(ctx, self)) }
 
-// askVaults returns the accord's vaults, and the status of each that answers.
+// askVaults returns the accord's vaults, and the status of each that answers. A vault counts as caught up only if it knows
+// that list of vaults, and has compared its shards with its peers' since it was asked. So the margin is true of every write
+// that was confirmed before the call, although the newest are at first on only a quorum of vaults.
 func askVaults(ctx context.Context, self *node.Self) (*shard.Rings, map[string]*vaultpb.StatusReply) {
 	rings := shard.RingsOf(self.Accord())
-	return rings, retention.Statuses(ctx, self, rings.Vaults(), timeout)
+	answers := map[string]*vaultpb.StatusReply{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, name := range rings.Vaults() {
+		asking.Go(func() {
+			vault := vaultpb.NewVaultClient(self.RPC.Dial(name))
+			status := askVault(ctx, vault, false, timeout)
+			if status.GetCaughtUp() {
+				status = askVault(ctx, vault, true, repair.MaxLag+timeout)
+			}
+			if status == nil {
+				return
+			}
+			status.CaughtUp = status.CaughtUp && status.Ring == rings.Current()
+			mu.Lock()
+			defer mu.Unlock()
+			answers[name] = status
+		})
+	}
+	asking.Wait()
+	return rings, answers
+}
+
+// askVault returns nil if the vault does not answer in time.
+func askVault(ctx context.Context, vault vaultpb.VaultClient, fresh bool, limit time.Duration) *vaultpb.StatusReply {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	status, _ := vault.Status(ctx, &vaultpb.StatusRequest{Fresh: fresh})
+	return status
 }
 
 // dataMargin returns the margin of the worst stripe: how many more vaults can be lost before some data is
@@ -64,7 +96,7 @@ func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line
 	switch {
 	case len(lost) > 0:
 		return Line{storedData, Lost, "confirmed data is gone, and cannot be rebuilt on " + strings.Join(lost, ", "),
-			"start any vault whose old disk still exists; otherwise the samples that fall in that data will be missed"}
+			"restart any vault whose old disk still exists on that disk, one at a time, and let each finish rebuilding; otherwise the samples that fall in that data will be missed"}
 	case margin == shape.Parity:
 		return Line{Name: storedData, State: OK, Detail: bears}
 	case margin < 0:

@@ -63,7 +63,7 @@ var advice = map[wire.Role]map[State]string{
 	},
 	wire.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
-		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, or short of space; stop no other vault meanwhile",
+		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, short of space, or without a retention key; stop no other vault meanwhile",
 		Behind:   "check that the vaults reach each other and the taps, or the links will stop",
 	},
 	wire.Gateway: {

@@ -27,7 +27,7 @@ func TestASealsReplyCannotBePadded(t *testing.T) {
 		bulky := append(slices.Clone(facts), wire.Marshal(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.Bypassed}, Probes: make([]evidence.Probe, 20_000)}))
 		client := serve(t, c, &fake{facts: repeated}, &fake{facts: bulky}, &fake{facts: facts})
 		for name, want := range map[string]bool{"replica-0": false, "replica-1": false, "replica-2": true} {
-			if _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {
+			if _, _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {
 				t.Errorf("the reply of %s gave the error %v", name, err)
 			}
 		}

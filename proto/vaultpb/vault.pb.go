@@ -22,7 +22,9 @@ const (
 )
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The vault may say that it has caught up only after a round of repair that began after the call did.
+	Fresh         bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,13 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *StatusRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
 type StatusReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The vault holds every shard that it should.
@@ -66,7 +75,9 @@ type StatusReply struct {
 	// It knows of confirmed data that cannot be rebuilt.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// It is handing in openings at present.
-	Revealing     bool `protobuf:"varint,4,opt,name=revealing,proto3" json:"revealing,omitempty"`
+	Revealing bool `protobuf:"varint,4,opt,name=revealing,proto3" json:"revealing,omitempty"`
+	// The number of the latest ring that it knows, to which caught_up and margin refer.
+	Ring          uint32 `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +138,13 @@ func (x *StatusReply) GetRevealing() bool {
 		return x.Revealing
 	}
 	return false
+}
+
+func (x *StatusReply) GetRing() uint32 {
+	if x != nil {
+		return x.Ring
+	}
+	return 0
 }
 
 type DrawnRequest struct {
@@ -229,6 +247,8 @@ func (x *DrawnReply) GetFile() []byte {
 type Shards struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// From a gateway that other vaults accept, at the start of a call: the fingerprint of the key that it encrypts with.
+	Key uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Only in the answer to a Read: the vault has a file that it cannot read at present, which may hold more.
 	Unsure        bool `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -272,6 +292,13 @@ func (x *Shards) GetShards() [][]byte {
 	return nil
 }
 
+func (x *Shards) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
 func (x *Shards) GetUnsure() bool {
 	if x != nil {
 		return x.Unsure
@@ -287,8 +314,12 @@ type Ack struct {
 	NearlyFull bool `protobuf:"varint,2,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	// Set only in the first Ack: the fingerprints of the vault's retention key, and of the others that it has
 	// during a rotation. A gateway does not use a vault that lacks its key, because that vault could open nothing.
-	Key           uint64   `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
-	OtherKeys     []uint64 `protobuf:"fixed64,4,rep,packed,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	Key       uint64   `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
+	OtherKeys []uint64 `protobuf:"fixed64,4,rep,packed,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	// The vault confirms nothing for now, since its disk may be a stand-in for one that comes back.
+	Withholding bool `protobuf:"varint,5,opt,name=withholding,proto3" json:"withholding,omitempty"`
+	// Each an encoded shard.Stream of which confirmed blocks are lost. It is set only when the list has changed.
+	Lost          [][]byte `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +378,20 @@ func (x *Ack) GetKey() uint64 {
 func (x *Ack) GetOtherKeys() []uint64 {
 	if x != nil {
 		return x.OtherKeys
+	}
+	return nil
+}
+
+func (x *Ack) GetWithholding() bool {
+	if x != nil {
+		return x.Withholding
+	}
+	return false
+}
+
+func (x *Ack) GetLost() [][]byte {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -597,7 +642,9 @@ type InventoryPage struct {
 	// The vault has read the settled seals since its start, so its watermarks account for all that it has pruned.
 	Informed bool `protobuf:"varint,7,opt,name=informed,proto3" json:"informed,omitempty"`
 	// The vault began with an empty disk or has lost shards, and has not caught up since.
-	Refilling     bool `protobuf:"varint,8,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	Refilling bool `protobuf:"varint,8,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	// On the last page: each shard.Extent that the vault remembers of lanes that no tap speaks for any more.
+	Extents       []byte `protobuf:"bytes,9,opt,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,13 +735,24 @@ func (x *InventoryPage) GetRefilling() bool {
 	return false
 }
 
+func (x *InventoryPage) GetExtents() []byte {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 // IndexHead begins the index that is stored beside each finished file.
 type IndexHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the file that the index describes.
-	Size          int64  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Sections      uint32 `protobuf:"varint,3,opt,name=sections,proto3" json:"sections,omitempty"`
+	Size     int64  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Shards   uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Sections uint32 `protobuf:"varint,3,opt,name=sections,proto3" json:"sections,omitempty"`
+	// The file may hold more shards than could be read: see store.gap.
+	HasGap        bool   `protobuf:"varint,4,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	GapOffset     int64  `protobuf:"varint,5,opt,name=gap_offset,json=gapOffset,proto3" json:"gap_offset,omitempty"`
+	GapBytes      []byte `protobuf:"bytes,6,opt,name=gap_bytes,json=gapBytes,proto3" json:"gap_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +806,27 @@ func (x *IndexHead) GetSections() uint32 {
 		return x.Sections
 	}
 	return 0
+}
+
+func (x *IndexHead) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
+func (x *IndexHead) GetGapOffset() int64 {
+	if x != nil {
+		return x.GapOffset
+	}
+	return 0
+}
+
+func (x *IndexHead) GetGapBytes() []byte {
+	if x != nil {
+		return x.GapBytes
+	}
+	return nil
 }
 
 // Section is the unit in which an index is read: some neighbouring segments of one stream.
@@ -965,29 +1044,34 @@ var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/vaultpb/vault.proto\x12\x05vault\"\x0f\n" +
-	"\rStatusRequest\"t\n" +
+	"\x19proto/vaultpb/vault.proto\x12\x05vault\"%\n" +
+	"\rStatusRequest\x12\x14\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\x88\x01\n" +
 	"\vStatusReply\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06margin\x18\x02 \x01(\x11R\x06margin\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1c\n" +
-	"\trevealing\x18\x04 \x01(\bR\trevealing\":\n" +
+	"\trevealing\x18\x04 \x01(\bR\trevealing\x12\x12\n" +
+	"\x04ring\x18\x05 \x01(\rR\x04ring\":\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"8\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"J\n" +
 	"\x06Shards\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x16\n" +
-	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"o\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"\xa5\x01\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
-	"other_keys\x18\x04 \x03(\x06R\totherKeys\"=\n" +
+	"other_keys\x18\x04 \x03(\x06R\totherKeys\x12 \n" +
+	"\vwithholding\x18\x05 \x01(\bR\vwithholding\x12\x12\n" +
+	"\x04lost\x18\x06 \x03(\fR\x04lost\"=\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"K\n" +
@@ -1001,7 +1085,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\tWatermark\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x90\x02\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\xaa\x02\n" +
 	"\rInventoryPage\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.vault.IndexEntryR\aentries\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
@@ -1012,11 +1096,16 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"watermarks\x18\x06 \x03(\v2\x10.vault.WatermarkR\n" +
 	"watermarks\x12\x1a\n" +
 	"\binformed\x18\a \x01(\bR\binformed\x12\x1c\n" +
-	"\trefilling\x18\b \x01(\bR\trefilling\"S\n" +
+	"\trefilling\x18\b \x01(\bR\trefilling\x12\x18\n" +
+	"\aextents\x18\t \x01(\fR\aextents\"\xa8\x01\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\bsections\x18\x03 \x01(\rR\bsections\"N\n" +
+	"\bsections\x18\x03 \x01(\rR\bsections\x12\x17\n" +
+	"\ahas_gap\x18\x04 \x01(\bR\x06hasGap\x12\x1d\n" +
+	"\n" +
+	"gap_offset\x18\x05 \x01(\x03R\tgapOffset\x12\x1b\n" +
+	"\tgap_bytes\x18\x06 \x01(\fR\bgapBytes\"N\n" +
 	"\aSection\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.vault.IndexEntryR\aentries\"\xca\x02\n" +

@@ -1,9 +1,13 @@
 package retention
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -57,4 +61,35 @@ func TestNoStepPassesFromKeyFilesThatLackAKeyInUse(t *testing.T) {
 		c.Stop("vault")
 		wantRefusal(t, retention.CheckRotation(t.Context(), self, old, false), "cannot list its shards")
 	})
+}
+
+// withOtherKey restarts a vault with a retention key that no gateway has.
+func withOtherKey(c *bubble.Cluster, name string) {
+	c.Wrap(name, func(usual daemon.Role) daemon.Role {
+		return func(ctx context.Context, self *node.Self) error {
+			self.Secrets.Retention = wire.Key{1}
+			return usual(ctx, self)
+		}
+	})
+	c.Restart(name)
+}
+
+func TestAVaultThatLacksAKeyInUseIsNeverReady(t *testing.T) {
+	for why, prepare := range map[string]func(*bubble.Cluster){
+		"that stored data is under":    func(c *bubble.Cluster) { c.Chat(3); c.Stop("gateway-0") },
+		"that gateway-0 encrypts with": func(*bubble.Cluster) {},
+	} {
+		t.Run(why, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startQuiet(t, "--vaults=5")
+				prepare(c)
+				withOtherKey(c, vault(0))
+				time.Sleep(time.Second)
+				if bubble.Within(10*time.Second, func() bool { return c.Ready(vault(0)) == nil }) || !strings.Contains(readyz(c, vault(0)), why) {
+					t.Errorf("it says: %s", readyz(c, vault(0)))
+				}
+				awaitStoredData(t, c, "degraded: ")
+			})
+		})
+	}
 }

@@ -29,6 +29,8 @@ type Message struct {
 	Behind        bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`         // from the gateway: this frame has a piece that is too late for the release schedule's pace
 	Lacks         []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`            // from the gateway: the digests of the profiles for which it has no engine now, one after another
 	Amendments    uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"` // from the gateway: how many it had when it passed this frame to the vaults
+	Stored        []byte                 `protobuf:"bytes,7,opt,name=stored,proto3" json:"stored,omitempty"`          // from the gateway, with a frame: a note for the vaults on what they have confirmed, which the tap does not read
+	Checkpoint    bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // from the gateway: the note before this one is worth keeping too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,11 +107,25 @@ func (x *Message) GetAmendments() uint64 {
 	return 0
 }
 
+func (x *Message) GetStored() []byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Message) GetCheckpoint() bool {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return false
+}
+
 var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xa3\x01\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xdb\x01\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
@@ -118,7 +134,11 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\x05lacks\x18\x05 \x01(\fR\x05lacks\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x06 \x01(\x04R\n" +
-	"amendments2C\n" +
+	"amendments\x12\x16\n" +
+	"\x06stored\x18\a \x01(\fR\x06stored\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\b \x01(\bR\n" +
+	"checkpoint2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 

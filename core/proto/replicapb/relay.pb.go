@@ -21,6 +21,110 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StoredLanes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLanes) Reset() {
+	*x = StoredLanes{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLanes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLanes) ProtoMessage() {}
+
+func (x *StoredLanes) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLanes.ProtoReflect.Descriptor instead.
+func (*StoredLanes) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *StoredLanes) GetLanes() []*StoredLane {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+type StoredLane struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Notes         [][]byte               `protobuf:"bytes,2,rep,name=notes,proto3" json:"notes,omitempty"`        // each the field "stored" of a link's message
+	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"` // the notes include the latest of every connection that a draw may need
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLane) Reset() {
+	*x = StoredLane{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLane) ProtoMessage() {}
+
+func (x *StoredLane) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLane.ProtoReflect.Descriptor instead.
+func (*StoredLane) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredLane) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StoredLane) GetNotes() [][]byte {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+func (x *StoredLane) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 type RevealedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epochs that the vault is working on, oldest first.
@@ -33,7 +137,7 @@ type RevealedRequest struct {
 
 func (x *RevealedRequest) Reset() {
 	*x = RevealedRequest{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +149,7 @@ func (x *RevealedRequest) String() string {
 func (*RevealedRequest) ProtoMessage() {}
 
 func (x *RevealedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +162,7 @@ func (x *RevealedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealedRequest.ProtoReflect.Descriptor instead.
 func (*RevealedRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevealedRequest) GetEpochs() []uint64 {
@@ -86,7 +190,7 @@ type RevealedReply struct {
 
 func (x *RevealedReply) Reset() {
 	*x = RevealedReply{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +202,7 @@ func (x *RevealedReply) String() string {
 func (*RevealedReply) ProtoMessage() {}
 
 func (x *RevealedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +215,7 @@ func (x *RevealedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealedReply.ProtoReflect.Descriptor instead.
 func (*RevealedReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevealedReply) GetSettled() uint64 {
@@ -137,7 +241,7 @@ type JudgedRequest struct {
 
 func (x *JudgedRequest) Reset() {
 	*x = JudgedRequest{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +253,7 @@ func (x *JudgedRequest) String() string {
 func (*JudgedRequest) ProtoMessage() {}
 
 func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +266,7 @@ func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedRequest.ProtoReflect.Descriptor instead.
 func (*JudgedRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JudgedRequest) GetEpochs() []uint64 {
@@ -181,7 +285,7 @@ type JudgedReply struct {
 
 func (x *JudgedReply) Reset() {
 	*x = JudgedReply{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +297,7 @@ func (x *JudgedReply) String() string {
 func (*JudgedReply) ProtoMessage() {}
 
 func (x *JudgedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +310,7 @@ func (x *JudgedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedReply.ProtoReflect.Descriptor instead.
 func (*JudgedReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JudgedReply) GetVerdicts() map[uint64][]byte {
@@ -226,7 +330,7 @@ type SettledSeal struct {
 
 func (x *SettledSeal) Reset() {
 	*x = SettledSeal{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +342,7 @@ func (x *SettledSeal) String() string {
 func (*SettledSeal) ProtoMessage() {}
 
 func (x *SettledSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +355,7 @@ func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
 func (*SettledSeal) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SettledSeal) GetEpoch() uint64 {
@@ -278,7 +382,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +394,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +407,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Openings) GetEpoch() uint64 {
@@ -324,7 +428,14 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"D\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"@\n" +
+	"\vStoredLanes\x121\n" +
+	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\"V\n" +
+	"\n" +
+	"StoredLane\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05notes\x18\x02 \x03(\fR\x05notes\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"D\n" +
 	"\x0fRevealedRequest\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12\x19\n" +
 	"\bgiven_up\x18\x02 \x01(\x04R\agivenUp\"\xb0\x01\n" +
@@ -346,12 +457,13 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bopenings\x18\x02 \x03(\fR\bopenings2\x9a\x02\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings2\xda\x02\n" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x12L\n" +
 	"\bRevealed\x12 .tapseal.replica.RevealedRequest\x1a\x1e.tapseal.replica.RevealedReply\x129\n" +
 	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.Empty\x12F\n" +
-	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReplyB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReply\x12>\n" +
+	"\x06Stored\x12\x16.tapseal.replica.Empty\x1a\x1c.tapseal.replica.StoredLanesB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
@@ -365,37 +477,42 @@ func file_core_proto_replicapb_relay_proto_rawDescGZIP() []byte {
 	return file_core_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_core_proto_replicapb_relay_proto_goTypes = []any{
-	(*RevealedRequest)(nil), // 0: tapseal.replica.RevealedRequest
-	(*RevealedReply)(nil),   // 1: tapseal.replica.RevealedReply
-	(*JudgedRequest)(nil),   // 2: tapseal.replica.JudgedRequest
-	(*JudgedReply)(nil),     // 3: tapseal.replica.JudgedReply
-	(*SettledSeal)(nil),     // 4: tapseal.replica.SettledSeal
-	(*Openings)(nil),        // 5: tapseal.replica.Openings
-	nil,                     // 6: tapseal.replica.RevealedReply.RevealedEntry
-	nil,                     // 7: tapseal.replica.JudgedReply.VerdictsEntry
-	(*Facts)(nil),           // 8: tapseal.replica.Facts
-	(*Epoch)(nil),           // 9: tapseal.replica.Epoch
-	(*Empty)(nil),           // 10: tapseal.replica.Empty
+	(*StoredLanes)(nil),     // 0: tapseal.replica.StoredLanes
+	(*StoredLane)(nil),      // 1: tapseal.replica.StoredLane
+	(*RevealedRequest)(nil), // 2: tapseal.replica.RevealedRequest
+	(*RevealedReply)(nil),   // 3: tapseal.replica.RevealedReply
+	(*JudgedRequest)(nil),   // 4: tapseal.replica.JudgedRequest
+	(*JudgedReply)(nil),     // 5: tapseal.replica.JudgedReply
+	(*SettledSeal)(nil),     // 6: tapseal.replica.SettledSeal
+	(*Openings)(nil),        // 7: tapseal.replica.Openings
+	nil,                     // 8: tapseal.replica.RevealedReply.RevealedEntry
+	nil,                     // 9: tapseal.replica.JudgedReply.VerdictsEntry
+	(*Facts)(nil),           // 10: tapseal.replica.Facts
+	(*Epoch)(nil),           // 11: tapseal.replica.Epoch
+	(*Empty)(nil),           // 12: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
-	6,  // 0: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
-	7,  // 1: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
-	8,  // 2: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	9,  // 3: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	0,  // 4: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
-	5,  // 5: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	2,  // 6: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	4,  // 7: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	1,  // 8: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	10, // 9: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
-	3,  // 10: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	1,  // 0: tapseal.replica.StoredLanes.lanes:type_name -> tapseal.replica.StoredLane
+	8,  // 1: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
+	9,  // 2: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
+	10, // 3: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	11, // 4: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	2,  // 5: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
+	7,  // 6: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	4,  // 7: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	12, // 8: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Empty
+	6,  // 9: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	3,  // 10: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	12, // 11: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	5,  // 12: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	0,  // 13: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }
@@ -410,7 +527,7 @@ func file_core_proto_replicapb_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Relay_Revealed_FullMethodName = "/tapseal.replica.Relay/Revealed"
 	Relay_Open_FullMethodName     = "/tapseal.replica.Relay/Open"
 	Relay_Judged_FullMethodName   = "/tapseal.replica.Relay/Judged"
+	Relay_Stored_FullMethodName   = "/tapseal.replica.Relay/Stored"
 )
 
 // RelayClient is the client API for Relay service.
@@ -41,6 +42,8 @@ type RelayClient interface {
 	Open(ctx context.Context, in *Openings, opts ...grpc.CallOption) (*Empty, error)
 	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
 	Judged(ctx context.Context, in *JudgedRequest, opts ...grpc.CallOption) (*JudgedReply, error)
+	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
+	Stored(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoredLanes, error)
 }
 
 type relayClient struct {
@@ -91,6 +94,16 @@ func (c *relayClient) Judged(ctx context.Context, in *JudgedRequest, opts ...grp
 	return out, nil
 }
 
+func (c *relayClient) Stored(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoredLanes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoredLanes)
+	err := c.cc.Invoke(ctx, Relay_Stored_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RelayServer is the server API for Relay service.
 // All implementations must embed UnimplementedRelayServer
 // for forward compatibility.
@@ -107,6 +120,8 @@ type RelayServer interface {
 	Open(context.Context, *Openings) (*Empty, error)
 	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
 	Judged(context.Context, *JudgedRequest) (*JudgedReply, error)
+	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
+	Stored(context.Context, *Empty) (*StoredLanes, error)
 	mustEmbedUnimplementedRelayServer()
 }
 
@@ -128,6 +143,9 @@ func (UnimplementedRelayServer) Open(context.Context, *Openings) (*Empty, error)
 }
 func (UnimplementedRelayServer) Judged(context.Context, *JudgedRequest) (*JudgedReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Judged not implemented")
+}
+func (UnimplementedRelayServer) Stored(context.Context, *Empty) (*StoredLanes, error) {
+	return nil, status.Error(codes.Unimplemented, "method Stored not implemented")
 }
 func (UnimplementedRelayServer) mustEmbedUnimplementedRelayServer() {}
 func (UnimplementedRelayServer) testEmbeddedByValue()               {}
@@ -222,6 +240,24 @@ func _Relay_Judged_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Relay_Stored_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RelayServer).Stored(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Relay_Stored_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RelayServer).Stored(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Relay_ServiceDesc is the grpc.ServiceDesc for Relay service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -244,6 +280,10 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Judged",
 			Handler:    _Relay_Judged_Handler,
+		},
+		{
+			MethodName: "Stored",
+			Handler:    _Relay_Stored_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -26,6 +26,7 @@ var access = rpc.Access{
 	pb.Relay_Prunable_FullMethodName:     {wire.Vault},
 	pb.Relay_Revealed_FullMethodName:     {wire.Vault},
 	pb.Relay_Judged_FullMethodName:       {wire.Vault},
+	pb.Relay_Stored_FullMethodName:       {wire.Vault},
 	pb.Relay_Open_FullMethodName:         {wire.Vault},
 }
 

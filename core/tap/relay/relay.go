@@ -4,6 +4,7 @@
 //
 //   - follows the audit, by asking every replica on its own schedule (relay.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
+//   - hands the vaults back what the gateways have said is stored (stored.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go).
 //
@@ -35,6 +36,7 @@ type Relay struct {
 	checking chan struct{}         // a semaphore: one call's openings are checked at a time
 	failure  atomic.Pointer[error] // see Err
 	posted   atomic.Uint32         // the replica that last took openings, as in [quorum.Client.Preferred], with which the next epoch begins
+	notes    notes
 
 	mu       sync.Mutex
 	changed  chan struct{}     // closed and replaced whenever the fields below may have changed
@@ -217,13 +219,14 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 func (r *Relay) fetchPrunable(ctx context.Context) {
 	var settled uint64
 	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.prunable.GetEpoch() }) {
-		seal, err := r.ledger.SealReply(ctx, settled)
+		reply, published, err := r.ledger.SealReply(ctx, settled)
 		if err != nil {
 			r.ledger.AskAnother()
 			sleep.For(ctx, wire.StandbyEvery)
 			continue
 		}
-		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: seal} })
+		r.notes.forget(&published.Seal)
+		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: reply} })
 	}
 }
 

@@ -357,8 +357,11 @@ func (c *conn) send(ctx context.Context) error {
 				<-c.slots
 			}
 			m = &linkpb.Message{Data: f.data, Behind: c.tooLate(f.due), Amendments: f.terms}
+			m.Stored, m.Checkpoint = c.writer.Stored()
 		case <-heartbeat.C:
 			m = new(linkpb.Message)
+		case <-c.writer.Lost():
+			return errors.New("the vaults have lost some of what it stored, so nothing more of its answers could be revealed")
 		case <-ctx.Done():
 			return nil
 		}

@@ -53,12 +53,16 @@ type Client struct {
 	self     *node.Self
 	shapeFor func(vaults int) shard.Shape
 	seed     uint64 // makes this gateway choose other placements than other gateways do
+	key      uint64 // the fingerprint of its retention key
 
 	ring      atomic.Pointer[ring]  // see currentRing
 	ringMu    sync.Mutex            // held while ring is replaced
 	refusal   atomic.Pointer[error] // what Err returns
 	refusalMu sync.Mutex            // held while refusal is recomputed, so that an older result cannot overwrite a newer one
 	now       atomic.Int64          // the number of ticks so far
+
+	breaks  atomic.Uint64 // how often the stream to a vault has broken
+	writers sync.Map      // from a link.ConnID to its *Writer, until that is closed or lost
 
 	encoding atomic.Int32 // how many frames are being encoded; see beginFrame
 	busy     atomic.Bool  // during the last tick, text arrived faster than quietRate
@@ -82,7 +86,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	if self.Secrets.Retention == (wire.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64()}
+	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64(), key: shard.Fingerprint(self.Secrets.Retention[:])}
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
 	c.currentRing()

@@ -3,6 +3,8 @@ package retention
 import (
 	"context"
 	"sync"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
 // A Confirmation is the future outcome of a write. It succeeds only if all the writes that it depends on succeed
@@ -12,6 +14,9 @@ type Confirmation struct {
 	sequence *sequence
 	resolved bool  // the write's own outcome is known, though earlier ones may not be; guarded by sequence.mu
 	err      error // the first failure
+
+	// extent is what the write's success shows. Its Needed is set only for a block of frames or requests.
+	extent shard.Extent
 }
 
 // Done is closed once Wait would not block.
@@ -41,6 +46,7 @@ type sequence struct {
 	mu      sync.Mutex
 	waiting []*Confirmation // those that are not done, oldest first
 	err     error
+	extents *extents // is told of each block that is confirmed; may be nil if addBlock is not used
 }
 
 // add appends a confirmation, which the caller must resolve.
@@ -49,6 +55,13 @@ func (s *sequence) add() *Confirmation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.waiting = append(s.waiting, c)
+	return c
+}
+
+// addBlock is add for a block whose exchanges all have numbers below needed.
+func (s *sequence) addBlock(needed uint64) *Confirmation {
+	c := s.add()
+	c.extent.Needed = needed
 	return c
 }
 
@@ -75,6 +88,9 @@ func (c *Confirmation) resolve(err error) {
 			s.err = first.err
 		}
 		first.err = s.err
+		if s.err == nil && first.extent.Needed > 0 {
+			s.extents.add(first.extent)
+		}
 		close(first.done)
 	}
 }

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/bits"
 	"slices"
@@ -187,7 +188,10 @@ func (s Stripes) gone(block uint64, more, leastData int) bool {
 
 // ReadShards returns the shards that one vault sends. If there is an error, the vault may have more.
 func ReadShards(ctx context.Context, self *node.Self, vault string, request *vaultpb.ReadRequest) ([][]byte, error) {
-	shards, _, err := readShards(ctx, self, vault, request)
+	shards, unsure, err := readShards(ctx, self, vault, request)
+	if err == nil && unsure {
+		err = errors.New("the vault cannot read a file that may hold more")
+	}
 	return shards, err
 }
 

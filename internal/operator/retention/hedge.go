@@ -187,6 +187,8 @@ func (w hedgedWrite) resolve(err error) {
 		b := w.waiting[0]
 		if b.number < w.tally.Confirmed() {
 			w.client.confirmationTime.observe(time.Since(b.since))
+			b.conf.extent.Header = w.sides[w.side].header // It is this side that has just confirmed the block.
+			b.conf.extent.Header.Block = b.number
 			b.conf.resolve(nil)
 		} else if w.tally.Failed() {
 			b.conf.resolve(cmp.Or(err, ErrTooFewVaults))

@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -34,6 +33,8 @@ const (
 )
 
 var errOtherKey = errors.New("it lacks this gateway's retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key, and restart each vault after a key is added")
+
+var errWithholding = errors.New("it began with an empty disk, and cannot rebuild its shards")
 
 // health is a gateway's view of a vault. A higher value is better.
 type health int32
@@ -76,10 +77,11 @@ type vaultID struct {
 // None of its methods blocks on the network except run, on its own goroutine, so a slow vault delays no other.
 type vaultQueue struct {
 	vaultID
-	client *Client
-	ctx    context.Context
-	retire context.CancelFunc // stops the queue
-	health atomic.Int32
+	client  *Client
+	ctx     context.Context
+	retire  context.CancelFunc // stops the queue
+	health  atomic.Int32
+	brokeAt atomic.Uint64 // Client.breaks, just after its stream last broke
 
 	mu          sync.Mutex
 	stream      *rpc.Stream   // nil until the vault has sent its first Ack
@@ -171,6 +173,9 @@ func (v *vaultQueue) run() {
 		v.client.updateRefusal()
 
 		v.mu.Lock()
+		if v.stream != nil {
+			v.brokeAt.Store(v.client.breaks.Add(1))
+		}
 		// Shards that were not acknowledged are sent again. A vault can safely store a shard twice.
 		v.queued, v.queuedBytes = append(v.sent, v.queued...), v.queuedBytes+v.sentBytes
 		v.stream, v.sent, v.sentBytes = nil, nil, 0
@@ -189,15 +194,23 @@ func (v *vaultQueue) run() {
 func (v *vaultQueue) runStream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	key := shard.Fingerprint(v.client.self.Secrets.Retention[:])
 	stream, err := v.client.self.RPC.Stream(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
-	for ack := new(vaultpb.Ack); err == nil; {
+	if err == nil && count(v.client.ring.Load().vaults, nearlyFull) > 0 { // The key is in use, so a vault that lacks it should say so.
+		stream.Post(&vaultpb.Shards{Key: v.client.key})
+	}
+	for ack, storing := new(vaultpb.Ack), false; err == nil; {
 		before := ack.Synced
-		err = stream.RecvMsg(ack)
-		if err == nil && ack.Key != 0 && !slices.Contains(append(ack.OtherKeys, ack.Key), key) {
-			return errOtherKey
-		} else if err == nil {
-			err = v.acknowledged(stream, ack.Synced-before, ack.NearlyFull)
+		if err = stream.RecvMsg(ack); err != nil {
+			break
+		}
+		v.client.noteLost(ack.Lost)
+		switch {
+		case ack.Key != 0 && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key):
+			err = errOtherKey
+		case ack.Withholding && storing:
+			err = errWithholding
+		case !ack.Withholding:
+			storing, err = true, v.acknowledged(stream, ack.Synced-before, ack.NearlyFull)
 		}
 	}
 	return err

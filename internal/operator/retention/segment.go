@@ -29,6 +29,7 @@ const (
 type segmentState struct {
 	placement placement
 	began     time.Time
+	breaks    uint64 // Client.breaks, when it began
 	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
@@ -42,6 +43,9 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
 	c.currentRing() // A placement stops being usable as soon as the gateway knows that too many of its vaults are retired.
 	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice {
+		return true
+	}
+	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.
 		return true
 	}
 	return e.size >= minSize && (e.full() || time.Since(e.began) > maxAge)
@@ -97,7 +101,7 @@ func (c *Client) beginSegment(name shard.Segment, limit uint64) *segment {
 // beginSegmentAt is beginSegment for a segment whose placement has been chosen already.
 func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *segment {
 	s := &segment{
-		segmentState: segmentState{placement: p, began: time.Now(), limit: limit},
+		segmentState: segmentState{placement: p, began: time.Now(), breaks: c.breaks.Load(), limit: limit},
 		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
 	if kind := name.Stream.Kind; kind == shard.Bulk || c.busy.Load() && kind != shard.Copies { // readers join the blocks of a copy as zstd
@@ -143,6 +147,7 @@ func (s *segment) flushBlock(conf *Confirmation) {
 	if s.hedge != nil {
 		s.hedge.write(s.block.Bytes(), shards, conf)
 	} else {
+		conf.extent.Header = s.header
 		s.client.queue(s.placement, shards, conf)
 	}
 	s.last = conf

@@ -56,6 +56,8 @@ type Writer struct {
 	bound    atomic.Uint64 // above every exchange number so far
 	used     atomic.Int64  // the tick of the last call of Request or Frame
 	closed   chan struct{}
+	extents  extents
+	lost     chan struct{} // see Lost
 
 	// requestsMu guards the fields of this group. It may be taken while framesMu is held, but not the other way
 	// round.
@@ -137,7 +139,9 @@ func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 // Writer returns the writer for a connection. A connection must never have a second writer, which would reuse its
 // block numbers.
 func (c *Client) Writer(conn link.ConnID) *Writer {
-	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{})}
+	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{}), lost: make(chan struct{})}
+	w.extents.latest, w.sequence.extents = map[shard.Kind]shard.Extent{}, &w.extents
+	c.writers.Store(conn, w)
 	go w.endWhenIdle()
 	return w
 }
@@ -193,7 +197,7 @@ func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
 // flushRequests ends the current block of requests, unless it is empty. The caller holds requestsMu.
 func (w *Writer) flushRequests() {
 	if w.requests.pending {
-		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.add()))
+		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.addBlock(w.bound.Load())))
 		w.requestBlock++
 	}
 }
@@ -209,10 +213,10 @@ func (w *Writer) endRequests() {
 // compressed, so that other exchanges' blocks can pass between them. The caller holds requestsMu.
 func (w *Writer) bulk(x *exchange) *Confirmation {
 	request, name, limit := x.request, w.segmentName(shard.Bulk, w.bulkBlock), w.bound.Load()
-	var own sequence
+	own := &sequence{extents: &w.extents}
 	confs := make([]*Confirmation, (len(request.Prompt)+blockSize-1)/blockSize)
 	for i := range confs {
-		confs[i] = own.add()
+		confs[i] = own.addBlock(limit)
 	}
 	w.bulkBlock += uint64(len(confs))
 	x.at, x.retained = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
@@ -395,7 +399,7 @@ func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, reques
 		}
 	}
 	requests, w.compressing = w.compressing, nil
-	return w.sequence.add(), requests
+	return w.sequence.addBlock(w.framed), requests
 }
 
 func (w *Writer) endFrames() {
@@ -436,6 +440,7 @@ func (w *Writer) endSegments(andThen func()) {
 
 // Close ends the writer. Confirmations that it has returned already still get their outcomes.
 func (w *Writer) Close() {
+	w.client.writers.CompareAndDelete(w.conn, w)
 	w.endSegments(func() {
 		if !w.isClosed() {
 			close(w.closed)

@@ -23,17 +23,18 @@ import (
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
-// A laggingTap says that epoch 2 is frozen, but that only a given epoch is settled. A real tap that has just started
+// A laggingTap says that some epoch is frozen, but that only an earlier one is settled. A real tap that has just started
 // does so while it depends on a replica that has just started too.
 type laggingTap struct {
 	pb.UnimplementedReplicaServer
 	pb.UnimplementedRelayServer
+	frozen  uint64
 	settled atomic.Pointer[pb.SettledSeal]
 }
 
 func (l *laggingTap) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.Progress, error) {
 	sleep.For(ctx, 50*time.Millisecond) // in place of the long poll
-	return &pb.Progress{Settled: l.settled.Load().GetEpoch(), Frozen: 2}, nil
+	return &pb.Progress{Settled: l.settled.Load().GetEpoch(), Frozen: l.frozen}, nil
 }
 
 func (l *laggingTap) Prunable(context.Context, *pb.Epoch) (*pb.SettledSeal, error) {
@@ -65,6 +66,15 @@ func (l *laggingTap) settle(c *nodetest.Cluster, prev *wire.Seal) *wire.Seal {
 // All vaults restart, and so forget what they have pruned. Only the last still has its shards of some confirmed blocks.
 // Whether the others pruned or lost theirs, only the latest settled seal can tell.
 func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T) {
+	restartAfterPruning(t, 2, 0)
+}
+
+// The same, while no epoch is frozen. Only the vaults themselves remember that they have pruned by epoch 2.
+func TestNoLossIsReportedUntilTheSettledEpochHasReachedThePrunedOne(t *testing.T) {
+	restartAfterPruning(t, 0, 2)
+}
+
+func restartAfterPruning(t *testing.T, frozen, pruned uint64) {
 	sim.Test(t, func(t *testing.T) {
 		const last = 4
 		ring := vaulttest.Start(t, last+1, shortSegments)
@@ -77,7 +87,7 @@ func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T
 		ring.Stop(last)
 		cut, _ := l.Cut()
 		cut.Closed = true
-		ring.Settled(cut)
+		ring.SettledAt(pruned, cut)
 		for i := range last {
 			nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Metric(i, "bytes") == 0 })
 		}
@@ -87,7 +97,7 @@ func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T
 		defer running.Wait()
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		tap, tapNode := new(laggingTap), ring.Self("tap-0")
+		tap, tapNode := &laggingTap{frozen: frozen}, ring.Self("tap-0")
 		srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {wire.Vault}, pb.Relay_Prunable_FullMethodName: {wire.Vault}})
 		pb.RegisterReplicaServer(srv, tap)
 		pb.RegisterRelayServer(srv, tap)
@@ -108,7 +118,7 @@ func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T
 			rounds := metric("repair_rounds_total")
 			nodetest.Eventually(t, "more rounds of repair", func() bool { return metric("repair_rounds_total") >= rounds+8 })
 			if lost := metric("lost_blocks"); lost > 0 {
-				t.Errorf("%v blocks are called lost, while epoch %v is settled and epoch 2 is frozen", lost, settled)
+				t.Errorf("%v blocks are called lost, while epoch %v is settled", lost, settled)
 			}
 		}
 		wantNoAlarm(0)

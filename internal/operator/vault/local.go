@@ -15,12 +15,14 @@ import (
 // is the part of a vault that repair looks at, both locally and at the peers. It uses neither the network nor a
 // clock, so that a simulation can run it.
 type localStore struct {
-	store      *store.Store
-	folder     disk.Disk   // where the store keeps its files
-	refilling  atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
-	runID      uint64      // tells inventory cursors of this run from those of earlier runs
-	losses     uint64      // the store's count of losses, as noteRound last saw it
-	watermarks watermarks
+	store       *store.Store
+	folder      disk.Disk   // where the store keeps its files
+	refilling   atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
+	provisional atomic.Bool // the vault began with an empty disk, has not caught up since, and nobody has said that the disk is to stay
+	marked      bool        // the provisionalMarker was on the disk when the store had been opened
+	runID       uint64      // tells inventory cursors of this run from those of earlier runs
+	losses      uint64      // the store's count of losses, as noteRound last saw it
+	watermarks  watermarks
 	// uninformed is set from the start of the process until it has read the settled seals from the ledger. Watermarks
 	// are kept only in memory, so until then they do not account for what an earlier run pruned. Peers are told of
 	// this flag, so that they do not mistake pruned data for lost data.
@@ -30,13 +32,35 @@ type localStore struct {
 // filledMarker names an empty file beside the shards. It exists while the vault is not refilling.
 const filledMarker = "filled"
 
+// provisionalMarker names another. It exists while the vault is provisional: see [Vault.withholding].
+const provisionalMarker = "provisional"
+
 // open opens the store in a folder, which may be missing, old or damaged.
 func (l *localStore) open(folder disk.Disk, runID uint64) (err error) {
 	l.runID, l.folder = runID, folder
 	_, statErr := l.folder.Size(filledMarker)
 	l.refilling.Store(statErr != nil)
-	l.store, err = store.Open(folder)
-	return err
+	if l.store, err = store.Open(folder); err != nil {
+		return err
+	}
+	empty := statErr != nil && l.store.Stats().Files == 0
+	if empty {
+		_ = disk.WriteUnsynced(folder, provisionalMarker, nil)
+	}
+	_, err = folder.Size(provisionalMarker)
+	l.marked = err == nil
+	l.provisional.Store(empty || l.marked)
+	return nil
+}
+
+// noticeRemovedMarker ends the vault's provisional state if somebody has removed the marker.
+func (l *localStore) noticeRemovedMarker() {
+	if !l.marked || !l.provisional.Load() {
+		return
+	}
+	if _, err := l.folder.Size(provisionalMarker); disk.Classify(err) == disk.Absent {
+		l.provisional.Store(false)
+	}
 }
 
 // noteRound updates whether the vault is refilling: it starts to when the store has lost shards, and stops once
@@ -51,6 +75,9 @@ func (l *localStore) noteRound(c repair.Conditions, report repair.Report) {
 		_ = l.folder.Remove(filledMarker)
 	} else if report.Behind == nil && l.refilling.Swap(false) {
 		_ = disk.WriteUnsynced(l.folder, filledMarker, nil)
+	}
+	if !l.refilling.Load() && l.provisional.Swap(false) {
+		_ = l.folder.Remove(provisionalMarker)
 	}
 }
 

@@ -72,8 +72,15 @@ func newRepairer(v *Vault) *repairer {
 
 // run does one round of repair after another, until ctx ends.
 func (r *repairer) run(ctx context.Context) {
+	if r.askedTaps != nil {
+		<-r.askedTaps
+	}
 	for {
 		r.noteRound(r.conditions(), r.report())
+		committed := r.committed.current(&r.watermarks)
+		committed.Uninformed = r.uninformed.Load()
+		r.checkKeys(committed.Extents)
+		r.planner.SetCommitted(committed)
 		r.readInventories(ctx, r.planner.Begin(time.Now(), r.conditions()))
 		idle := r.planner.Idle()
 		if !idle && !sleep.For(ctx, arrivalDelay) {
@@ -128,6 +135,7 @@ func (r *repairer) readInventories(ctx context.Context, peers []string) {
 					return
 				}
 				taken, more = taken+len(page.Entries), page.More
+				r.committed.recall(page.Extents)
 				r.mu.Lock()
 				r.planner.AddPage(name, page)
 				r.mu.Unlock()
@@ -231,7 +239,8 @@ func (v *Vault) conditions() repair.Conditions {
 		known = &accordRings{accord, shard.RingsOf(accord)}
 		v.rings.Store(known)
 	}
-	return repair.Conditions{Rings: known.rings, Losses: v.store.Stats().Losses, Resumed: v.pauses.check(time.Now())}
+	stats := v.store.Stats()
+	return repair.Conditions{Rings: known.rings, Losses: stats.Losses, Resumed: v.pauses.check(time.Now()), Unfit: v.unfit(stats.Unverified)}
 }
 
 // report returns what the vault can say now about itself and the stored data.

@@ -43,6 +43,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 		return err
 	}
 	v.uninformed.Store(true)
+	v.askedTaps = make(chan struct{})
+	prunedBefore := v.saver.epoch
 	var following sync.WaitGroup
 	defer following.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -52,7 +54,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	v.revealing, revealer.drawn = revealer.active, v.drawn
 	following.Go(func() { v.followVerdicts(ctx) })
 	following.Go(func() { revealer.run(ctx) })
-	following.Go(func() { v.followSeals(ctx, client) })
+	following.Go(func() { v.followSeals(ctx, client, prunedBefore) })
+	following.Go(func() { v.followTaps(ctx) })
 	return v.Serve(ctx)
 }
 
@@ -65,12 +68,14 @@ func (v *Vault) Settled(seal *wire.Seal) { v.watermarks.advance(seal) }
 //
 // A tap's settled epoch can be too low for a moment, since a replica that has just started may report an old one, or
 // 0. The frozen epoch comes straight from the ledger, and a frozen epoch is settled. So the vault stays uninformed
-// until it has applied a seal that is at least as late as the frozen epoch in the first answer.
-func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
+// until it has applied a seal that is at least as late as the frozen epoch in the first answer, and as the last
+// that its earlier run applied, which is prunedBefore.
+func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBefore uint64) {
 	first, ok := await(ctx, client, func(quorum.Status) bool { return true })
-	if ok && first.Settled == 0 && first.Frozen == 0 {
+	if ok && first.Settled == 0 && first.Frozen == 0 && prunedBefore == 0 {
 		v.uninformed.Store(false) // With no settled epoch, nothing can have been pruned.
 	}
+	var afterStart *wire.Seal // one whose cut was taken after the vault had started
 	for {
 		status, ok := await(ctx, client, func(s quorum.Status) bool { return s.Settled > v.watermarks.epoch.Load() })
 		if !ok {
@@ -82,8 +87,14 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			continue
 		}
 		v.Settled(&published.Seal)
-		if published.Seal.Epoch >= first.Frozen {
+		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
 			v.uninformed.Store(false)
+		}
+		if afterStart == nil && published.Seal.Epoch >= max(first.Sealed, prunedBefore)+2 { // The next cut may have been taken already.
+			afterStart = &published.Seal
+		}
+		if afterStart != nil && v.watermarks.passed(afterStart) {
+			v.store.ExpireEarlier()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -45,6 +45,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	defer fail(nil)
 	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
+	var lost []shard.Stream // as the gateway was last told
 	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. An Ack's count means that
 	// the call's first that many shards are all synced, so no Ack may be sent after a write has failed.
 	acknowledge := func(shards int) {
@@ -56,10 +57,16 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		}
 		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull}
 		if last == nil {
-			keys := retention.Fingerprints(s.self.Secrets)
-			ack.Key, ack.OtherKeys = keys[0], keys[1:]
+			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
-		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull
+		ack.Withholding = s.withholding()
+		if now := s.repairState.Load().LostStreams; !slices.Equal(now, lost) {
+			lost = now
+			for _, stream := range lost {
+				ack.Lost = append(ack.Lost, stream.Append(nil))
+			}
+		}
+		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.Withholding != last.Withholding || len(ack.Lost) > 0
 		if ctx.Err() == nil && changed {
 			if err := call.Send(ack); err != nil {
 				fail(err)
@@ -79,7 +86,10 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	go func() {
 		for ctx.Err() == nil {
 			m, err := call.Recv()
-			if err == nil {
+			if m.GetKey() != 0 && !slices.Contains(s.keys, m.Key) {
+				s.keyOffer.Store(&keyOffer{rpc.Caller(ctx).Name, time.Now()})
+			}
+			if len(m.GetShards()) > 0 {
 				err = s.store.Append(m.Shards, func(err error) { stored(len(m.Shards), err) })
 			}
 			if err != nil {
@@ -135,6 +145,9 @@ func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) 
 	if err != nil {
 		return nil, errUnreadable
 	}
+	if !page.More {
+		page.Extents = s.committed.encode(false)
+	}
 	return page, nil
 }
 
@@ -148,7 +161,14 @@ func (s server) Drawn(_ context.Context, request *vaultpb.DrawnRequest) (*vaultp
 }
 
 // Status answers "tapseal status", and the other vaults during a draw.
-func (s server) Status(context.Context, *vaultpb.StatusRequest) (*vaultpb.StatusReply, error) {
-	r := s.report()
-	return &vaultpb.StatusReply{CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0, Revealing: s.revealing != nil && s.revealing()}, nil
+func (s server) Status(ctx context.Context, request *vaultpb.StatusRequest) (*vaultpb.StatusReply, error) {
+	const recheck = 20 * time.Millisecond
+	// Findings grow stale after repair.MaxLag, so this ends even if repair hangs.
+	for asked := time.Now(); request.Fresh && s.report().Behind == nil && !s.repairState.Load().CaughtUpSince(asked); {
+		if !sleep.For(ctx, recheck) {
+			return nil, ctx.Err()
+		}
+	}
+	ring, r := s.conditions().Rings.Current(), s.report()
+	return &vaultpb.StatusReply{Ring: ring, CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0, Revealing: s.revealing != nil && s.revealing()}, nil
 }

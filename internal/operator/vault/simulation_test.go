@@ -29,6 +29,7 @@ var (
 const (
 	longSchedules   = 400
 	firstHedgedSeed = 1_000_000 // from this seed on, the gateway hedges its writes
+	firstTappedSeed = 2_000_000 // from this one on, it does not, and the tap tells the vaults what was confirmed
 	simTick         = 200 * time.Millisecond
 )
 
@@ -49,6 +50,12 @@ func TestSimulation(t *testing.T) {
 // and the gateway writes twins.
 func TestSimulationWithHedgedWrites(t *testing.T) {
 	simulateMany(t, firstHedgedSeed, longtest.Pick(2, 16))
+}
+
+// TestSimulationWithTheTapsWord runs schedules in which no torn write may be called lost, and no loss of a connection's
+// last segment may go unreported.
+func TestSimulationWithTheTapsWord(t *testing.T) {
+	simulateMany(t, firstTappedSeed, longtest.Pick(4, longSchedules))
 }
 
 // simulateMany runs n schedules with consecutive seeds, unless the flags say otherwise.
@@ -111,7 +118,10 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 			w.stop(v)
 		}
 	}()
-	s := &schedule{world: w, careful: seed%2 == 0, hedges: seed >= firstHedgedSeed}
+	s := &schedule{world: w, careful: seed%2 == 0, hedges: seed >= firstHedgedSeed && seed < firstTappedSeed}
+	if seed >= firstTappedSeed {
+		w.extents = map[uint32]shard.Extent{}
+	}
 	rings := []int{9, 11, 9, 5, 18, 3}
 	if s.hedges {
 		rings = []int{12, 14, 10, 18}
@@ -369,12 +379,14 @@ func (s *schedule) recover() {
 			continue
 		}
 		lost = true
+		e := s.extents[stripe.header.Segment.Stream.Conn.Conn]
+		provablyLost = provablyLost || e.Header.Segment == stripe.header.Segment && e.Needed > s.settled
 		provablyLost = provablyLost || slices.ContainsFunc(s.vaults, func(v *simVault) bool { return v.marks[stripe.header.Segment] })
 	}
 	reported := slices.ContainsFunc(s.vaults, func(v *simVault) bool { return s.report(v).Lost > 0 })
 	s.logf("%d live stripes; lost: %v; reported: %v; %d segments needed their twins", len(s.live()), lost, reported, s.savedByTwins)
-	// After two disks are lost at once, a torn write looks exactly like a confirmed one that was on those disks.
-	if provablyLost && !reported || reported && !lost && s.torn <= s.settled {
+	// After two disks are lost at once, only the tap can tell a torn write from a confirmed one that was on those disks.
+	if provablyLost && !reported || reported && !lost && (s.torn <= s.settled || s.extents != nil) {
 		s.fatalf("data is lost: %v, but the vaults say: %v", lost, reported)
 	}
 	if !lost && !reported {

@@ -2,7 +2,7 @@
 // then the files of the job that interests you. A vault has four jobs:
 //
 //   - It stores the shards that gateways send (server.go, and package store).
-//   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
+//   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
 //   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go).
 //
@@ -13,10 +13,11 @@
 //   - it gives a sample up, which lets its reveal be missed, only once it has established that the sample is gone;
 //   - nothing is pruned until every draw that could need it has been settled, however long that takes.
 //
-// A vault stores and serves shards from the moment that it starts. That is safe because a vault with an old or
-// empty disk has fewer shards but never wrong ones, and every opening is verified against the tap's record before
-// it is posted. A vault reports that it is ready only once it has caught up and one more vault can be lost. Only
-// people and their tools wait for readiness, so it cannot stop the service.
+// A vault serves shards from the moment that it starts. That is safe because a vault with an old or empty disk has
+// fewer shards but never wrong ones, and every opening is verified against the tap's record before it is posted. It
+// stores them too, with one exception (fitness.go). A vault reports that it is ready only once it has read back its
+// files and caught up, and one more vault can be lost. Only people and their tools wait for readiness, so it cannot
+// stop the service.
 package vault
 
 import (
@@ -48,9 +49,12 @@ import (
 const (
 	// maintenanceInterval is how often a vault prunes, saves indexes and checks its free space.
 	maintenanceInterval = 250 * time.Millisecond
-	// scrubRate is how many bytes a second a vault reads back from its disk. This reading, the scrub, finds damage
-	// before a reveal does.
+	// scrubRate is how many bytes a second a vault reads back from its disk, or more if a pass would otherwise take
+	// longer than scrubPass. This reading, the scrub, finds damage before a reveal does.
 	scrubRate = 8 << 20
+	scrubPass = 20 * time.Minute
+	// verifyRate is that of the first pass after a start, for which readiness waits.
+	verifyRate = 256 << 20
 	// scrubPause is the pause between two passes of the scrub.
 	scrubPause = 2 * time.Second
 )
@@ -65,6 +69,14 @@ type Vault struct {
 	pauses      pauseDetector
 	rings       atomic.Pointer[accordRings]
 	repairState atomic.Pointer[repair.State] // what repair last found
+
+	committed committed
+	saver     committedSaver
+	askedTaps chan struct{} // see followTaps; nil if the vault does not follow the taps
+
+	keys     []uint64 // the fingerprints of its retention keys
+	lacksKey atomic.Bool
+	keyOffer atomic.Pointer[keyOffer]
 
 	drawn     *drawn.Store
 	revealing func() bool // whether it is handing in openings; nil if no revealer runs beside the vault
@@ -115,7 +127,8 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if err := claimFolder(nodedisk.Of(self), self.Accord()); err != nil {
 		return nil, fmt.Errorf("%s: %w", self.Dir, err)
 	}
-	v := &Vault{self: self, capacity: capacity}
+	v := &Vault{self: self, capacity: capacity, keys: retention.Fingerprints(self.Secrets), saver: committedSaver{folder: nodedisk.Of(self)}}
+	v.saver.load(&v.committed)
 	if err := v.open(nodedisk.Of(self, shardsFolder), rand.Uint64()); err != nil {
 		return nil, fmt.Errorf("the shards in %s: %w", Folder(self.Dir), err)
 	}
@@ -160,11 +173,16 @@ func (v *Vault) Serve(ctx context.Context) error {
 		if spaceState(v.space.Load()) == full {
 			return errors.New("out of space, or the disk refuses writes")
 		}
-		return v.report().Ready()
+		err := v.report().Ready()
+		if err != nil && v.withholding() && v.repairState.Load().Stuck {
+			return fmt.Errorf("%w; it began with an empty folder, so it confirms no writes meanwhile, unless you remove %s",
+				err, filepath.Join(Folder(v.self.Dir), provisionalMarker))
+		}
+		return err
 	})
 	v.self.SetDetails(node.Details{
 		Note: func() string {
-			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults", v.report().Margin)
+			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults, not counting the last few seconds' writes", v.report().Margin)
 		},
 		Answer: func(question string) bool { return retention.AnswerAsVault(v.self.Secrets, question) },
 	})
@@ -178,6 +196,8 @@ func (v *Vault) maintain(ctx context.Context) {
 	var failing bool
 	for sleep.For(ctx, maintenanceInterval) {
 		epoch := v.watermarks.epoch.Load()
+		v.saver.save(epoch, &v.committed)
+		v.noticeRemovedMarker()
 		all, err := v.store.Prune(v.watermarks.oldest)
 		if all {
 			v.pruned.Store(epoch)
@@ -193,14 +213,27 @@ func (v *Vault) maintain(ctx context.Context) {
 
 // scrub reads every file back at a limited rate, over and over, so that repair replaces damaged shards early.
 func (v *Vault) scrub(ctx context.Context) {
-	limiter := rate.NewLimiter(scrubRate, store.ScrubStep)
+	limiter := rate.NewLimiter(verifyRate, store.ScrubStep)
+	for pause := time.Duration(0); v.store.Stats().Unverified > 0 && sleep.For(ctx, pause); pause = scrubPause {
+		losses := v.store.Stats().Losses
+		if err := v.store.Verify(ctx, limiter); err != nil {
+			v.self.Log.Error("cannot check a file", "err", err)
+		}
+		if damaged := v.store.Stats().Losses - losses; damaged > 0 {
+			v.self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)
+		}
+	}
+	usual := func() rate.Limit {
+		return max(scrubRate, rate.Limit(float64(v.store.Stats().Bytes)/scrubPass.Seconds()))
+	}
+	limiter.SetLimit(usual())
 	for next := uint64(0); ctx.Err() == nil; {
 		losses := v.store.Stats().Losses
 		var err error
 		if next, err = v.store.Scrub(ctx, next, limiter); err != nil {
 			v.self.Log.Error("cannot check a file", "err", err)
 		}
-		limiter.SetLimit(scrubRate)
+		limiter.SetLimit(usual())
 		if next == 0 || err != nil {
 			sleep.For(ctx, scrubPause)
 		} else if v.store.Stats().Losses > losses {

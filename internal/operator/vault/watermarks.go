@@ -2,6 +2,7 @@ package vault
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -55,4 +56,9 @@ func (w *watermarks) oldest(lane wire.LaneID) uint64 {
 		return math.MaxUint64
 	}
 	return w.lanes[lane]
+}
+
+// passed reports whether no draw can need any exchange that had been admitted at a seal's cut.
+func (w *watermarks) passed(seal *wire.Seal) bool {
+	return !slices.ContainsFunc(seal.Cut, func(e wire.Entry) bool { return w.oldest(e.Head.Lane) <= e.Head.Counters.Admitted })
 }

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -30,6 +31,8 @@ type world struct {
 	stripes     []*simStripe
 	late        []func() // shards that the gateway has sent, and that are still on their way
 	settled     uint64   // no draw needs an exchange below this
+
+	extents map[uint32]shard.Extent // the tap's latest of each connection, or nil if no vault reaches the tap
 
 	// The gateway.
 	gatewayKnows int // the latest version of history that the gateway has heard of
@@ -179,6 +182,13 @@ func (w *world) step(v *simVault, ended func()) {
 func (w *world) beginRound(v *simVault, ended func()) {
 	v.began = w.now
 	v.noteRound(w.conditions(v), w.report(v))
+	if w.extents != nil {
+		committed := repair.Committed{Complete: map[wire.LaneID]bool{simLane: true}, Uninformed: v.uninformed.Load()}
+		for _, conn := range slices.Sorted(maps.Keys(w.extents)) {
+			committed.Extents = append(committed.Extents, w.extents[conn])
+		}
+		v.planner.SetCommitted(committed)
+	}
 	peers := slices.Clone(v.planner.Begin(w.now, w.conditions(v)))
 	w.rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	survey := func(peers []string) func() {
@@ -314,6 +324,9 @@ func (w *world) write() {
 		return
 	}
 	w.stripes = append(w.stripes, &simStripe{header: *w.open, shards: encoded, confirmed: w.now})
+	if w.extents != nil {
+		w.extents[w.conn] = shard.Extent{Header: *w.open, Needed: w.exchange}
+	}
 	for _, s := range w.stripes[w.openFrom:] {
 		s.needed = w.open.Limit // a later block cannot be read without it
 	}

@@ -171,8 +171,11 @@ func (r *Ring) Folder(i int) string {
 func (r *Ring) shards(i int) disk.Disk { return nodedisk.Of(r.nodes[i].self, vault.Folder("")) }
 
 // Settled gives every running vault a seal whose reveals are settled.
-func (r *Ring) Settled(cut ...wire.Entry) {
-	seal := &wire.Seal{Cut: cut}
+func (r *Ring) Settled(cut ...wire.Entry) { r.SettledAt(0, cut...) }
+
+// SettledAt is Settled for a seal of the given epoch.
+func (r *Ring) SettledAt(epoch uint64, cut ...wire.Entry) {
+	seal := &wire.Seal{Epoch: epoch, Cut: cut}
 	for _, e := range slices.Backward(cut) {
 		seal.Latest = append(seal.Latest, e.Head.Lane)
 	}

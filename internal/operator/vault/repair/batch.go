@@ -14,7 +14,7 @@ import (
 // block and cannot, the block is in one or more of these classes. Each is a subset of the one before:
 //
 //	short          the peers sent too few shards
-//	unrecoverable  there would be too few even if every peer that did not answer had one
+//	unrecoverable  there would be too few even if every peer that did not answer had one, or no tap has committed it
 //	missing        it may have been confirmed to its gateway, so it is not just a torn write
 //	lost           it cannot have been pruned either, so the vault raises the alarm (see confirmLoss)
 
@@ -34,6 +34,13 @@ type repairItem struct {
 	// is left.
 	end    uint64
 	marked bool // the end mark is on this vault's disk
+	listed bool // a peer has listed the segment
+
+	// These come from the taps: see committed.go.
+	confirmed   uint64 // an extent covers the blocks below this one
+	needed      uint64 // of that extent
+	exact       bool   // only an extent or an end mark shows that a block was confirmed
+	uncommitted uint64 // no draw can need the blocks from this one on, unless they have an end mark
 
 	// The remaining fields describe the last attempt to rebuild the blocks.
 	waiting    bool     // some blocks may yet be rebuilt, when absent peers return or the disk has space
@@ -45,6 +52,12 @@ type repairItem struct {
 
 // torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
 func (item *repairItem) torn() bool { return !item.waiting && item.missing == 0 }
+
+// stuck reports whether the last attempt fell short although most peers answered.
+func (item *repairItem) stuck() bool {
+	most := min(max(1, item.header.Shape.Data-1), item.header.Shape.Width()-1)
+	return len(item.blocks) > 0 && !item.torn() && len(item.responders) >= most
+}
 
 // addItem adds item to items, merging it with any item for the same segment.
 func addItem(items map[shard.Segment]*repairItem, item *repairItem) {
@@ -58,6 +71,7 @@ func addItem(items map[shard.Segment]*repairItem, item *repairItem) {
 // merge adds what another inventory entry says about the same segment.
 func (item *repairItem) merge(other *repairItem) {
 	item.header.Limit, item.end = min(item.header.Limit, other.header.Limit), max(item.end, other.end)
+	item.confirmed, item.needed, item.listed = max(item.confirmed, other.confirmed), max(item.needed, other.needed), item.listed || other.listed
 	if !slices.Equal(item.blocks, other.blocks) {
 		item.blocks = append(item.blocks, other.blocks...)
 		slices.Sort(item.blocks)
@@ -96,7 +110,7 @@ func (item *repairItem) record(o outcome, answered map[string]bool) {
 	item.responders = slices.Sorted(maps.Keys(answered))
 	item.failures++
 	if item.missing == 0 {
-		item.failures = 0
+		item.failures, item.lost = 0, 0
 	}
 }
 
@@ -224,16 +238,17 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 				continue
 			}
 			o.short = append(o.short, block)
-			possible := distinct(stripe) + absent
-			if possible >= item.header.Shape.Data {
+			number, possible := item.header.Segment.Start+uint64(block), distinct(stripe)+absent
+			confirmed := item.end != 0 || number < item.confirmed
+			if possible >= item.header.Shape.Data && (confirmed || number < item.uncommitted) {
 				continue
 			}
 			o.unrecoverable++
-			// With an end mark, the block was confirmed. Without one, it may be the torn last write of a dead
-			// gateway. A confirmed block had a quorum of shards. Only a vault that is refilling, after an empty disk
-			// or damage, can have lost its shard. For example, with a quorum of seven, a block that has five shards
-			// was never confirmed unless at least two of its homes are refilling.
-			if item.end != 0 || possible+b.refilling >= item.header.Shape.Quorum() {
+			// A block that is not known to be confirmed may be the torn last write of a dead gateway. If its tap cannot
+			// say, the planner guesses. A confirmed block had a quorum of shards, and a vault that is refilling, after an
+			// empty disk or damage, may have lost one. For example, with a quorum of seven, a block that has five shards
+			// counts only if at least two of its homes are refilling.
+			if confirmed || !item.exact && possible+b.refilling >= item.header.Shape.Quorum() {
 				o.missing++
 			}
 		}

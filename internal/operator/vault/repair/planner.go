@@ -1,6 +1,6 @@
 // Package repair decides what a vault must rebuild, and what it may say about the stored data. It does no I/O and
 // reads no clock: package vault sends its requests to the peers, and brings the answers back. Read planner.go
-// first. batch.go rebuilds shards, and state.go turns a round's findings into readiness.
+// first. committed.go adds what the taps know, batch.go rebuilds shards, and state.go turns a round's findings into readiness.
 //
 // Repair works in rounds. In each round a vault reads its peers' inventories, which list what they have stored, from
 // where it stopped in the last round. It then rebuilds the shards that belong on it and that it does not have. The
@@ -55,6 +55,8 @@ type Conditions struct {
 	Losses uint64 // counts the times that the vault's disk lost shards
 	// Resumed is when the vault's process last resumed from a pause, during which it may have missed writes.
 	Resumed time.Time
+	// Unfit, if it is not nil, says why the vault cannot be counted on, whatever its index lists.
+	Unfit error
 }
 
 // same reports whether findings that were made under other still hold under c, pauses aside.
@@ -64,7 +66,7 @@ func (c Conditions) same(other Conditions) bool {
 
 // A Planner plans one vault's repair for one run of its process. It is not safe for concurrent use.
 //
-// A round is a call of Begin; Request and AddPage for each page of each peer's inventory; Plan; Finish for each
+// A round is a call of SetCommitted and of Begin; Request and AddPage for each page of each peer's inventory; Plan; Finish for each
 // batch; and End.
 //
 // The planner keeps this invariant between rounds. Take any segment that a peer has listed so far, and of which this
@@ -90,6 +92,8 @@ type Planner struct {
 	items          map[shard.Segment]*repairItem     // what the peers have listed for this vault
 	peerWatermarks map[wire.LaneID]uint64            // the highest that any peer has, for the lanes in incomplete
 	rebuilt        bool                              // some shard has been rebuilt
+	committed      Committed
+	committedBelow map[shard.Stream]uint64 // one past the last block of each stream's extents
 }
 
 // An oldStream names those segments of a stream that have the same placement on an earlier ring. They were written
@@ -155,7 +159,7 @@ func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
 	if err != nil || !header.Shape.Valid() || tooLong {
 		return
 	}
-	item := &repairItem{header: header, blocks: slices.Clone(e.Blocks), end: e.End}
+	item := &repairItem{header: header, blocks: slices.Clone(e.Blocks), end: e.End, listed: true}
 	if e.Start == shard.AfterAll { // This mark has no placement: every vault needs it in order to prune.
 		addItem(p.items, item)
 		return
@@ -187,6 +191,7 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 	if retry {
 		p.retried = now
 	}
+	p.addExtents()
 	for segment, item := range p.incomplete {
 		if listed := p.items[segment]; listed != nil {
 			item.merge(listed)
@@ -205,6 +210,7 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 		if len(item.blocks) > 0 && p.incomplete[segment] == nil {
 			p.state.behind = errRebuilding
 		}
+		p.applyCommitted(item)
 		toRebuild = append(toRebuild, item)
 	}
 	for _, item := range p.incomplete {
@@ -221,7 +227,10 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 
 // prunable reports whether this vault or a peer knows that no draw can need the item's segment.
 func (p *Planner) prunable(item *repairItem) bool {
-	segment, limit := item.header.Segment, item.header.Limit
+	return p.expired(item.header.Segment, item.header.Limit)
+}
+
+func (p *Planner) expired(segment shard.Segment, limit uint64) bool {
 	return limit <= p.peerWatermarks[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
 }
 
@@ -234,6 +243,7 @@ func (p *Planner) prunable(item *repairItem) bool {
 // would have dropped the item before calling confirmLoss.
 func (p *Planner) confirmLoss(item *repairItem) {
 	informed := !slices.ContainsFunc(item.responders, func(peer string) bool { return !p.pages[peer].GetInformed() })
+	informed = informed && !(len(item.responders) == 0 && p.committed.Uninformed) // the only vault of its ring
 	// Without an end mark, the blocks may only have been slow to arrive, which a second attempt shows.
 	if item.missing > 0 && informed && (item.end != 0 || item.failures > 1) {
 		item.lost = item.missing
@@ -247,7 +257,9 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		_, remembered := p.incomplete[segment]
 		if stored {
 			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(item.blocks)
+			p.state.Tried = p.state.Tried || len(item.blocks) > 0
 			item.record(b.outcomes[i], b.answered)
+			p.state.Stuck = p.state.Stuck || item.stuck()
 		} else {
 			item.waiting = true
 		}
@@ -283,13 +295,21 @@ func (p *Planner) End() (thorough bool) {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[wire.LaneID]bool{}
-	s.Unconfirmed = 0
+	s.Unconfirmed, s.Tried, s.Stuck = 0, true, false
+	lostStreams := map[shard.Segment]bool{}
 	for segment, item := range p.incomplete {
 		if item.torn() {
 			s.Unconfirmed++
 		}
-		s.lost += min(item.lost, len(item.blocks))
+		s.Stuck = s.Stuck || item.stuck()
+		if lost := min(item.lost, len(item.blocks)); lost > 0 {
+			s.lost, lostStreams[shard.Segment{Stream: segment.Stream}] = s.lost+lost, true
+		}
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
+	}
+	s.LostStreams = nil
+	for _, segment := range slices.SortedFunc(maps.Keys(lostStreams), shard.Segment.Compare) {
+		s.LostStreams = append(s.LostStreams, segment.Stream)
 	}
 	s.behind = p.whyBehind()
 	if s.behind == nil {

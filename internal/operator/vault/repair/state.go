@@ -38,6 +38,11 @@ type State struct {
 	Backlog         int                  // how many segments are known to have shards missing here
 	Unconfirmed     int                  // how many of those lack only blocks that were never confirmed to a gateway
 	IncompleteLanes map[wire.LaneID]bool // the lanes of the segments that could not be rebuilt in full
+	LostStreams     []shard.Stream       // those that have lost blocks, in order
+
+	// Tried means that repair has attempted to rebuild some block since the start, or has found none to rebuild. Stuck means
+	// that some block which may be needed has too few shards, although most peers answer.
+	Tried, Stuck bool
 
 	self         string
 	conditions   Conditions // of the last round that ended
@@ -70,6 +75,9 @@ func (s State) Report(now time.Time, c Conditions) Report {
 	if !c.same(s.conditions) || r.Behind == nil && stale {
 		r.Behind = errComparing
 	}
+	if c.Unfit != nil {
+		r.Behind = c.Unfit
+	}
 	holds := func(name string) bool { return s.peerCaughtUp[name] || name == s.self && r.Behind == nil }
 	for i, l := range s.layouts {
 		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {
@@ -82,11 +90,14 @@ func (s State) Report(now time.Time, c Conditions) Report {
 	return r
 }
 
+// CaughtUpSince reports whether a round that began at the given time, or later, found nothing missing.
+func (s State) CaughtUpSince(t time.Time) bool { return !s.caughtUpAt.Before(t) }
+
 // Ready returns nil if the vault is caught up, and one more vault can be lost without losing data.
 func (r Report) Ready() error {
 	switch {
 	case r.Lost > 0:
-		return fmt.Errorf("confirmed data is lost: %d blocks have too few shards left; start any vault whose old disk still exists", r.Lost)
+		return fmt.Errorf("confirmed data is lost: %d blocks have too few shards left; put back any old disk that still exists, one vault at a time", r.Lost)
 	case r.Behind != nil:
 		return r.Behind
 	case r.Margin < 0:

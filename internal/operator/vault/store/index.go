@@ -22,8 +22,33 @@ type index struct {
 	size     int64 // of the file, or of as much as could be read
 	shards   int   // end marks included
 	holes    int64 // damaged bytes that a scan found between shards, not counting a torn end
+	gap      *gap  // nil if the shards account for the whole file
 	sections map[sectionName]*section
 	saved    bool // the entries are on disk, and not in memory
+}
+
+// A gap is the first place in a file where a scan found no shard, although there may be one. A crash can leave such a
+// place. But so can storage that returns zeros, or a short file, for a while, and then has the shards again.
+type gap struct {
+	offset int64
+	bytes  []byte // what was read there, up to gapSize
+}
+
+const gapSize = 64
+
+func gapAt(b []byte, offset int64) *gap {
+	return &gap{offset, bytes.Clone(b[offset:min(offset+gapSize, int64(len(b)))])}
+}
+
+func (g *gap) equal(other *gap) bool {
+	return g == other || g != nil && other != nil && g.offset == other.offset && bytes.Equal(g.bytes, other.bytes)
+}
+
+// expect gives an index from a scan a gap at the file's end, if the file was known to have more shards.
+func (x *index) expect(shards int) {
+	if x.gap == nil && x.shards < shards {
+		x.gap = &gap{offset: x.size}
+	}
 }
 
 // A last write that was cut short by a crash, or is still under way, can leave holes between its shards. They hold
@@ -115,9 +140,18 @@ func scan(b []byte) *index {
 			if !torn {
 				x.holes += int64(len(hole))
 			}
+			if x.gap == nil && len(hole) > 0 {
+				x.gap = gapAt(b, x.size)
+			}
 			x.add(&s, int64(at), size)
 		}
 		at += max(size, 1)
+	}
+	if x.gap == nil && (x.size < int64(len(b)) || len(b) == 0) {
+		x.gap = gapAt(b, x.size)
+	}
+	if tail := int64(len(b)) - x.size; tail > tornEnd {
+		x.holes += tail
 	}
 	x.size = int64(len(b))
 	return x
@@ -131,7 +165,11 @@ var errBadIndex = errors.New("damaged index")
 
 // encode returns the saved form of a finished file's index, and notes where in it each section lies.
 func (x *index) encode() []byte {
-	b := appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Size: x.size, Shards: uint32(x.shards), Sections: uint32(len(x.sections))})
+	head := &vaultpb.IndexHead{Size: x.size, Shards: uint32(x.shards), Sections: uint32(len(x.sections))}
+	if x.gap != nil {
+		head.HasGap, head.GapOffset, head.GapBytes = true, x.gap.offset, x.gap.bytes
+	}
+	b := appendMessage([]byte(indexMagic), head)
 	for name, sec := range x.sections {
 		m := &vaultpb.Section{Stream: name.stream.Append(nil)}
 		for _, h := range sec.entries {
@@ -196,6 +234,9 @@ func decodeIndex(b []byte) (*index, error) {
 	}
 	x := newIndex()
 	x.size, x.shards = head.Size, int(head.Shards)
+	if head.HasGap {
+		x.gap = &gap{head.GapOffset, head.GapBytes}
+	}
 	for range head.Sections {
 		offset := len(b) - len(c.Rest)
 		name, entries, err := takeSection(c)

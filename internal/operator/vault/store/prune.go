@@ -84,6 +84,7 @@ func (s *Store) remove(f *file) error {
 		s.bytes -= f.size
 	}
 	s.setIndex(f, newIndex())
+	s.markVerified(f)
 	return nil
 }
 
@@ -164,7 +165,17 @@ func (s *Store) expired(f *file) bool {
 			return false
 		}
 	}
-	return f.spans != nil
+	return !f.doubtful || s.earlierExpired
+}
+
+// ExpireEarlier tells the store that no draw can need anything that was stored before it was opened. That is the only way
+// to know it of a file that could not be read in full.
+func (s *Store) ExpireEarlier() {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.earlierExpired = true
 }
 
 // Free returns the bytes left on the store's file system, and its size.

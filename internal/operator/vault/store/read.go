@@ -146,17 +146,24 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, er
 	}
 }
 
+// blankRereads is how many calls of [Store.Reread] must find a file blank before its shards count as gone. A vault makes
+// those in a minute.
+const blankRereads = 30
+
 // MayHide reports whether the store has a file that it cannot read at present, and that may hold shards of a stream. Read knows
 // nothing of those shards, and gives no error for them.
+//
+// A file that has bytes and no shard at all counts for a while, since storage that has just come back may return zeros.
 func (s *Store) MayHide(stream shard.Stream) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.files, func(f *file) bool {
-		if !f.unreadable || f.absent {
+		blank := f.size > 0 && f.index.shards == 0 && f.rereads < blankRereads
+		if !f.unreadable && !blank || f.absent {
 			return false
 		}
 		_, has := f.spans[stream]
-		return has || f.spans == nil
+		return has || f.spans == nil || blank && f.doubtful
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// This file looks for damage on the disk. Scrub and Reread run inside a vault, and keep each file's index in line
+// This file looks for damage on the disk. Verify, Scrub and Reread run inside a vault, and keep each file's index in line
 // with what can really be read, so that repair replaces the rest. Check only reports, and needs no open store.
 
 // ScrubStep is the most that Scrub reads at a time from a sound file. The burst of its rate limiter must be at least this.
@@ -31,6 +32,30 @@ func (s *Store) Scrub(ctx context.Context, from uint64, limiter *rate.Limiter) (
 		return 0, nil
 	}
 	f := s.files[i]
+	s.mu.Unlock()
+	return f.number + 1, s.scrub(ctx, f, limiter)
+}
+
+// Verify scrubs the files that have not been read back since the store was opened, newest first. After an error, some
+// may be left: see [Stats].
+func (s *Store) Verify(ctx context.Context, limiter *rate.Limiter) (err error) {
+	for _, f := range slices.Backward(s.selectFiles(func(f *file) bool { return f.unverified })) {
+		if ctx.Err() == nil {
+			err = errors.Join(err, s.scrub(ctx, f, limiter))
+		}
+	}
+	return err
+}
+
+// markVerified notes that a file's index says what can really be read. The caller holds mu.
+func (s *Store) markVerified(f *file) {
+	if f.unverified {
+		f.unverified, s.unverified = false, s.unverified-1
+	}
+}
+
+func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err error) {
+	s.mu.Lock()
 	size, shards := f.size, f.index.shards
 	s.mu.Unlock()
 
@@ -41,24 +66,33 @@ func (s *Store) Scrub(ctx context.Context, from uint64, limiter *rate.Limiter) (
 	if shards != 0 && ctx.Err() == nil {
 		err = s.rescan(f)
 	}
-	return f.number + 1, err
+	if ctx.Err() == nil && disk.Classify(err) != disk.Unknown {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.markVerified(f)
+	}
+	return err
 }
 
-// Reread retries the files that were missing or unreadable. It reads the one byte at which each failed, and scans
-// the file again if that works. Call it often: until then the file's shards are not
-// served, and Scrub may take an hour to reach it.
+// Reread retries the files that were missing or unreadable, or that have a gap. It reads a few bytes where each failed, and
+// scans the file again if the result is new. Call it often: until then the file's shards are not
+// served, and Scrub may take many minutes to reach it.
 func (s *Store) Reread() (err error) {
-	for _, f := range s.selectFiles(func(f *file) bool { return f.unreadable }) {
+	for _, f := range s.selectFiles(func(f *file) bool { return f.unreadable || f.index.gap != nil }) {
 		s.mu.Lock()
-		failed := f.index.size
+		unreadable, was, failed, buffer := f.unreadable, f.index.gap, f.index.size, make([]byte, 1)
+		f.rereads++
 		s.mu.Unlock()
+		if !unreadable && was != nil {
+			failed, buffer = was.offset, make([]byte, gapSize)
+		}
 		handle, openErr := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom)
 		if openErr != nil {
 			continue
 		}
-		_, readErr := handle.ReadAt(make([]byte, 1), failed)
+		n, readErr := handle.ReadAt(buffer, failed)
 		handle.Close()
-		if readErr == nil || readErr == io.EOF {
+		if (readErr == nil || readErr == io.EOF) && (unreadable || !was.equal(&gap{failed, buffer[:n]})) {
 			err = errors.Join(err, s.rescan(f))
 		}
 	}
@@ -115,7 +149,8 @@ func (s *Store) rescan(f *file) error {
 	x, err := s.scanFile(f)
 	_, indexErr := readIndex(s.disk, f)
 	indexDamaged := err == nil && errors.Is(indexErr, errBadIndex)
-	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unreadable || indexDamaged) {
+	gapChanged := x.gap != nil && !x.gap.equal(f.index.gap) || x.gap == nil && f.index.gap != nil && f.index.gap.offset != x.size
+	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unreadable || indexDamaged || gapChanged) {
 		s.reindex(f, x, err)
 	}
 	if disk.Classify(err) == disk.Absent {

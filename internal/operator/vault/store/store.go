@@ -59,6 +59,8 @@ type Store struct {
 	syncs          uint64
 	losses         uint64                  // see Stats
 	returns        uint64                  // see Stats
+	unverified     int                     // see Stats
+	earlierExpired bool                    // see ExpireEarlier; changed only with maintenance held too
 	dropped        map[shard.Stream]uint64 // a stream's segments that start below this have expired; replaced, never changed in place
 }
 
@@ -68,13 +70,20 @@ type file struct {
 	number uint64
 	size   int64
 	// spans say when the file expires (see span.go). They never shrink, so a read that returns too little cannot make
-	// the file look expired. They are nil, and the file is never pruned, until it or its index has been read in full.
+	// the file look expired. They are nil until the file or its index has been read in full.
 	spans spans
 	index *index
 	// unreadable means that the file is missing or gave an I/O error, either of which may be temporary. Its index
 	// then ends where the reading did, so that repair replaces the rest. Such an index is never saved.
 	unreadable bool
 	absent     bool // of those two, it is missing
+	// doubtful means that the file may hold shards that its spans lack, because the store has never seen all of it. It is
+	// kept until [Store.ExpireEarlier] is called.
+	doubtful bool
+	// unverified means that only the saved index has been read since the store was opened, and not the shards.
+	unverified bool
+	// rereads counts the calls of [Store.Reread] for which its gap has stayed as it is.
+	rereads int
 }
 
 // name returns the name of the file of shards, or of its index.
@@ -103,8 +112,8 @@ func Open(d disk.Disk) (*Store, error) {
 	return s, nil
 }
 
-// adopt adds a file that Open has found. It trusts the saved index if that is for a file of the same length, and
-// otherwise scans the file. Either way it syncs the file first: the shards are about to count as held,
+// adopt adds a file that Open has found. It uses the saved index, until [Store.Verify], if that is for a file of the
+// same length, and otherwise scans the file. Either way it syncs the file first: the shards are about to count as held,
 // and a killed process or a restore from backup may have left them only in the page cache.
 func (s *Store) adopt(f *file) error {
 	s.files, s.next = append(s.files, f), f.number+1
@@ -113,6 +122,7 @@ func (s *Store) adopt(f *file) error {
 		saved = newIndex()
 	} else if size, err := s.disk.Size(f.name(shardsSuffix)); err == nil && size == saved.size && s.syncFile(f) == nil {
 		f.size, f.spans, s.bytes = saved.size, saved.addTo(spans{}), s.bytes+saved.size
+		f.doubtful, f.unverified, s.unverified = saved.gap != nil, true, s.unverified+1
 		saved.unload()
 		s.setIndex(f, saved)
 		return nil
@@ -122,13 +132,15 @@ func (s *Store) adopt(f *file) error {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
 	fewerThanIndexed := x.shards < saved.shards
-	holesWithoutIndex := saved.shards == 0 && x.holes > 0
+	holesWithoutIndex := saved.shards == 0 && (x.holes > 0 || x.shards == 0 && x.size > 0)
 	if err != nil || fewerThanIndexed || holesWithoutIndex {
 		s.losses++
 	}
 	if saved.shards > 0 {
 		f.spans = saved.addTo(spans{})
 	}
+	x.expect(saved.shards)
+	f.doubtful = err != nil || x.gap != nil
 	s.reindex(f, x, err)
 	return nil
 }
@@ -201,6 +213,7 @@ func (s *Store) scanFile(f *file) (*index, error) {
 // holds maintenance, unless the store is still being opened.
 func (s *Store) reindex(f *file, x *index, err error) {
 	size, known := x.size, f.spans
+	x.expect(f.index.shards)
 	if err == nil {
 		_ = s.removeIndex(f) // if this fails, a later scrub finds the damage again
 		known = spans{}
@@ -219,7 +232,8 @@ func (s *Store) reindex(f *file, x *index, err error) {
 	}
 	s.bytes += size - f.size
 	f.size, f.spans, f.unreadable = size, known, err != nil
-	f.absent = disk.Classify(err) == disk.Absent
+	f.absent, f.rereads = disk.Classify(err) == disk.Absent, 0
+	f.doubtful = f.doubtful && (err != nil || x.gap != nil)
 	s.setIndex(f, x)
 }
 
@@ -299,11 +313,14 @@ type Stats struct {
 	// file which was missing or unreadable comes back. A peer that read the Inventory in the meantime has missed
 	// those shards.
 	Returns uint64
+	// Unverified is how many files have not been read back since the store was opened. Their shards count as held, but may
+	// be damaged.
+	Unverified int
 }
 
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns}
+	return Stats{Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns, Unverified: s.unverified}
 }

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/link"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// Vaults cannot tell from their own disks what they should hold: an old copy looks sound, and a write that was cut short
+// looks like one that was lost. So each frame comes with a note from its gateway, of how far the vaults have confirmed
+// that connection. The tap keeps the latest, and hands it back to any vault that asks. It never reads a note, and sends
+// none outward.
+
+const (
+	maxNote = 1 << 10
+	// Of the notes that have been replaced but are worth keeping, and of all notes, the oldest go beyond these numbers.
+	maxCheckpoints = 64
+	maxNotes       = 512
+)
+
+type note struct {
+	conn       link.ConnID
+	data       []byte
+	admitted   uint64 // the lane's highest exchange number at the time
+	checkpoint bool
+}
+
+// notes has its own lock, since every frame takes it.
+type notes struct {
+	mu       sync.Mutex
+	complete map[wire.LaneID]bool // has every lane that the tap has opened, until it is closed and settled
+	list     []note               // by the time of their connections' first notes or checkpoints
+}
+
+// BeginLane must be called before any frame of a lane is noted.
+func (r *Relay) BeginLane(lane wire.LaneID) {
+	n := &r.notes
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.complete == nil {
+		n.complete = map[wire.LaneID]bool{}
+	}
+	n.complete[lane] = true
+}
+
+// NoteStored keeps the note that came with a frame, in place of its connection's last one, or with checkpoint beside it.
+// admitted is the highest exchange number in the lane so far.
+func (r *Relay) NoteStored(conn link.ConnID, admitted uint64, data []byte, checkpoint bool) {
+	n := &r.notes
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(data) > maxNote {
+		n.complete[conn.Lane] = false
+		return
+	}
+	latest := note{conn: conn, data: data, admitted: admitted}
+	i := slices.IndexFunc(n.list, func(old note) bool { return old.conn == conn && !old.checkpoint })
+	if i >= 0 && !checkpoint {
+		n.list[i] = latest
+		return
+	}
+	if i >= 0 {
+		n.list[i].checkpoint = true
+	}
+	n.list = append(n.list, latest)
+	var checkpoints []int
+	for i := range n.list {
+		if n.list[i].checkpoint {
+			checkpoints = append(checkpoints, i)
+		}
+	}
+	if len(checkpoints) > maxCheckpoints {
+		n.list = slices.Delete(n.list, checkpoints[0], checkpoints[0]+1)
+	} else if len(n.list) > maxNotes {
+		n.complete[n.list[0].conn.Lane] = false
+		n.list = slices.Delete(n.list, 0, 1)
+	}
+}
+
+// forget drops what no draw can need, now that a seal is settled.
+func (n *notes) forget(seal *wire.Seal) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.complete, func(lane wire.LaneID, _ bool) bool { return seal.ClosedEarlier(lane) })
+	n.list = slices.DeleteFunc(n.list, func(old note) bool {
+		e := seal.Entry(old.conn.Lane)
+		return seal.ClosedEarlier(old.conn.Lane) || e != nil && (e.Closed || old.admitted < e.Head.Counters.Oldest)
+	})
+}
+
+func (s service) Stored(context.Context, *pb.Empty) (*pb.StoredLanes, error) {
+	n, reply := &s.notes, new(pb.StoredLanes)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id, complete := range n.complete {
+		lane := &pb.StoredLane{Number: id.Number, Complete: complete}
+		for _, kept := range n.list {
+			if kept.conn.Lane == id {
+				lane.Notes = append(lane.Notes, kept.data)
+			}
+		}
+		reply.Lanes = append(reply.Lanes, lane)
+	}
+	return reply, nil
+}

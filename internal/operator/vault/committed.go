@@ -1,0 +1,172 @@
+package vault
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+)
+
+// This file keeps what the taps say has been confirmed (see [shard.Extent]), which repair compares with the disks. A tap
+// that restarts forgets it. So the vault saves it, and passes it to its peers once no tap speaks for the lane.
+
+const (
+	// askTapsEvery is how often a vault asks each tap, and saves what it knows.
+	askTapsEvery = time.Second
+	// committedFile has, as varints, the last settled epoch that the vault has applied, then the extents, and last a CRC-32.
+	// It is not synced: one that is old or damaged only knows less.
+	committedFile = "committed"
+)
+
+// committed holds the extents of unsettled data. The zero value is ready to use, and it is safe for concurrent use.
+type committed struct {
+	mu      sync.Mutex
+	extents map[wire.LaneID][]shard.Extent
+	spoken  map[wire.LaneID]bool // has the lanes that were in their tap's latest answer, and whether that was complete
+}
+
+// hear takes a tap's answer, or nil if it gave none.
+func (c *committed) hear(tap string, answer *replicapb.StoredLanes) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.init()
+	maps.DeleteFunc(c.spoken, func(lane wire.LaneID, _ bool) bool { return lane.Tap == tap })
+	for _, l := range answer.GetLanes() {
+		lane, complete := wire.LaneID{Tap: tap, Number: l.Number}, l.Complete
+		delete(c.extents, lane)
+		for _, note := range l.Notes {
+			extents, err := shard.ParseExtents(note)
+			complete = complete && err == nil
+			for _, e := range extents {
+				if e.Header.Segment.Stream.Conn.Lane == lane {
+					c.add(e)
+				}
+			}
+		}
+		c.spoken[lane] = complete
+	}
+}
+
+func (c *committed) init() {
+	if c.extents == nil {
+		c.extents, c.spoken = map[wire.LaneID][]shard.Extent{}, map[wire.LaneID]bool{}
+	}
+}
+
+// add keeps an extent, unless a longer one of its segment is known. The caller holds mu.
+func (c *committed) add(e shard.Extent) {
+	lane := e.Header.Segment.Stream.Conn.Lane
+	known := c.extents[lane]
+	if i := slices.IndexFunc(known, func(k shard.Extent) bool { return k.Header.Segment == e.Header.Segment }); i < 0 {
+		c.extents[lane] = append(known, e)
+	} else if known[i].Header.Block < e.Header.Block {
+		known[i] = e
+	}
+}
+
+// recall adds the encoded extents of a peer, or of an earlier run, for the lanes that no tap speaks for.
+func (c *committed) recall(encoded []byte) {
+	extents, _ := shard.ParseExtents(encoded) // Damaged ones say nothing.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.init()
+	for _, e := range extents {
+		if _, spoken := c.spoken[e.Header.Segment.Stream.Conn.Lane]; !spoken {
+			c.add(e)
+		}
+	}
+}
+
+// encode returns the extents of the lanes that no tap speaks for, or with all those of every lane.
+func (c *committed) encode(all bool) (b []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, lane := range slices.SortedFunc(maps.Keys(c.extents), wire.LaneID.Compare) {
+		if _, spoken := c.spoken[lane]; all || !spoken {
+			for _, e := range c.extents[lane] {
+				b = e.Append(b)
+			}
+		}
+	}
+	return b
+}
+
+// current drops the extents that have expired, and returns the rest.
+func (c *committed) current(w *watermarks) (now repair.Committed) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for lane, extents := range c.extents {
+		oldest := w.oldest(lane)
+		c.extents[lane] = slices.DeleteFunc(extents, func(e shard.Extent) bool { return e.Needed <= oldest })
+		now.Extents = append(now.Extents, c.extents[lane]...)
+	}
+	maps.DeleteFunc(c.extents, func(_ wire.LaneID, extents []shard.Extent) bool { return len(extents) == 0 })
+	now.Complete = maps.Clone(c.spoken)
+	return now
+}
+
+// followTaps asks every tap for its extents, until ctx ends. It closes v.askedTaps once each has answered or failed.
+func (v *Vault) followTaps(ctx context.Context) {
+	asked := sync.OnceFunc(func() { close(v.askedTaps) })
+	defer asked()
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = askTapsEvery {
+		call, cancel := context.WithTimeout(ctx, peerTimeout)
+		var asking sync.WaitGroup
+		for _, tap := range v.self.Accord().NamesSince(wire.Tap, 0) {
+			asking.Go(func() {
+				var answer *replicapb.StoredLanes
+				if v.self.Admits(tap) {
+					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, new(replicapb.Empty))
+				}
+				v.committed.hear(tap, answer)
+			})
+		}
+		asking.Wait()
+		cancel()
+		asked()
+	}
+}
+
+// A committedSaver writes the vault's committedFile. Only maintain uses it.
+type committedSaver struct {
+	folder disk.Disk
+	last   []byte
+	epoch  uint64
+	at     time.Time
+}
+
+// save writes the file if it is due. A new epoch is saved at once, so that the next run knows what this one may have pruned.
+func (s *committedSaver) save(epoch uint64, c *committed) {
+	if epoch <= s.epoch && time.Since(s.at) < askTapsEvery {
+		return
+	}
+	s.epoch, s.at = max(s.epoch, epoch), time.Now()
+	b := append(binary.AppendUvarint(nil, s.epoch), c.encode(true)...)
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	if !bytes.Equal(b, s.last) && disk.WriteUnsynced(s.folder, committedFile, b) == nil {
+		s.last = b
+	}
+}
+
+// load reads what an earlier run saved, if it can.
+func (s *committedSaver) load(c *committed) {
+	b, err := disk.ReadFile(s.folder, committedFile)
+	end := len(b) - crc32.Size
+	if err != nil || end < 0 || binary.BigEndian.Uint32(b[end:]) != crc32.ChecksumIEEE(b[:end]) {
+		return
+	}
+	content := shard.Cursor{Rest: b[:end]}
+	s.epoch, s.last = content.Number(), b
+	c.recall(content.Rest)
+}

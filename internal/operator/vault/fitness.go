@@ -1,0 +1,53 @@
+package vault
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// This file has the reasons, other than shards that it lacks, for which a vault cannot be counted on, or confirms no writes.
+
+var errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
+
+// keyOfferLasts is how long a gateway's word counts that it uses a key which this vault lacks. One that runs repeats it often.
+const keyOfferLasts = 3 * time.Second
+
+// A keyOffer is such a word.
+type keyOffer struct {
+	gateway string
+	at      time.Time
+}
+
+// unfit returns an error if the vault cannot be counted on although its index lists every shard that it should hold.
+func (v *Vault) unfit(unverifiedFiles int) error {
+	const remedy = "restart it with a key file that has that key, and restart no other vault until then"
+	if v.lacksKey.Load() {
+		return errors.New("it lacks a retention key that stored data is under: " + remedy)
+	}
+	if offer := v.keyOffer.Load(); offer != nil && time.Since(offer.at) < keyOfferLasts {
+		return fmt.Errorf("it lacks the retention key that %s encrypts with: %s", offer.gateway, remedy)
+	}
+	if unverifiedFiles > 0 {
+		return errUnverified
+	}
+	return nil
+}
+
+// checkKeys notes whether the vault has the key of every extent.
+func (v *Vault) checkKeys(extents []shard.Extent) {
+	v.lacksKey.Store(slices.ContainsFunc(extents, func(e shard.Extent) bool { return !slices.Contains(v.keys, e.Key) }))
+}
+
+// withholding reports whether the vault must confirm no writes.
+//
+// An empty folder may only mean that the disk is not mounted. If the vault can rebuild its shards, that does no harm. If it
+// cannot, the remedy is to put the old disks back, and whatever had been confirmed on their stand-ins would be lost
+// instead. So it waits until it can, or the lost data has been audited, or somebody removes [provisionalMarker].
+func (v *Vault) withholding() bool {
+	state := v.repairState.Load()
+	return v.provisional.Load() && (!state.Tried || state.Stuck)
+}
