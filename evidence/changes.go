@@ -56,6 +56,9 @@ func CheckChange(a *wire.Accord, t wire.Terms) error {
 	if err := checkShortened(&a.Policy, &t.Policy); err != nil {
 		return err
 	}
+	if err := checkSharedKeys(a, &t); err != nil {
+		return err
+	}
 	for _, n := range t.Nodes {
 		if err := checkHistory(a, n); err != nil {
 			return err
@@ -92,6 +95,22 @@ func checkShortened(was, is *wire.Policy) error {
 	return nil
 }
 
+// checkSharedKeys is [checkHistory] for the keys that belong to no node. An old file of terms would bring them back.
+func checkSharedKeys(a *wire.Accord, t *wire.Terms) error {
+	keys := func(t *wire.Terms) []wire.Key {
+		return []wire.Key{t.Operator, t.OpeningKey, t.DrawKey, t.CheckersDrawKey}
+	}
+	for i, name := range []string{"operator", "opening_key", "draw_key", "checkers_draw_key"} {
+		key := keys(t)[i]
+		for terms := a; terms != nil && key != keys(&a.Terms)[i]; terms = terms.Previous() {
+			if _, used := terms.NodeWithKey(key); used || slices.Contains(keys(&terms.Terms), key) {
+				return fmt.Errorf("the key given for %s has been used before: start from a fresh file of \"tapseal accord terms\", or make a new key", name)
+			}
+		}
+	}
+	return nil
+}
+
 // checkHistory refuses an entry that would give a name another role, or put a key back in use. Statements are verified by
 // their signer's name, and a key may have been replaced because it was stolen.
 func checkHistory(a *wire.Accord, n wire.Node) error {
@@ -100,6 +119,9 @@ func checkHistory(a *wire.Accord, n wire.Node) error {
 		return fmt.Errorf("%s has been a %s, and cannot become a %s: give the new node a new name", n.Name, last.Role, n.Role)
 	}
 	for terms := a; terms != nil && n.Key != last.Key; terms = terms.Previous() {
+		if n.Key == terms.Operator {
+			return fmt.Errorf("the key given for %s has been used before, by the operator: make a new one with \"tapseal keys new\"", n.Name)
+		}
 		if holder, used := terms.NodeWithKey(n.Key); used {
 			return fmt.Errorf("the key given for %s has been used before, by %s: make a new one with \"tapseal keys new\"", n.Name, holder.Name)
 		}

@@ -61,11 +61,11 @@ func Following(role Role) Role {
 
 // Open loads the accord and the key, and returns the node that identify finds for them. The caller closes it.
 func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, error)) (*node.Self, error) {
-	a, err := config.LoadAccord(f.Accord)
+	given, err := config.LoadAccord(f.Accord)
 	if err != nil {
 		return nil, err
 	}
-	a = quorum.WithSavedAmendments(a, f.Data)
+	a := quorum.WithSavedAmendments(given, f.Data)
 	secrets, err := config.LoadSecrets(f.Key)
 	if err != nil {
 		return nil, err
@@ -73,6 +73,11 @@ func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, erro
 	n, err := identify(secrets, a)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Key, err)
+	}
+	if n.Role != wire.Replayer { // which has its checker's entry
+		if err := checkHost(given, a, n.Name, f.Listen != "", isLocal); err != nil {
+			return nil, err
+		}
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
 	return node.New(a, n.Name, secrets, f.Data, log.With("node", n.Name))
@@ -113,7 +118,7 @@ func reportStopping(ctx context.Context, self *node.Self) {
 	})
 }
 
-// ExitRetired is the exit status of a node that an amendment has retired. It tells a supervisor not to start the node again.
+// ExitRetired is the exit status of a node that an amendment has retired, or moved to another host. It tells a supervisor not to start the node again.
 const ExitRetired = 3
 
 // Exit ends the named program if err is not nil, with status 2 or ExitRetired.
@@ -122,7 +127,7 @@ func Exit(name string, err error) {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
-	if errors.Is(err, node.ErrRetired) {
+	if errors.Is(err, node.ErrRetired) || errors.Is(err, errMoved) {
 		os.Exit(ExitRetired)
 	}
 	os.Exit(2)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -41,6 +42,47 @@ func Identify(s config.Secrets, a *wire.Accord) (wire.Node, error) {
 		}
 	}
 	return n, nil
+}
+
+// CheckEarlierKey returns an error if s is the office's or a checker's, and lacks the draw or opening key that the accord had before
+// its present one. Epochs from before the amendment need that, and nothing else can stand in for it.
+func CheckEarlierKey(s config.Secrets, a *wire.Accord, role wire.Role) error {
+	for terms := a; terms.Previous() != nil; terms = terms.Previous() {
+		before := terms.Previous()
+		what, had := "", false
+		switch {
+		case role == wire.Office && before.DrawKey != terms.DrawKey:
+			what, had = "draw", publicDrawKey(SecretsAt(s, before).Draw) == before.DrawKey
+		case role == wire.Checker && before.OpeningKey != terms.OpeningKey:
+			what, had = "opening", publicOpeningKey(SecretsAt(s, before).Opening) == before.OpeningKey
+		default:
+			continue
+		}
+		if had {
+			return nil
+		}
+		return fmt.Errorf(`it lacks the earlier %s key, without which epochs before %d cannot be finished: add it with "tapseal keys keep --key NEW.key OLD.key"`,
+			what, terms.LastAmendment().From)
+	}
+	return nil
+}
+
+// KeepEarlierKeys adds an old key file's draw and opening keys to the file that replaces it.
+func KeepEarlierKeys(keyFile, oldFile string) error {
+	s, err := config.LoadSecrets(keyFile)
+	old, oldErr := config.LoadSecrets(oldFile)
+	if err := errors.Join(err, oldErr); err != nil {
+		return err
+	}
+	if (s.Draw == wire.Key{}) != (old.Draw == wire.Key{}) || old.Draw == old.Opening {
+		return fmt.Errorf("%s and %s must both be the office's, or both a checker's", keyFile, oldFile)
+	}
+	for _, secret := range append(old.Retired, old.Draw, old.Opening) {
+		if secret != s.Draw && secret != s.Opening && !slices.Contains(s.Retired, secret) {
+			retire(&s, secret)
+		}
+	}
+	return config.Replace(keyFile, s, 0o600)
 }
 
 // identifyReplayer returns the entry of a replayer's checker, with the role changed to [wire.Replayer].

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/standing"
@@ -76,10 +77,21 @@ func (c accordAssembleCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := checkReplicas(a); err != nil {
+		return err
+	}
 	if err := accord.Save(c.Out, terms); err != nil {
 		return err
 	}
 	describe(a)
+	return nil
+}
+
+// checkReplicas refuses a number of replicas with which one of them could change the evidence. No amendment could mend that.
+func checkReplicas(a *wire.Accord) error {
+	if a.Overlap() < 2 {
+		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.Names(wire.Replica)))
+	}
 	return nil
 }
 
@@ -96,12 +108,19 @@ func (c accordCheckCmd) Run() error {
 		return Failed(err)
 	}
 	describe(a)
+	forTheLab := slices.ContainsFunc(a.Models, func(m wire.Model) bool { return !engine.Serves(&m.Profile) }) // it has a stand-in
+	if err := checkReplicas(a); err != nil && !forTheLab {
+		return Failed(err)
+	}
 	for _, path := range c.Key {
 		secrets, err := config.LoadSecrets(path)
 		if err != nil {
 			return err
 		}
 		n, err := accord.Identify(secrets, a)
+		if err == nil {
+			err = accord.CheckEarlierKey(secrets, a, n.Role)
+		}
 		if secrets.Public() == a.Operator {
 			n.Name = "the operator"
 		} else if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,19 @@ func (f ClientFlags) current(ctx context.Context) (*node.Self, quorum.Status, er
 	return self, status, err
 }
 
+// currentOrKnown is like current, but carries on with the folder's own accord if the operator cannot read the ledger, and then
+// returns a nil status. The operator reads it through the taps, and needs an amendment to replace taps that are gone. The office
+// checks the amendment's number and epoch anyway.
+func (f ClientFlags) currentOrKnown(ctx context.Context) (*node.Self, *quorum.Status, error) {
+	self, status, err := f.current(ctx)
+	if self == nil || !self.Node().Role.Inside() || !errors.Is(err, quorum.ErrUnavailable) {
+		return self, &status, err
+	}
+	fmt.Fprintf(os.Stderr, "No tap answers for the ledger, so this goes by accord.toml, which has %d amendments. If the office's has more, copy that here first.\n",
+		len(self.Accord().Amendments()))
+	return self, nil, nil
+}
+
 type accordFetchCmd struct{ ClientFlags }
 
 func (c accordFetchCmd) Run(ctx context.Context) error {
@@ -63,7 +77,7 @@ type accordTermsCmd struct {
 }
 
 func (c accordTermsCmd) Run(ctx context.Context) error {
-	self, _, err := c.current(ctx)
+	self, _, err := c.currentOrKnown(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,9 +125,12 @@ type accordProposeCmd struct {
 }
 
 func (c accordProposeCmd) Run(ctx context.Context) error {
-	self, status, err := c.current(ctx)
+	self, status, err := c.currentOrKnown(ctx)
 	if err != nil {
 		return err
+	}
+	if status == nil && c.In > 0 {
+		return errors.New("--in needs the ledger: ask the office which epoch is open, and give --from")
 	}
 	a := self.Accord()
 	keyFile := site.Dir(c.Dir).Key(accord.OperatorName)
@@ -124,7 +141,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if operator.Public() != a.Operator {
 		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
 	}
-	m := &wire.Amendment{Number: status.Amendments + 1, From: c.From}
+	m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: c.From}
 	if c.In > 0 {
 		m.From = accord.EpochAfter(a, status.Sealed, c.In)
 	}
@@ -163,22 +180,27 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wir
 }
 
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
-// epoch must not have begun, and must come after the one from which the previous amendment applies.
-func review(a *wire.Accord, m *wire.Amendment, status quorum.Status) error {
+// epoch must not have begun, and must come after the one from which the previous amendment applies. status may be nil.
+func review(a *wire.Accord, m *wire.Amendment, status *quorum.Status) error {
 	if err := engine.CheckProfilesDiffer(a, m.Terms.Models); err != nil {
 		return err
 	}
-	earliest := accord.Earliest(a, &m.Terms, status.Sealed)
+	sealed := cmp.Or(status, new(quorum.Status)).Sealed
+	earliest := accord.Earliest(a, &m.Terms, sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
 		}
 	}
 	if m.From < earliest {
-		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
+		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", sealed, earliest, m.From)
 	}
-	epochs := time.Duration(m.From-status.Sealed-1) * a.Policy.Epoch.Duration
-	fmt.Printf("Amendment %d applies from epoch %d, which begins in about %v at most.\n", m.Number, m.From, epochs)
+	if status == nil {
+		fmt.Printf("Amendment %d applies from epoch %d.\n", m.Number, m.From)
+	} else {
+		epochs := time.Duration(m.From-sealed-1) * a.Policy.Epoch.Duration
+		fmt.Printf("Amendment %d applies from epoch %d, which begins in about %v at most.\n", m.Number, m.From, epochs)
+	}
 	for _, change := range accord.Describe(a, m) {
 		fmt.Println("\n" + change)
 	}
@@ -196,7 +218,7 @@ type accordEnactCmd struct {
 func (c accordEnactCmd) Run(ctx context.Context) error {
 	self, status, err := c.current(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("this run has signed nothing: %w", err)
 	}
 	text, err := os.ReadFile(c.Proposal)
 	if err != nil {
@@ -218,7 +240,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		if err := evidence.CheckChange(a, m.Terms); err != nil {
 			return err
 		}
-		if err := review(a, m, status); err != nil {
+		if err := review(a, m, &status); err != nil {
 			return err
 		}
 		if !c.Force {
@@ -230,11 +252,35 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 			fmt.Println("Nothing was signed. To agree, run this again with --sign.")
 			return nil
 		}
-		if err := ledger.New(self).Amend(ctx, m); err != nil {
+		if err := c.submit(ctx, self, m, amended); err != nil {
 			return err
 		}
 	}
 	path := site.Dir(c.Dir).Accord()
+	if err := config.UpdateAccord(path, amended); err != nil {
+		return fmt.Errorf("the amendment is in the ledger, but %s lacks it; run this again: %w", path, err)
+	}
 	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
-	return config.UpdateAccord(path, amended)
+	if amended.DrawKey != amended.Previous().DrawKey {
+		fmt.Printf("Keep the office's old key file until epoch %d is drawn. First try the new one, with \"tapseal accord check %s --key FILE\".\n", m.From-1, path)
+	}
+	return nil
+}
+
+// submit puts an amendment in the ledger. Its error says whether that may have happened all the same.
+func (accordEnactCmd) submit(ctx context.Context, self *node.Self, m *wire.Amendment, amended *wire.Accord) error {
+	err := ledger.New(self).Amend(ctx, m)
+	if err == nil {
+		return nil
+	}
+	// The amendment itself may have cost the ledger its majority. The replicas that are left still hand it out.
+	self.RPC.LearnAmendments(ctx)
+	switch {
+	case self.Accord().Includes(amended.Version()):
+		fmt.Fprintln(os.Stderr, "The replicas have the amendment, but now have no majority: start any node that it has moved or given a new key.")
+		return nil
+	case errors.Is(err, quorum.ErrRejected):
+		return fmt.Errorf("the amendment was refused: %w", err)
+	}
+	return fmt.Errorf(`the amendment was signed and sent, and may have taken effect, or may yet; run this again to find out: %w`, err)
 }

@@ -148,6 +148,8 @@ type lossDeclareCmd struct {
 	lossFlags
 	Out     string   `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
 	Replace []string `sep:"none" placeholder:"NAME=FILE.pub[@HOST:PORT]" help:"Give a replica whose host is lost a new key, and perhaps a new address. May be repeated."`
+
+	NothingAccepted bool `help:"Sign although the office's folder has no accepted root, as when its disk is lost too."`
 }
 
 func (c lossDeclareCmd) Run(ctx context.Context) error {
@@ -163,6 +165,9 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	loss := &wire.Loss{Predecessor: a.ID()}
 	if loss.Epoch, loss.Root, err = lastAccepted(self); err != nil {
 		return err
+	}
+	if loss.Epoch == 0 && !c.NothingAccepted {
+		return fmt.Errorf("%s has no root that the office accepted, so nothing was signed: check --data; if the office has really accepted none, or its disk is lost too, add --nothing-accepted", self.Dir)
 	}
 	terms := a.Terms
 	terms.Nonce = wire.Hash(accord.NewSecret()) // gives the successor a new identity

@@ -45,6 +45,8 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case c.JSON:
 	case unchecked == 0:
 		fmt.Printf("All %d nodes are well.\n", nodes)
+	case outside != nil && slices.ContainsFunc(lines, func(l health.Line) bool { return l.State == health.NotChecked && l.Detail != "" }):
+		fmt.Println("The nodes that could be asked are well. Some were NOT checked: --all lists them.")
 	case inside == nil:
 		fmt.Println("The nodes outside the operator's site are well. Its gateways and vaults were NOT checked: only it can do that, inside its site.")
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -33,6 +34,9 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) erro
 		return nil
 	}
 	behind := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool { return answers[name].GetCaughtUp() })
+	if len(behind) == 0 {
+		behind = []string{"all answer, but they have yet to confirm the latest writes"}
+	}
 	return fmt.Errorf(`the stored data cannot spare %s while other vaults are down or catching up (%s): start them, and wait until "tapseal status" says that stored-data is ok`,
 		displaced[0], strings.Join(behind, ", "))
 }
@@ -45,13 +49,17 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	if len(displaced) == 0 {
 		return nil
 	}
-	unready := slices.DeleteFunc(a.Names(wire.Replica), func(name string) bool {
-		n, _ := a.Node(name)
-		return name == displaced[0] || checkNode(ctx, self, nil, n) == OK
-	})
+	// Readiness can be some seconds old, and may rest on the very replica that is to go. So each also tries without that one.
+	working, _ := pollWithin(ctx, timeout, self, wire.Replica, ledger.AskWorksWithout+displaced[0])
+	ready, _ := pollWithin(ctx, timeout, self, wire.Replica, "")
+	others := slices.DeleteFunc(a.Names(wire.Replica), func(name string) bool { return name == displaced[0] })
+	unready := slices.DeleteFunc(slices.Clone(others), func(name string) bool { return slices.Contains(ready, name) })
+	if len(others)-len(unready) >= a.Majority() { // Otherwise those explain why the rest have no majority either.
+		unready = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(ready, name) && slices.Contains(working, name) })
+	}
 	if len(a.Names(wire.Replica))-1-len(unready) >= a.Majority() {
 		return nil
 	}
-	return fmt.Errorf("the ledger cannot spare %s while other replicas are down or catching up (%s): start or replace those first, and wait until they are ready",
+	return fmt.Errorf("the ledger cannot spare %s while other replicas are down, catching up, or unable to sync or to reach each other (%s): mend or replace those first, and wait until they are ready",
 		displaced[0], strings.Join(unready, ", "))
 }

@@ -9,8 +9,10 @@ package health
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -59,7 +61,7 @@ type Line struct {
 var advice = map[wire.Role]map[State]string{
 	wire.Replica: {
 		Down:     "start it, with an empty data folder if its disk is lost; another that crashes meanwhile needs a running majority",
-		NotReady: "its /readyz says why: after a crash or a restore it needs the replicas that are down to run, or it may need room on its disk; never run genesis again",
+		NotReady: "its /readyz says why: after a crash or a restore it needs the replicas that are down to run, or its disk may be full or hung, or it may be unable to dial the others; never run genesis again",
 	},
 	wire.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
@@ -77,8 +79,9 @@ var advice = map[wire.Role]map[State]string{
 		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},
 	wire.Office: {
-		Down:   "start it; draws wait for it",
-		Behind: "check that it reaches the replicas, and look for a refused root in its log",
+		Down:     "start it; draws wait for it",
+		NotReady: "its /readyz says why: it may need room on its disk, its earlier draw key, or a majority of the replicas; draws wait for it",
+		Behind:   "check that it reaches the replicas, and look for a refused root in its log",
 	},
 	wire.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
@@ -141,6 +144,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			line := Line{Name: n.Name, State: checkNode(ctx, outside, inside, n)}
 			if state, detail := progress.judge(n); state != OK && err == nil && (line.State == OK || line.State == NotChecked) {
 				line.State, line.Detail = state, detail
+			}
+			if n.Role == wire.Office && line.State == NotChecked && outside != nil {
+				line.Detail = "it has no console, or a proxy does not pass /readyz on to it"
 			}
 			line.Advice = advice[n.Role][line.State]
 			if line.State != Down && lacksAmendments(ctx, outside, inside, n) {
@@ -223,7 +229,9 @@ func checkNode(ctx context.Context, outside, inside *node.Self, n wire.Node) Sta
 		return askReady(ctx, inside, n)
 	case outside == nil || n.Role.Inside():
 		return NotChecked
-	case n.Role != wire.Tap && n.Role != wire.Office:
+	case n.Role == wire.Office:
+		return checkOffice(ctx, outside, n)
+	case n.Role != wire.Tap:
 		return askReady(ctx, outside, n)
 	case n.Role == wire.Tap && inside != nil:
 		if state := askReady(ctx, inside, n); state != OK {
@@ -244,7 +252,7 @@ func lacksAmendments(ctx context.Context, outside, inside *node.Self, n wire.Nod
 	return self != nil && n.Addr != "" && ask(ctx, self, n, rpc.AskVersion(self.Accord())) == NotReady
 }
 
-// checkPublic checks that a tap's or the office's public address accepts a connection.
+// checkPublic checks that a tap's public address accepts a connection.
 func checkPublic(ctx context.Context, self *node.Self, n wire.Node) State {
 	public, err := url.Parse(n.Public)
 	if err != nil {
@@ -256,6 +264,36 @@ func checkPublic(ctx context.Context, self *node.Self, n wire.Node) State {
 	}
 	conn.Close()
 	return OK
+}
+
+// checkOffice asks the office's console whether the office is ready. A connection alone shows nothing, since the kernel accepts
+// one for a process that is frozen.
+func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
+	if n.Public == "" {
+		return NotChecked
+	}
+	client := http.Transport{
+		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+"/readyz", nil)
+	if err != nil {
+		return Down
+	}
+	response, err := client.RoundTrip(request)
+	if err != nil {
+		return Down
+	}
+	response.Body.Close()
+	switch status := response.StatusCode; {
+	case status == http.StatusNoContent:
+		return OK
+	case status == http.StatusServiceUnavailable:
+		return NotReady
+	case status >= http.StatusInternalServerError:
+		return Down
+	}
+	return NotChecked // A proxy has answered in its place, perhaps with a page for signing in.
 }
 
 // askReady asks a node whether it is ready.

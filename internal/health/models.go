@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -62,7 +63,11 @@ func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines [
 
 // poll asks all the nodes of a role a question, and returns those that say yes and those that say no.
 func poll(ctx context.Context, self *node.Self, role wire.Role, question string) (yes, no []string) {
-	ctx, cancel := context.WithTimeout(ctx, timeout/3)
+	return pollWithin(ctx, timeout/3, self, role, question)
+}
+
+func pollWithin(ctx context.Context, limit time.Duration, self *node.Self, role wire.Role, question string) (yes, no []string) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	names := self.Accord().Names(role)
 	answers := make([]State, len(names))

@@ -24,3 +24,11 @@ func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
 // AskEvidenceKept is a question for a replica's health check. The answer is no if a bundle, or an opening that a verdict waits for,
 // is gone from every replica.
 const AskEvidenceKept = "evidence-kept"
+
+// These are more such questions.
+const (
+	// AskArchiving gets no if an epoch has long had its verdicts, and is still not archived.
+	AskArchiving = "archiving"
+	// AskWorksWithout, followed by another replica's name, has the replica try whether it could be in a majority without that one.
+	AskWorksWithout = "works-without "
+)

@@ -42,7 +42,7 @@ func (c *Client) Amend(ctx context.Context, m *wire.Amendment) error {
 	case c.Self.Accord().Includes(amended.Version()) || err != nil && keyReplaced:
 		return nil
 	case err != nil:
-		return fmt.Errorf("the amendment may be in the ledger, but that cannot be confirmed; run this again: %w", err)
+		return fmt.Errorf("the amendment may be in the ledger, but that cannot be confirmed: %w", err)
 	}
 	return errors.New("a replica said that it had taken the amendment, but the others lack it: that replica is lying")
 }

@@ -48,9 +48,10 @@ type office struct {
 
 	stopped sync.Map // the names of the replicas that say that the history is lost
 
-	accepted, published, drawn atomic.Uint64         // the last epoch known to have reached each stage
-	lastErr                    atomic.Pointer[error] // why the last step failed; it points to a nil error if all is well
-	reminded                   sync.Map              // from a replica's name to the time at which it last took a reminder
+	accepted, published, drawn atomic.Uint64             // the last epoch known to have reached each stage
+	lastErr                    atomic.Pointer[error]     // why the last step failed; it points to a nil error if all is well
+	saving                     atomic.Pointer[time.Time] // since when it has been saving a seal, or nil
+	reminded                   sync.Map                  // from a replica's name to the time at which it last took a reminder
 }
 
 // Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
@@ -71,7 +72,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 		o.accept(last)
 	}
 	o.lastErr.Store(new(errors.New("waiting for the replicas")))
-	self.SetReady(func() error { return cmp.Or(*o.lastErr.Load(), o.checkInTouch()) })
+	self.SetReady(func() error { return cmp.Or(*o.lastErr.Load(), o.checkInTouch(), o.checkDisk()) })
 	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
 		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
 	}
@@ -96,6 +97,16 @@ func (o *office) setErr(err error) {
 	if o.alarm() == nil || errors.Is(err, errRewritten) {
 		o.lastErr.Store(&err)
 	}
+}
+
+// hungAfter is how long saving a seal may take before the disk counts as hung.
+const hungAfter = 5 * time.Second
+
+func (o *office) checkDisk() error {
+	if since := o.saving.Load(); since != nil && time.Since(*since) > hungAfter {
+		return errors.New("its disk does not answer, so it cannot accept a root or draw")
+	}
+	return nil
 }
 
 // alarm returns an error while the office refuses to draw because history was rewritten.
@@ -133,7 +144,6 @@ func (o *office) step(ctx context.Context) error {
 	if status.Published < accepted { // That is one replica's word. If it is true, the reminders raise the alarm.
 		return fmt.Errorf("the office accepted epoch %d, and a replica has only %d published", accepted, status.Published)
 	}
-	o.setErr(nil)
 	o.drawn.Store(status.Drawn)
 	// Normally this step's epoch is the one after the last accepted. If the ledger has draws of later
 	// epochs, the office's disk is out of date, so the step skips to the last epoch that was drawn. If
@@ -141,6 +151,9 @@ func (o *office) step(ctx context.Context) error {
 	epoch := max(accepted+1, status.Drawn)
 	if status.Drawn < accepted {
 		epoch = accepted
+	}
+	if status.Published < epoch { // Otherwise there is work to do, and only doing it shows that the last failure has passed.
+		o.setErr(nil)
 	}
 	publishedOrRolledBack := func(s quorum.Status) bool { return s.Published >= epoch || s.Published < accepted }
 	status, err = o.ledger.Await(ctx, publishedOrRolledBack)
@@ -166,7 +179,10 @@ func (o *office) step(ctx context.Context) error {
 		return fmt.Errorf("%w: %v", errRewritten, err)
 	}
 	// Save the seal before drawing, so that the office can never draw for a root and then forget it.
-	if err := saveAccepted(o.self, published); err != nil {
+	o.saving.Store(new(time.Now()))
+	err = saveAccepted(o.self, published)
+	o.saving.Store(nil)
+	if err != nil {
 		return err
 	}
 	o.accept(published)

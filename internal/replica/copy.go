@@ -237,7 +237,11 @@ func (s service) Saved(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 // keepCopying is the task that spreads the facts which nobody is waiting for.
 func (r *replica) keepCopying(ctx context.Context, _ rules.State) error {
 	_, err := r.fresh(ctx)
-	return cmp.Or(r.store.Sync(), err)
+	err = cmp.Or(r.store.Sync(), err)
+	if err == nil {
+		r.note(&r.vitals.copied)
+	}
+	return err
 }
 
 // A companion lets the lanes bring the facts up to date whenever they catch up themselves: see [lanes.Companion].

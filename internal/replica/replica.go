@@ -38,7 +38,6 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -116,6 +115,7 @@ type replica struct {
 
 	checkersDraw atomic.Pointer[wire.Draw] // the checkers' half of the next draw, or of an earlier one, or nil
 
+	vitals   vitals
 	queue    fairQueue
 	verdicts verdictCache
 }
@@ -191,9 +191,9 @@ func newReplica(self *node.Self) *replica {
 	r.clock = ledgertime.New(self, r.fitToKeepTime, func(beyond time.Duration) time.Duration { return r.local().WatchedUntil(self.Name, beyond) })
 	r.spreadState.Store(new(r.local()))
 	r.registerMetrics()
-	self.SetDetails(node.Details{Answer: func(question string) bool { return question == ledger.AskEvidenceKept && r.epochsWithLostBlobs() == 0 }})
+	self.SetDetails(node.Details{Answer: r.answer})
 	self.SetReady(func() error {
-		return cmp.Or(r.lost(), errors.Join(cmp.Or(r.lanes.Err(), r.raft.Err()), r.lanes.Full(), r.checkServing(r.local())))
+		return cmp.Or(r.lost(), errors.Join(cmp.Or(r.lanes.Err(), r.raft.Err()), r.lanes.Full(), r.checkServing(r.local())), r.checkWorking())
 	})
 	return r
 }

@@ -37,6 +37,7 @@ func (r *replica) runTasks(ctx context.Context) {
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())          // clean.go
 	repeat("sweeping voted openings", time.Second/2, r.sweepVoted)       // sweep.go
 	repeat("sweeping unnamed blobs", time.Second/2, r.sweepUnnamed)      // sweep.go
+	repeat("watching its health", time.Second/2, r.watchVitals())        // health.go
 	wg.Wait()
 }
 

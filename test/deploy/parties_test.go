@@ -75,7 +75,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	parties := map[site.Dir][]string{site.Dir(c.Dir): {"office-0"}}
 	party := func(name string) site.Dir { return site.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
 	parties[party("operator")] = []string{"operator", "gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
-	for _, name := range []string{"tap-0", "replica-0", "replica-1", "replica-2", "checker-0", "checker-1", "checker-2"} {
+	for _, name := range []string{"tap-0", "replica-0", "replica-1", "replica-2", "replica-3", "checker-0", "checker-1", "checker-2"} {
 		parties[party(name)] = []string{name}
 	}
 
@@ -96,6 +96,8 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	wantFailure(t, 2, "opening.pub", assemble...)
 	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))
 	harness.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
+	wantFailure(t, 2, "list four or six", assemble...)
+	write(hosts, "127.0.0.1 replica-0..3 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	harness.Must(t, assemble...)
 
 	sealed := filepath.Join(public, "opening.age")

@@ -141,6 +141,7 @@ func (c *realCluster) acceptLoss(lost harness.Answer) {
 	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "tapseal loss") {
 		t.Errorf("status does not say what to do: %+v", result)
 	}
+	wantRefused("check --data", "loss", "declare", "--data", filepath.Join(c.Dir, "mistyped"), "--out", file)
 	c.Must("loss", "declare", "--out", file)
 	c.Must("loss", "accept", file)
 	wantRefused("the operator has not signed", "loss", "resume", file)

@@ -207,6 +207,7 @@ func (c *console) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))
 	mux.Handle("GET /static/", http.FileServerFS(files))
+	mux.HandleFunc("GET /readyz", c.ready)
 	mux.HandleFunc("POST /login", c.login)
 	mux.HandleFunc("POST /logout", c.logout)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))

@@ -102,3 +102,12 @@ func (q *query) decodeBody(v any) bool {
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(v) == nil
 }
+
+// ready tells "tapseal status" whether the office is ready. The reason is only on the node's monitoring port, since anybody may ask here.
+func (c *console) ready(w http.ResponseWriter, _ *http.Request) {
+	if c.self.Ready() != nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}

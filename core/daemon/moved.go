@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// errMoved is the error of a node that is started on a host from which an amendment has moved it. It keeps its key, so it would
+// be a twin of the node on the new host: two taps would end each other's lanes, and two replicas would vote as one.
+var errMoved = errors.New("an amendment has moved this node to another host")
+
+// checkHost returns errMoved if the named node seems to be on a host that it has left. given is the accord that it was started
+// with, and a also has the amendments that it has saved. forwarded says that it was told where to listen.
+func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(host string) bool) error {
+	hostIn := func(terms *wire.Accord) string {
+		n, _ := terms.LastListed(name)
+		host, _, _ := net.SplitHostPort(n.Addr)
+		return host
+	}
+	host := hostIn(a)
+	var left []string
+	for terms := a; terms != nil; terms = terms.Previous() {
+		if old := hostIn(terms); old != host && old != "" {
+			left = append(left, old)
+		}
+	}
+	if len(left) == 0 || isLocal(host) {
+		return nil
+	}
+	// Behind a forwarder neither address is this host's. Then only the new host is given the amended accord.
+	if slices.Contains(left, hostIn(given)) || !forwarded && slices.ContainsFunc(left, isLocal) {
+		return fmt.Errorf("%w: %s is now at %s, so disable it here; if that address is forwarded to this host, give it --listen and the amended accord", errMoved, name, host)
+	}
+	return nil
+}
+
+// isLocal reports whether a name or an address is one of this machine's.
+func isLocal(host string) bool {
+	addresses, _ := net.LookupHost(host)
+	return slices.ContainsFunc(addresses, func(address string) bool {
+		l, err := net.Listen("tcp", net.JoinHostPort(address, "0"))
+		return err == nil && l.Close() == nil
+	})
+}

@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+func TestAMovedNodeStartsOnlyOnItsNewHost(t *testing.T) {
+	c := nodetest.New(t, nil)
+	first := c.Accord
+	tap, _ := first.Node("tap-0")
+	old, _, _ := net.SplitHostPort(tap.Addr)
+	moved := c.Amend(func(t *wire.Terms) {
+		t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == "tap-0" })].Addr = "new:7002"
+	})
+	for name, c := range map[string]struct {
+		given     *wire.Accord
+		local     []string
+		forwarded bool
+		starts    bool
+	}{
+		"the new host":                          {moved, []string{"new"}, false, true},
+		"another address of the same host":      {first, []string{old, "new"}, false, true},
+		"the old host":                          {first, []string{old}, false, false},
+		"the old host, with the amended accord": {moved, []string{old}, false, false},
+		"the old host, behind a forwarder":      {first, nil, true, false},
+		"the new host, behind a forwarder":      {moved, nil, true, true},
+		"the same host, now behind a forwarder": {moved, []string{old}, true, true},
+	} {
+		err := checkHost(c.given, moved, "tap-0", c.forwarded, func(host string) bool { return slices.Contains(c.local, host) })
+		if c.starts && err != nil || !c.starts && !errors.Is(err, errMoved) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	if !isLocal("127.0.0.1") || isLocal("192.0.2.1") {
+		t.Error("isLocal does not tell this machine's addresses from others")
+	}
+}
