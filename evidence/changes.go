@@ -102,6 +102,9 @@ func checkSharedKeys(a *wire.Accord, t *wire.Terms) error {
 	}
 	for i, name := range []string{"operator", "opening_key", "draw_key", "checkers_draw_key"} {
 		key := keys(t)[i]
+		if key != keys(&a.Terms)[i] && (slices.Contains(slices.Delete(keys(t), i, i+1), key) || slices.ContainsFunc(t.Nodes, func(n wire.Node) bool { return n.Key == key })) {
+			return fmt.Errorf("the key given for %s is also given for something else: a draw key is the line \"draw\" of its .pub file, and any other the line \"key\"", name)
+		}
 		for terms := a; terms != nil && key != keys(&a.Terms)[i]; terms = terms.Previous() {
 			if _, used := terms.NodeWithKey(key); used || slices.Contains(keys(&terms.Terms), key) {
 				return fmt.Errorf("the key given for %s has been used before: start from a fresh file of \"tapseal accord terms\", or make a new key", name)

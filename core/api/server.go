@@ -69,6 +69,7 @@ type Options struct {
 
 	Drain  time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
 	Linger time.Duration // how much of Drain it serves even if it is idle
+	Hurry  func() bool   // if it is set, and reports true when the server is told to stop, Linger is 0 and Drain at most a second
 	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
 }
 
@@ -164,8 +165,12 @@ const cutTimeout = 250 * time.Millisecond
 // would stop the link for the whole drain. A load balancer that has another link stops sending them once it has
 // noticed, and Options.Linger gives it time to.
 func (s *server) drain() {
-	deadline := time.Now().Add(s.Drain)
-	time.Sleep(min(s.Linger, s.Drain))
+	drain, linger := s.Drain, s.Linger
+	if s.Hurry != nil && s.Hurry() {
+		drain, linger = min(drain, time.Second), 0
+	}
+	deadline := time.Now().Add(drain)
+	time.Sleep(min(linger, drain))
 	s.awaitIdle(deadline)
 	s.stopping.Store(true)
 	end := time.Now().Add(cutTimeout)

@@ -146,7 +146,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
+			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
 		})
 	})
 	return running.Wait()
@@ -167,10 +167,17 @@ func (t *tap) whyNoLane() error {
 	return errors.New("no lane is open: waiting for a majority of the replicas to answer")
 }
 
+// superseded reports whether an amendment has given this tap another key or address. The link then belongs to another process,
+// whose lane any new lane of this one's would end.
+func (t *tap) superseded() bool {
+	cause := context.Cause(t.self.Current())
+	return cause != nil && !errors.Is(cause, node.ErrRetired)
+}
+
 // openLanes runs one session after another until ctx ends, each on a new lane.
 func (t *tap) openLanes(ctx context.Context) {
 	client := quorum.New(t.self)
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !t.superseded() {
 		id, err := t.openLane(ctx, client)
 		if err != nil {
 			t.noLane.Store(&laneRefusal{err, time.Now()})

@@ -6,7 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -134,4 +137,56 @@ func publicOpeningKey(secret wire.Key) wire.Key {
 		panic(err) // any 32 bytes are a key
 	}
 	return wire.Key(k.PublicKey().Bytes())
+}
+
+// nextFile is where [NoteNext] puts the public keys that are to replace the named ones.
+func nextFile(keys, name string) string { return filepath.Join(keys, name+".next") }
+
+// NoteNext copies the office's or the operator's new .pub file from the folder made to that of the keys which it replaces. That
+// is how [CheckHeld] knows that the new keys exist, and that their file has the earlier secrets.
+func NoteNext(made, keys, name string) error {
+	if role, _, _ := strings.Cut(name, "-"); name != OperatorName && wire.Role(role) != wire.Office {
+		return nil
+	}
+	public, err := os.ReadFile(filepath.Join(made, name+".pub"))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(nextFile(keys, name), public, 0o644)
+}
+
+// CheckHeld returns an error if the terms t give the office, or the operator, new keys that it is not known to hold. Without them
+// it could sign no amendment that mends the mistake. keys is the folder of its present key file, and newFile is its new one, or "".
+func CheckHeld(a *wire.Accord, t *wire.Terms, name, keys, newFile string) error {
+	publicIn := func(t *wire.Terms) Public {
+		if i := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name }); i >= 0 {
+			return Public{Key: t.Nodes[i].Key, Draw: t.DrawKey}
+		}
+		return Public{Key: t.Operator}
+	}
+	was, want := publicIn(&a.Terms), publicIn(t)
+	var held Public
+	switch {
+	case want == was:
+		return nil
+	case newFile == "":
+		if config.Read(nextFile(keys, name), &held) != nil || held != want {
+			return fmt.Errorf(`the keys for %s are not the key and draw key that "tapseal keys new --replacing %s" last made: compare them with its .pub file, or name its new key file with --new-key`, name, keys)
+		}
+		return nil
+	}
+	s, err := config.LoadSecrets(newFile)
+	if err != nil {
+		return err
+	}
+	holdsDraw := func(key wire.Key) bool {
+		return key == wire.Key{} || slices.ContainsFunc(append(s.Retired, s.Draw), func(secret wire.Key) bool { return publicDrawKey(secret) == key })
+	}
+	if s.Public() != want.Key || !holdsDraw(want.Draw) {
+		return fmt.Errorf("%s lacks the key or the draw key that the new terms give %s: compare them with its .pub file", newFile, name)
+	}
+	if !holdsDraw(was.Draw) {
+		return fmt.Errorf(`%s lacks the present draw key, which is needed until the new terms apply: add it with "tapseal keys keep"`, newFile)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -122,6 +123,12 @@ type accordProposeCmd struct {
 	In    time.Duration `required:"" xor:"when" placeholder:"TIME" help:"Instead, take the first epoch that begins after this long, as in 24h."`
 	Out   string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
 	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
+	newKeyFlag
+}
+
+// newKeyFlag lets a party show that it holds the key which an amendment gives it.
+type newKeyFlag struct {
+	NewKey string `type:"existingfile" placeholder:"FILE" help:"Your own new .key file, if the terms replace your key and it was not made here with \"keys new --replacing\"."`
 }
 
 func (c accordProposeCmd) Run(ctx context.Context) error {
@@ -150,6 +157,9 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	}
 	if err := evidence.CheckChange(a, m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
+	}
+	if err := accord.CheckHeld(a, &m.Terms, accord.OperatorName, filepath.Dir(keyFile), c.NewKey); err != nil {
+		return err
 	}
 	if len(accord.Describe(a, m)) == 0 {
 		return fmt.Errorf("%s changes nothing: edit it first", c.Terms)
@@ -213,6 +223,7 @@ type accordEnactCmd struct {
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
 	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen."`
+	newKeyFlag
 }
 
 func (c accordEnactCmd) Run(ctx context.Context) error {
@@ -240,6 +251,9 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		if err := evidence.CheckChange(a, m.Terms); err != nil {
 			return err
 		}
+		if err := accord.CheckHeld(a, &m.Terms, a.Names(wire.Office)[0], filepath.Dir(site.Dir(c.Dir).Key(self.Name)), c.NewKey); err != nil {
+			return err
+		}
 		if err := review(a, m, &status); err != nil {
 			return err
 		}
@@ -261,9 +275,6 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the amendment is in the ledger, but %s lacks it; run this again: %w", path, err)
 	}
 	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
-	if amended.DrawKey != amended.Previous().DrawKey {
-		fmt.Printf("Keep the office's old key file until epoch %d is drawn. First try the new one, with \"tapseal accord check %s --key FILE\".\n", m.From-1, path)
-	}
 	return nil
 }
 

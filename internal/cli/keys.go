@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -43,6 +44,12 @@ func (c keysNewCmd) Run() error {
 		}
 		if err := accord.Keygen(c.Dir, name, previous); err != nil {
 			return err
+		}
+		if c.Replacing == "" {
+			continue
+		}
+		if err := accord.NoteNext(c.Dir, c.Replacing, name); err != nil {
+			fmt.Fprintf(os.Stderr, "The amendment will need --new-key, since %v.\n", err)
 		}
 	}
 	fmt.Printf("Hand over the .pub files in %s, and never the .key files.\n", c.Dir)

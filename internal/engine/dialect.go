@@ -18,12 +18,16 @@ import (
 // The values of [wire.Profile.Engine] that this package gives to new profiles.
 const (
 	LlamaCpp = "llama.cpp/2"
-	VLLM     = "vllm"
-	SGLang   = "sglang"
+	VLLM     = "vllm/2"
+	SGLang   = "sglang/2"
 )
 
-// firstLlamaCpp is the engine of llama.cpp's earlier profiles. Their answers keep the rules that they were declared with.
-const firstLlamaCpp = "llama.cpp"
+// These are the engines of earlier profiles. Their answers keep the rules that they were declared with.
+const (
+	firstLlamaCpp = "llama.cpp"
+	firstVLLM     = "vllm"
+	firstSGLang   = "sglang"
+)
 
 // Serves reports whether a profile's engine is one that this package speaks to.
 func Serves(p *wire.Profile) bool { return dialects[p.Engine] != nil }
@@ -49,7 +53,7 @@ type dialect struct {
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
 	// rules says which of the requests that guard.go describes the engine must not be given.
-	rules rules
+	rules, gatewayRules rules
 	// dropsHeldText says that the engine never sends the text that it is holding back, as the possible start of a stop string,
 	// when an answer reaches its limit. The adapter then looks for the stop strings itself.
 	dropsHeldText bool
@@ -72,26 +76,29 @@ var dialects = map[string]*dialect{
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
-		mustNotJoin: true, byInput: pythonByInput,
+		rules: depthRule, mustNotJoin: true, byInput: pythonByInput,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
-		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", noTopK: -1, byInput: pythonByInput,
+		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", noTopK: -1, rules: depthRule, byInput: pythonByInput,
 		pinned: `"logprobs":true,"top_logprobs":%d,"min_tokens":0`,
 	},
 }
 
 func init() {
-	first := *dialects[LlamaCpp]
-	first.rules, first.dropsHeldText = firstRules, false
-	dialects[firstLlamaCpp] = &first
+	earlier := func(latest string, r rules) *dialect {
+		d := *dialects[latest]
+		d.gatewayRules, d.rules, d.dropsHeldText = d.rules, r, false
+		return &d
+	}
+	dialects[firstLlamaCpp] = earlier(LlamaCpp, firstRules)
+	dialects[firstVLLM] = earlier(VLLM, noRules)
+	dialects[firstSGLang] = earlier(SGLang, noRules)
 }
 
-// forGateway returns the dialect with the latest rules. A gateway may always reject more than a replayer does.
+// forGateway returns the dialect with its engine's latest rules. A gateway may always reject more than a replayer does.
 func (d dialect) forGateway() *dialect {
-	if d.rules != noRules {
-		d.rules = latestRules
-	}
+	d.rules = max(d.rules, d.gatewayRules)
 	return &d
 }
 

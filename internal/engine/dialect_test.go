@@ -34,7 +34,10 @@ func TestWhatADialectSendsAndRejectsNeverChanges(t *testing.T) {
 				withSchema(`{"a":[`+strings.Repeat("{},", size)+`0]}`), withSchema(`{"anyOf":[`+strings.Repeat("{},", size)+`0]}`))
 		}
 	}
-	want := map[string]string{firstLlamaCpp: "70f896107e116a95", LlamaCpp: "d530489ba26de63f", SGLang: "d3782bd103d003ef", VLLM: "4b18b438c5ad73b5"}
+	want := map[string]string{
+		firstLlamaCpp: "70f896107e116a95", LlamaCpp: "d530489ba26de63f", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
+		SGLang: "8480ddef90b23564", VLLM: "0e4b0496e1bcebab",
+	}
 	for _, name := range slices.Sorted(maps.Keys(want)) {
 		sent, x := sha256.New(), exchange(true)
 		for _, prompt := range prompts {
@@ -65,6 +68,29 @@ func TestAGrammarThatIsNotParsedCountsOnlyIfItIsSmall(t *testing.T) {
 		x.Prompt = []byte(withSchema(`{"pattern":"^` + strings.Repeat("a", length) + `{1999}$"}`))
 		if err := replayError(t, s, declared(LlamaCpp), x); err == nil || errors.Is(err, inference.ErrImpossible) != want {
 			t.Errorf("with a pattern of %d bytes, got %v", length, err)
+		}
+	}
+}
+
+// How deeply Python can recurse depends on how its server was started.
+func TestDeepArgumentsReachNoEngineAndItsOwnLimitConvictsNobody(t *testing.T) {
+	s, x := scripted(t, Options{}, respond(500, `{"error":{"code":500,"message":"maximum recursion depth exceeded while decoding a JSON array"}}`)), exchange(true)
+	x.Prompt = []byte(afterCall(strings.Repeat("[", 900) + strings.Repeat("]", 900)))
+	for engine, impossible := range map[string]bool{VLLM: true, firstVLLM: false} {
+		if got := serve(t, declared(engine), x, nil, scripted(t, Options{}, answering)); got.Finish != wire.Rejected {
+			t.Errorf("%s: a gateway ends it as %v", engine, got.Finish)
+		}
+		if err := replayError(t, s, declared(engine), x); errors.Is(err, inference.ErrImpossible) != impossible {
+			t.Errorf("%s: a replay gives %v", engine, err)
+		}
+	}
+}
+
+func TestARejectionIsUnderstoodHoweverMuchItQuotes(t *testing.T) {
+	long := `{"error": {"message": "Failed to transform json schema into a grammar: ` + strings.Repeat(`\u0080`, maxMessage/5) + `", "code": 400}}`
+	for status, body := range map[int]string{400: long, 200: "data: " + long + "\n\n"} {
+		if err := replayError(t, scripted(t, Options{}, respond(status, body)), declared(VLLM), exchange(true)); !errors.Is(err, inference.ErrImpossible) {
+			t.Errorf("with status %d, got %v", status, err)
 		}
 	}
 }

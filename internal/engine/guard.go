@@ -15,12 +15,14 @@ import (
 type rules int
 
 const (
-	noRules rules = iota
+	noRules   rules = iota
+	depthRule       // only the limit on the depth of arguments
 	firstRules
 	latestRules // also what schema.go marks as later rules
 )
 
-// maxArgumentDepth is how deeply the arguments of an earlier tool call may nest. The server parses them by recursion.
+// maxArgumentDepth is how deeply the arguments of an earlier tool call may nest. Every engine parses them by recursion, and
+// where that fails depends on such things as how the server was started.
 const maxArgumentDepth = 256
 
 const (
@@ -29,7 +31,7 @@ const (
 	errDeepArguments = brokenRule("the arguments of a tool call nest too deeply")
 )
 
-// guard returns an error if llama.cpp must not be given a prompt. It takes time in proportion to the prompt's size. Under the
+// guard returns an error if an engine must not be given a prompt. It takes time in proportion to the prompt's size. Under the
 // latest rules it also returns about how many symbols the prompt's grammar has at most.
 func guard(prompt []byte, r rules) (size int64, err error) {
 	if r == noRules || link.PlainPrompt(prompt) && !bytes.Contains(prompt, []byte(`"tool_calls"`)) {
@@ -56,7 +58,7 @@ func guard(prompt []byte, r rules) (size int64, err error) {
 	}
 	hasGrammar := len(members.Tools) > 0 || members.Format != nil
 	for i, m := range members.Messages {
-		if hasGrammar && m.Role == "assistant" && i == len(members.Messages)-1 {
+		if r > depthRule && hasGrammar && m.Role == "assistant" && i == len(members.Messages)-1 {
 			return 0, errContinuation
 		}
 		for _, call := range m.ToolCalls {
@@ -64,6 +66,9 @@ func guard(prompt []byte, r rules) (size int64, err error) {
 				return 0, errDeepArguments
 			}
 		}
+	}
+	if r == depthRule {
+		return 0, nil
 	}
 	var schemas []any
 	for _, tool := range members.Tools {

@@ -61,7 +61,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
 	}
 	if st.engine == "" || st.context == 0 {
-		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, "llama.cpp", VLLM, SGLang)
+		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, firstLlamaCpp, firstVLLM, firstSGLang)
 	}
 	m := &wire.Model{Name: name, Profile: wire.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
 	if err := s.addBuild(ctx, &st, dialects[m.Engine]); err != nil {

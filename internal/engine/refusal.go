@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -96,7 +97,7 @@ var (
 		`(pre_|post_)?decode\(\) failed)`)
 
 	// Engines put words of their own before the message of an exception, so this shows at the end of any error.
-	outOfMemory = regexp.MustCompile(`(std::bad_alloc|MemoryError)\s*$`)
+	outOfMemory = regexp.MustCompile(`(std::bad_alloc|MemoryError|maximum recursion depth exceeded[\w ]*)\s*$`)
 
 	// These errors come from code that looks only at the request, or at the text that the model has given for it. An error can
 	// quote the request, so only its start counts.
@@ -107,7 +108,7 @@ var (
 		`All non-assistant messages must contain|(Missing|Unsupported) (tool|content part) |invalid type for "|Value must be between|` +
 		`Prompt contains invalid tokens|Invalid base64 value|Invalid uri)`)
 	pythonByInput = regexp.MustCompile(`^(\d+ validation errors?|The provided JSON schema contains features not supported|` +
-		`Failed to transform (json schema|regex) into a grammar|Invalid JSON grammar specification|Conversation roles must alternate)`)
+		`Failed to transform (json schema|regex) into a grammar: \S|Invalid JSON grammar specification|Conversation roles must alternate)`)
 )
 
 // llama.cpp says this of a grammar that is wrong, and also if it runs out of memory while it reads one. Only for a small
@@ -116,6 +117,19 @@ const (
 	unparsedGrammar = "Failed to initialize samplers: failed to parse grammar"
 	smallGrammar    = 256 << 10 // as [guard] measures it
 )
+
+// errorStart matches an error of vLLM's or llama.cpp's up to the end of its message, or the last whole character.
+var errorStart = regexp.MustCompile(`^\s*\{\s*"error":\s*\{\s*(?:"code":\s*\d+,\s*)?"message":\s*"(?:[^"\\]|\\[^u]|\\u[0-9a-fA-F]{4})*`)
+
+// shortened returns the start of an error that was too long to read, as a whole error, or nil if it is no error. An engine can quote
+// a request at several times its size, and that must not save a false answer from its verdict.
+func shortened(cut []byte) []byte {
+	start := errorStart.Find(cut[:min(len(cut), 4096)])
+	if start == nil {
+		return nil
+	}
+	return slices.Concat(start, []byte(`"}}`))
+}
 
 // classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
 func (d *dialect) classify(status int, retryAfter string, body []byte) error {
@@ -138,7 +152,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	case status == http.StatusTooManyRequests:
 		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
 	case outOfMemory.MatchString(detail):
-		return errors.New("the engine has run out of memory")
+		return errors.New("the engine has run out of memory or stack")
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
 		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail, byInput: true}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,

@@ -210,6 +210,9 @@ func (t *target) complete(ctx context.Context, d *dialect, body []byte, header h
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
+		if len(message) == maxMessage {
+			message = shortened(message)
+		}
 		return d.classify(response.StatusCode, response.Header.Get("Retry-After"), message)
 	}
 	err = readStream(response.Body, d, a, watchdog.progress)
@@ -262,6 +265,13 @@ func neverSent(err error) bool {
 func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxMessage)
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(data, atEOF)
+		if advance == 0 && len(data) == maxMessage {
+			return 0, append([]byte("data:"), shortened(bytes.TrimPrefix(data, []byte("data:")))...), bufio.ErrFinalToken
+		}
+		return advance, line, err
+	})
 	for !a.stopped && lines.Scan() {
 		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
 		if !ok {

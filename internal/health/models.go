@@ -100,8 +100,8 @@ func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
 			profile := m.Digest()
 			kept := slices.ContainsFunc(terms.Models, func(other wire.Model) bool { return terms.Declares(other.Name, profile) })
 			if !kept && s.Sealed+1 >= from && s.Frozen < last {
-				detail := fmt.Sprintf("answers that began before epoch %d can be drawn until epoch %d", from, last)
-				lines = append(lines, Line{"old-profile " + m.Name, OK, detail, "checkers keep its engines running until this line goes"})
+				detail := fmt.Sprintf("checkers still need its engines: answers that began before epoch %d can be drawn until epoch %d", from, last)
+				lines = append(lines, Line{Name: "old-profile " + m.Name, State: OK, Detail: detail})
 			}
 		}
 	}

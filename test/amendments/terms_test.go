@@ -1,6 +1,7 @@
 package amendments
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -208,5 +211,30 @@ func TestStatusNamesANodeThatLacksAnAmendment(t *testing.T) {
 		bubble.Eventually(t, "the gateway not to be ready", func() bool { return c.Ready("gateway-1") != nil })
 		c.Heal()
 		bubble.Eventually(t, "the gateway to catch up", func() bool { return !behind() && c.Ready("gateway-1") == nil })
+	})
+}
+
+func TestAMovedTapLeavesAtOnceHoweverLongItWouldDrain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=1")
+		exited := make(chan struct{}, 8)
+		c.Stop("tap-0")
+		c.Wrap("tap-0", func(usual daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				defer func() { exited <- struct{}{} }()
+				self.Drain, self.Linger = 50*time.Second, 10*time.Second
+				return usual(ctx, self)
+			}
+		})
+		c.Restart("tap-0")
+		c.WaitReady("tap-0")
+		old := c.Self("tap-0")
+		c.Amend(c.Move("tap-0"))
+		<-old.Current().Done()
+		select {
+		case <-exited:
+		case <-time.After(time.Second / 2): // before the cluster's administrator would end it
+			t.Error("it is still running")
+		}
 	})
 }

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,9 +43,31 @@ func TestReplacedKeysNeitherComeBackNorAreLostTooSoon(t *testing.T) {
 	}
 
 	officeKey, office := c.newKey("office-0") // with no --replacing
-	from := c.amend(func(t *wire.Terms) { nodeNamed(t, "office-0").Key, t.DrawKey = office.Key, office.Draw })
-	checkKey := []string{"accord", "check", c.desk.Accord(), "--key", officeKey}
-	wantFailure(t, 1, fmt.Sprint("lacks the earlier draw key, without which epochs before ", from), checkKey...)
+	before := filepath.Join(t.TempDir(), "before.key")
+	copyFile(officeKey, before)
+	_, stranger := c.newKey("office-0")
+	enact := func(draw wire.Key, flags ...string) harness.Result {
+		terms, _ := c.editTerms(func(t *wire.Terms) { nodeNamed(t, "office-0").Key, t.DrawKey = office.Key, draw })
+		proposal := filepath.Join(t.TempDir(), "proposal")
+		if result := c.accord("propose", terms, "--from=50", "--out", proposal); result.Exit != 0 {
+			return result
+		}
+		return c.accord(append([]string{"enact", proposal, "--sign"}, flags...)...)
+	}
+	for want, result := range map[string]harness.Result{
+		"also given for something else": enact(office.Key),
+		"--new-key":                     enact(office.Draw),
+		"lacks the key or the draw key": enact(stranger.Draw, "--new-key", officeKey),
+		"lacks the present draw key":    enact(office.Draw, "--new-key", officeKey),
+	} {
+		if result.Exit != 2 || !strings.Contains(result.Stderr, want) {
+			t.Fatalf("got %+v, want %q", result, want)
+		}
+	}
 	harness.Must(t, "keys", "keep", "--key", officeKey, c.desk.Key("office-0"))
-	harness.Must(t, checkKey...)
+	if result := enact(office.Draw, "--new-key", officeKey); result.Exit != 0 {
+		t.Fatalf("%+v", result)
+	}
+	harness.Must(t, "accord", "check", c.desk.Accord(), "--key", officeKey)
+	wantFailure(t, 1, "lacks the earlier draw key", "accord", "check", c.desk.Accord(), "--key", before)
 }

@@ -93,9 +93,9 @@ func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 		c.Restart("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
 		await(nil)
 
-		// A paused office keeps its address open, so only its backlog shows.
+		// A paused office keeps its address open, but does not answer.
 		c.Pause("office-0")
-		await(map[string]health.State{"office-0": "behind"})
+		await(map[string]health.State{"office-0": "down"})
 		c.Resume("office-0")
 
 		c.Kill("replica-0", "replica-1")
