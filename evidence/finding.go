@@ -62,7 +62,7 @@ const (
 	HistoryLost
 	// ReceiptUnproven is like ReceiptMissing, but so few replicas vouch for the lane's end that one of
 	// them could have lost the record by lying. With four or six replicas, it means instead that the lane ended when most replicas
-	// restarted together, so that their disks may be old copies.
+	// restarted together, so that their disks may be old copies. Or the tap's key had been replaced before anybody complained.
 	ReceiptUnproven
 	// AbortsOverBudget means that the operator cut short too many answers in Epoch, or too much output. Count is their
 	// number, and Unanswered[ByOperator] their size.
@@ -262,7 +262,7 @@ func (f *Finding) Detail() string {
 	case ReceiptMissing:
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", e.NonInclusion.Index(), f.Lane)
 	case ReceiptUnproven:
-		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap has lied, or the replicas have lost the record", f.Lane, e.NonInclusion.Index())
+		return fmt.Sprintf("lane %d lacks record %d, for which the tap's key signed a receipt; the tap has lied, or the replicas have lost the record, or the key was used after it had been replaced", f.Lane, e.NonInclusion.Index())
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:

@@ -269,6 +269,9 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{NotChecked, "For part of this period the accord declares no capacity, so training would not be seen. For the rest, the compute is within its budget."}
 	default:
 		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the " + acceleratorNoun(c.Imitated) + "s' time."}
+		if period[0].Epoch == 1 {
+			c.Because += " The account begins at the first seal, and nothing is known about the time before it."
+		}
 	}
 	return c
 }

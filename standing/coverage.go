@@ -346,7 +346,7 @@ func (c *CoverageClaim) coverageFindings(a *wire.Accord, findings []*evidence.Fi
 		case !c.Includes(f.Epoch, f.Time):
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
-		case n.Role != wire.Tap: // not about a link, or about one that an amendment retired, which is expected to be silent
+		case n.Role != wire.Tap && f.Cause != evidence.ReceiptUnproven: // not about a link, or about one that an amendment retired, which is expected to be silent
 		case f.Cause != evidence.TapSilent || !explained[lane] || concealedLater[lane]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)
 		}

@@ -31,8 +31,8 @@ const (
 	// longestWatch is the length at which a watch ends and another begins. Readers interpolate the real time of a
 	// moment within a watch, and this bounds their error.
 	longestWatch = time.Hour
-	// jumpsApart is the least time between two jumps of the wall clock that each end a watch. Without this limit, a
-	// clock that keeps jumping would fill the disks with watches.
+	// jumpsApart is the least time between two jumps of the wall clock that each end a watch, unless the second is over
+	// twice as large. Without this limit, a clock that keeps jumping would fill the disks with watches.
 	jumpsApart = time.Minute
 )
 
@@ -114,6 +114,7 @@ type watcher struct {
 	watched  *snapshot // the last at which a watch ended
 	taps     map[string]*tapActivity
 	jumped   time.Duration     // the uptime at which a jump of the wall clock last ended a watch, or 0
+	jump     time.Duration     // the size of that jump
 	open     *evidence.Watch   // the watch that is growing, or nil
 	unsaved  []*evidence.Watch // the watches that the saved evidence lacks, or has a shorter version of
 }
@@ -160,8 +161,8 @@ func (w *watcher) interrupted(previous, s *snapshot) bool {
 	if s.uptime-previous.uptime > stallAfter {
 		return true
 	}
-	if s.wall.Sub(previous.wall) > stallAfter && (w.jumped == 0 || s.uptime-w.jumped > jumpsApart) {
-		w.jumped = s.uptime
+	if jump := s.wall.Sub(previous.wall); jump > stallAfter && (w.jumped == 0 || s.uptime-w.jumped > jumpsApart || jump/2 > w.jump) {
+		w.jumped, w.jump = s.uptime, jump
 		return true
 	}
 	return false

@@ -53,6 +53,11 @@ func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 		"the machine is asleep":  {func(s *feeder) { s.next.wall = s.next.wall.Add(time.Hour) }, 2, 0, 0},
 		"the clock is set back":  {func(s *feeder) { s.next.wall = s.next.wall.Add(-time.Hour) }, 1, 0, 0},
 		"more than an hour runs": {func(s *feeder) { s.run(90*time.Minute, true, true) }, 2, 0, 90 * time.Minute},
+		"a short sleep, and soon a long one": {func(s *feeder) {
+			s.next.wall = s.next.wall.Add(3 * time.Second)
+			s.run(second, true, true)
+			s.next.wall = s.next.wall.Add(time.Hour)
+		}, 3, 0, second - snapshotEvery},
 		"the clock keeps jumping": {func(s *feeder) {
 			for range 30 {
 				s.next.wall = s.next.wall.Add(time.Hour)

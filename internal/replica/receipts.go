@@ -29,6 +29,8 @@ type releaseLookup struct {
 	proof  *wire.Proof // set if the lane has a different record at the release's index
 
 	included *wire.Proof // of the release's own record; set if the status is Sealed
+
+	keyReplaced bool // before anybody complained
 }
 
 // lookUp finds what became of each release. state must come from a quorum read that began after the releases were
@@ -104,6 +106,26 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
 	return nil
 }
 
+// takeComplaint acts on a new complaint about a missing release.
+//
+// If the release's key has been replaced, whoever stole that key may have signed it since. So it cannot convict. But nor may a
+// change of key void a true receipt. It leaves coverage in doubt, if it is of a lane of that key whose receipt window is not over.
+func (r *replica) takeComplaint(ctx context.Context, state rules.State, lookup *releaseLookup) error {
+	err := evidence.VerifyReleaseIn(&lookup.release, state.Accord, state.LastSealed()+1)
+	if err == nil {
+		return r.complain(ctx, state, lookup)
+	}
+	forgotten := lookup.ClosedBy > 0 && lookup.ClosedBy <= state.LastForgotten()
+	if forgotten || !state.ByLanesKey(lookup.release.Lane, &lookup.release) {
+		return rejected(err)
+	}
+	if lookup.proof == nil && lookup.ClosedBy == 0 {
+		return fmt.Errorf("%w: no seal has closed lane %s", rules.ErrNotYet, lookup.release.Lane)
+	}
+	lookup.keyReplaced = true
+	return r.complain(ctx, state, lookup)
+}
+
 // complain turns a missing release into an exhibit. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
@@ -133,7 +155,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
 	cause := known.Cause(state.Accord)
-	if state.MayHaveLost(known) {
+	if lookup.keyReplaced || state.MayHaveLost(known) {
 		cause = evidence.ReceiptUnproven
 	}
 	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}, NonInclusion: known})

@@ -382,10 +382,7 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Rel
 		reply := new(pb.ReleaseStatuses)
 		for _, q := range lookups {
 			if req.Complain && q.status.State == ledger.Missing {
-				if err := evidence.VerifyReleaseIn(&q.release, state.Accord, state.LastSealed()+1); err != nil {
-					return nil, rejected(err)
-				}
-				if err := s.complain(ctx, state, &q); err != nil {
+				if err := s.takeComplaint(ctx, state, &q); err != nil {
 					return nil, err
 				}
 			}

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -94,5 +96,34 @@ func TestAnswersThatATapsCrashesBreakRaiseNoDoubt(t *testing.T) {
 		if c.Metric("checker-0", `checker_probes_total{found="broken"}`) == 0 {
 			t.Error("no answer was broken")
 		}
+	})
+}
+
+// The key may have been stolen since, so the receipt cannot convict. But it may be true, so it cannot be ignored.
+func TestAMissingReceiptStillCountsOnceItsKeyIsReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=5")
+		hidden, err := evidence.ParseReceipt(c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)).Receipt)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hidden.Release.Root[0] ^= 1
+		c.As("tap-0").Sign(&hidden.Release)
+		forged := wire.Release{Lane: wire.LaneID{Tap: "tap-0", Number: 2}, Pieces: 1} // of the new key's lane
+		c.As("tap-0").Sign(&forged)
+		c.WaitClosed(c.Amend(c.NewKey("tap-0")) + 2)
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+
+		console, err := receipt.NewConsole(c.Node("office-0").Public, c.HTTP)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := console.Complain(t.Context(), &forged); err == nil || !strings.Contains(err.Error(), "proves nothing") {
+			t.Errorf("a complaint about another key's lane gives %v", err)
+		}
+		if status, err := console.Complain(t.Context(), &hidden.Release); err != nil || status.State != receipt.Missing {
+			t.Fatalf("the complaint gives %q, %v", status.State, err)
+		}
+		waitCoverage(t, c, standing.Unconfirmed, "A receipt from tap-0 is not in the record")
 	})
 }

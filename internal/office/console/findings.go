@@ -97,8 +97,8 @@ var wordings = map[string]Wording{
 		"A majority of the replicas' disks was lost. The office and the operator both signed to end that accord and go on under this one, whose epochs count from 1 again. Answers of the earlier accord that had no verdict will never get one. This says nothing against the operator.",
 		"Keep the evidence that was exported from the earlier accord, and ask the parties that run the replicas what happened."},
 	"receipt-unproven": {Warning, "A receipt from %s is not in the record, and it is unclear why",
-		"The tap's key signed a receipt for an answer that the record lacks. Either the tap was tampered with, or one replica lied while another was cut off. With three or five replicas these cannot be told apart, so this is not held against the operator.",
-		"Inspect the tap's seals, and ask the parties that run the replicas. With four or six replicas the doubt cannot arise."},
+		"The tap's key signed a receipt for an answer that the record lacks. The tap may have been tampered with. But the replicas may have lost the record, or somebody may have used the key after it was replaced. These cannot be told apart here, so this is not held against the operator.",
+		"Inspect the tap's seals. Ask the parties that run the replicas, and whoever kept the old key if it was replaced."},
 	"dissented": {Warning, "%s disagreed with the other two checkers",
 		"Honest checkers always agree. The verdicts stand, because the other two did agree, but this checker is faulty or dishonest. This says nothing against the operator.",
 		"Ask the party that runs this checker to explain. Until then, a second bad checker could change verdicts."},
@@ -261,7 +261,8 @@ func (c Case) Extent() string {
 		return "Found on " + date(c.Time) + "."
 	}
 	about := choose(len(c.Subjects) > 1, ", about "+listNames(c.Subjects), "")
-	return fmt.Sprintf("Found %s between %s and %s%s.", count(c.Count, "time"), date(c.Since), date(c.Time), about)
+	often := choose(c.HasFile(), count(c.Count, "time"), "in "+count(c.Count, "epoch")) // each of which may have many failed samples
+	return fmt.Sprintf("Found %s between %s and %s%s.", often, date(c.Since), date(c.Time), about)
 }
 
 // Tag returns the key in labels that marks a finding in a list.

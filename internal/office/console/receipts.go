@@ -1,8 +1,11 @@
 package console
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -59,6 +62,9 @@ func (q *query) complain() (any, error) {
 		return nil, errBusy
 	}
 	status, err := q.console.ledger.Complain(q.Context(), release)
+	if errors.Is(err, quorum.ErrRejected) {
+		return nil, &refusal{http.StatusUnprocessableEntity, "This receipt is not on record, but it proves nothing. Its key has been replaced, and either it is not of a lane which that key wrote, or its receipt window is over."}
+	}
 	return ruling{Status: status.State.String(), Epoch: status.Epoch}, err
 }
 

@@ -252,3 +252,15 @@ func TestOnlyAProbeFromTheGapItselfKeepsItUnexplained(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoReplicasThatSeeTheBudgetPassedInDifferentEpochsStillMakeAFinding(t *testing.T) {
+	w, _ := crashed(t)
+	w.Pass(10 * time.Second)
+	restarted := w.Observers.Observers[1]
+	w.Observers.Observers[1] = &rules.Observer{Name: restarted.Name, Stopwatch: restarted.Stopwatch}
+	for range 3 {
+		w.Pass(22 * time.Second)
+		w.Publish()
+	}
+	w.WantFindings(evidence.TapSilent, evidence.GapsOverBudget)
+}

@@ -346,7 +346,10 @@ func (o *Observer) countGaps(s State, seal *wire.Seal) {
 		}
 	}
 	for tap, length := range total {
-		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && counted[tap] <= budget && !s.Accord.RetiredBy(tap, seal.Epoch) {
+		// Another replica may see the budget passed one epoch later, and a finding needs both to name the same.
+		before := evidence.Topic{Cause: evidence.GapsOverBudget, Subject: tap, Number: seal.Epoch - 1}
+		alone := s.measured(before, o.Name) != nil && !s.isFound(before)
+		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && (counted[tap] <= budget || alone) && !s.Accord.RetiredBy(tap, seal.Epoch) {
 			o.measure(s, inEpoch(evidence.GapsOverBudget, tap, seal.Epoch, length, 0), final)
 		}
 	}
