@@ -152,6 +152,9 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs [
 		for i, e := range epochs {
 			if now := a.At(e.epoch); now != terms {
 				before, had := taps, absences
+				if terms != nil && evidence.MostUnprobed(&now.Policy) < evidence.MostUnprobed(&terms.Policy) {
+					before = nil // A wait is judged by the terms of its own time.
+				}
 				terms, taps, absences = now, now.Names(wire.Tap), nil
 				for _, tap := range taps {
 					if at := slices.Index(before, tap); at >= 0 {

@@ -136,6 +136,11 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 	}
 	if c.open != nil {
 		c.changed(now) // for its length
+		if evidence.MostUnprobed(&a.At(epoch).Policy) < evidence.MostUnprobed(&c.open.terms.Policy) {
+			for _, l := range c.links {
+				l.quiet = 0 // A wait is judged by the terms of its own time.
+			}
+		}
 	}
 	taps := a.At(epoch).Names(wire.Tap)
 	c.open = &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now}

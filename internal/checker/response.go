@@ -81,15 +81,31 @@ func (x probeResult) brokeOff() bool {
 	if x.receipt != "" { // It is not streamed.
 		return x.err != nil
 	}
-	end := bytes.LastIndex(x.response, []byte("\n\n"))
-	if end < 0 {
+	if !bytes.Contains(x.response, []byte("\n\n")) {
 		return x.err != nil && x.response[0] != '{'
 	}
-	answer, err := openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:end+2])
+	answer, err := x.wholeEvents()
 	if err != nil || answer.Finish != wire.Open && answer.Receipt == "" { // A tap writes the last chunk and the receipt together.
 		return false
 	}
 	return x.err != nil || answer.ErrorCode != ""
+}
+
+// wholeEvents reads a stream as strictly as a tap writes it, up to the end of its last whole event.
+func (x probeResult) wholeEvents() (*openaiclient.Answer, error) {
+	end := bytes.LastIndex(x.response, []byte("\n\n"))
+	return openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:min(end+2, len(x.response))])
+}
+
+// answerSize returns how much of an answer in the tap's form has come. Padding does not count.
+func (x probeResult) answerSize() int {
+	if x.receipt != "" {
+		return len(bytes.TrimSpace(x.response))
+	}
+	if answer, err := x.wholeEvents(); err == nil {
+		return len(answer.Text)
+	}
+	return 0
 }
 
 // readLeniently reports whether a response has any of a model's output, and whether it reached its proper end, in either API

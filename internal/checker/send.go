@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -27,6 +28,10 @@ const (
 	// leastPatience is for how long OpenAI's libraries wait.
 	leastPatience = 10 * time.Minute
 
+	// Once a response's body has begun, the probe ends when its answer has not grown for stalledAfter. Otherwise a bypass could
+	// put off being found by never closing the connection.
+	stalledAfter = 15 * time.Second
+
 	probeBytes = 16 << 20 // the most of a response that is read
 
 	// The probes under way may hold sendingBytes in all. Each is charged for its response, and probeCost for its connection.
@@ -34,7 +39,10 @@ const (
 	probeCost    = 64 << 10
 )
 
-var errNoRoom = errors.New("too many probes are waiting for their answers")
+var (
+	errNoRoom  = errors.New("too many probes are waiting for their answers")
+	errStalled = errors.New("the answer has stopped growing")
+)
 
 // A probeResult is a request to a link, and as much of a response as came.
 type probeResult struct {
@@ -71,7 +79,7 @@ func networkError(err error) error {
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(header.RecordHeader[:]) == "HTTP/" {
 		return http.ErrSchemeMismatch
 	}
-	for _, known := range []error{context.DeadlineExceeded, context.Canceled, errNoRoom, io.EOF, io.ErrUnexpectedEOF} {
+	for _, known := range []error{context.DeadlineExceeded, context.Canceled, errNoRoom, errStalled, io.EOF, io.ErrUnexpectedEOF} {
 		if errors.Is(err, known) {
 			return known
 		}
@@ -132,23 +140,40 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	}
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
-	x.response, x.err = s.read(io.LimitReader(response.Body, probeBytes))
+	var received atomic.Pointer[[]byte]
+	received.Store(new([]byte))
+	go endIfStalled(ctx, cancel, x, &received)
+	x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
+	x.response = *received.Load()
 	return x
 }
 
-// read is like [io.ReadAll], but adds what it returns to s.held.
-func (s *sender) read(body io.Reader) (all []byte, _ error) {
+// read appends all of a body to received, and adds its length to s.held.
+func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) error {
 	for part := make([]byte, 16<<10); ; {
 		n, err := body.Read(part)
-		all = append(all, part[:n]...)
+		received.Store(new(append(*received.Load(), part[:n]...)))
 		full := s.held.Add(int64(n)) > sendingBytes
 		switch {
 		case err == io.EOF:
-			return all, nil
+			return nil
 		case err != nil:
-			return all, err
+			return err
 		case full:
-			return all, errNoRoom
+			return errNoRoom
+		}
+	}
+}
+
+// endIfStalled cancels a probe whose answer has stalled, unless ctx ends first.
+func endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
+	most, grew := 0, time.Now()
+	for sleep.For(ctx, stalledAfter/3) {
+		x.response = *received.Load()
+		if size := x.answerSize(); size > most || len(x.response) == 0 {
+			most, grew = size, time.Now()
+		} else if time.Since(grew) >= stalledAfter {
+			cancel(errStalled)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
@@ -52,6 +53,12 @@ func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
 			http.NewResponseController(w).Flush()
 			time.Sleep(100 * time.Millisecond)
 			panic(http.ErrAbortHandler)
+		}},
+		"answers that are padded for ever": {standing.Violated, true, func(w http.ResponseWriter, r *http.Request) {
+			io.WriteString(w, bareChunk+"data: [DONE]\n\n")
+			for http.NewResponseController(w).Flush() == nil && sleep.For(r.Context(), time.Second) {
+				io.WriteString(w, ": wait\n\n")
+			}
 		}},
 		"slow answers": {standing.Violated, true, func(w http.ResponseWriter, _ *http.Request) {
 			time.Sleep(14 * time.Second)
@@ -125,5 +132,19 @@ func TestAMissingReceiptStillCountsOnceItsKeyIsReplaced(t *testing.T) {
 			t.Fatalf("the complaint gives %q, %v", status.State, err)
 		}
 		waitCoverage(t, c, standing.Unconfirmed, "A receipt from tap-0 is not in the record")
+	})
+}
+
+func TestAProbeWaitsForAnHonestAnswerThatKeepsGrowing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.4", "--policy=probe=500ms")
+		time.Sleep(45 * time.Second) // The longest answers take 40 s.
+		for _, checker := range c.Names("checker") {
+			for _, found := range []string{"broken", "odd"} {
+				if n := c.Metric(checker, `checker_probes_total{found="`+found+`"}`); n > 0 {
+					t.Errorf("%s calls %v probes %s", checker, n, found)
+				}
+			}
+		}
 	})
 }
