@@ -139,12 +139,11 @@ func TestAProbeWaitsForAnHonestAnswerThatKeepsGrowing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.4", "--policy=probe=500ms")
 		time.Sleep(45 * time.Second) // The longest answers take 40 s.
-		for _, checker := range c.Names("checker") {
-			for _, found := range []string{"broken", "odd"} {
-				if n := c.Metric(checker, `checker_probes_total{found="`+found+`"}`); n > 0 {
-					t.Errorf("%s calls %v probes %s", checker, n, found)
-				}
-			}
+		if log := c.Log("checker"); strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
+			t.Error("a probe gave up on an honest answer")
+		}
+		if c.Metric("checker-0", `checker_probes_total{found="receipt"}`) == 0 {
+			t.Error("no probe got a receipt")
 		}
 	})
 }

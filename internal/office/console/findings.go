@@ -261,8 +261,8 @@ func (c Case) Extent() string {
 		return "Found on " + date(c.Time) + "."
 	}
 	about := choose(len(c.Subjects) > 1, ", about "+listNames(c.Subjects), "")
-	often := choose(c.HasFile(), count(c.Count, "time"), "in "+count(c.Count, "epoch")) // each of which may have many failed samples
-	return fmt.Sprintf("Found %s between %s and %s%s.", often, date(c.Since), date(c.Time), about)
+	each := choose(c.HasFile(), "", ", in as many epochs,") // each of which may have many failed samples
+	return fmt.Sprintf("Found %s%s between %s and %s%s.", count(c.Count, "time"), each, date(c.Since), date(c.Time), about)
 }
 
 // Tag returns the key in labels that marks a finding in a list.
