@@ -334,5 +334,5 @@ func overdueVerdicts(a *wire.Accord, epochs []*evidence.Summary, now time.Time, 
 // in the future, so the epoch's age is taken to be at least later.
 func overdue(s *evidence.Summary, a *wire.Accord, now time.Time, later time.Duration) bool {
 	p := a.At(s.Epoch).Policy
-	return max(age(s, now), later) > p.Deadline.Duration+p.Overdue.Duration
+	return max(age(s, now), later) > evidence.RevealWindow(p, int(s.Verdicts().Challenges))+p.Overdue.Duration
 }

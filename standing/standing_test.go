@@ -51,8 +51,12 @@ func TestTheStandingIsThatOfTheWorstClaim(t *testing.T) {
 	}{
 		"all is well":            {"compliant holds", func(*standing.Evidence) {}},
 		"an epoch being checked": {"compliant holds", func(e *standing.Evidence) { unjudge(e.Epochs[9]) }},
-		"some probes":            {"compliant holds", probes(1000)},
-		"an earlier mismatch":    {"compliant holds", func(e *standing.Evidence) { mismatch(e); e.From = e.Epochs[2].Time }},
+		"an epoch with twenty times the samples, and the deadline": {"compliant holds", func(e *standing.Evidence) {
+			e.Epochs[6].ByRequest, e.Epochs[6].ByByte = evidence.Verdicts{Challenges: 2000}, evidence.Verdicts{Challenges: 2000}
+			e.Read = e.Read.Add(30 * time.Minute)
+		}},
+		"some probes":         {"compliant holds", probes(1000)},
+		"an earlier mismatch": {"compliant holds", func(e *standing.Evidence) { mismatch(e); e.From = e.Epochs[2].Time }},
 
 		"a mismatch":             {"not-compliant violated", mismatch},
 		"a missed reveal":        {"not-compliant violated", func(e *standing.Evidence) { e.Epochs[0].ByRequest = evidence.Verdicts{Challenges: 1, Missed: 1} }},

@@ -81,7 +81,7 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 	}
 	data, err := r.archived(ctx, a)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errLacksData, err)
 	}
 	return state.CheckBundle(a, data)
 }

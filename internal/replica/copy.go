@@ -51,6 +51,7 @@ func (r *replica) fresh(ctx context.Context) (rules.State, error) {
 	if !state.HasEverySeal() {
 		return state, lanes.ErrCatchingUp
 	}
+	r.observer.Copied(time.Since(r.started))
 	return state, nil
 }
 

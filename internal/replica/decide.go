@@ -161,6 +161,9 @@ func (r *replica) answerProposer(ctx context.Context, proposer string, req *pb.D
 	return &pb.Facts{Facts: [][]byte{wire.Marshal(signed)}, Run: r.runID}, r.store.Sync()
 }
 
+// errLacksData marks a failure to fetch, read or store what a proposal names. Unlike other refusals, it says nothing against the proposer.
+var errLacksData = errors.New("this replica cannot get or hold the data")
+
 // endorse checks a proposal, and makes sure that this replica holds the data behind it.
 func (r *replica) endorse(ctx context.Context, proposer string, f *evidence.Certificate) (wire.Fact, error) {
 	e := (&evidence.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
@@ -170,7 +173,11 @@ func (r *replica) endorse(ctx context.Context, proposer string, f *evidence.Cert
 		if err := r.checkProposal(ctx, f); err != nil {
 			if ctx.Err() == nil && !errors.Is(err, rules.ErrDecided) && !errors.Is(err, rules.ErrNotYet) {
 				r.refusals.Do(func() {
-					r.self.Log.Warn("refusing to endorse a proposal", "by", proposer, "slot", f.Slot, "reason", err)
+					if errors.Is(err, errLacksData) {
+						r.self.Log.Warn("cannot check a proposal, which is no fault of its proposer", "slot", f.Slot, "reason", err)
+					} else {
+						r.self.Log.Warn("refusing to endorse a proposal", "by", proposer, "slot", f.Slot, "reason", err)
+					}
 				})
 			}
 			return nil, err

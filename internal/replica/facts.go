@@ -29,6 +29,17 @@ func (r *replica) measure(_ context.Context, state rules.State) error {
 	return r.saveOwn(facts...)
 }
 
+// trySaving is the task that tells the observer whether the replicas can save facts. It finds out only while an epoch is waiting for some.
+func (r *replica) trySaving(ctx context.Context, state rules.State) error {
+	if state.LastDrawn() > state.LastArchived() {
+		if err := r.spread(ctx, state); err != nil {
+			return err
+		}
+	}
+	r.observer.Spread(time.Since(r.started))
+	return nil
+}
+
 // saveExhibit signs and saves an exhibit, unless it is nil or its topic has one.
 func (r *replica) saveExhibit(e *evidence.Exhibit) error {
 	if e == nil || r.local().HasSaved(e.Key()) {

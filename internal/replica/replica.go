@@ -101,6 +101,7 @@ type replica struct {
 	lastHeard  atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
 	latest     atomic.Pointer[progress]        // the last that was computed
 	stalled    atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
+	timeStands atomic.Bool                     // ledger time has stood still for so long that service is stopped
 	proved     atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	stopwatch  rules.Stopwatch
 	observer   rules.Observer
@@ -253,6 +254,9 @@ func (r *replica) checkServing(state rules.State) error {
 	}
 	if r.epochAge(state) > rules.ServiceLimit(state.OpenPolicy()) {
 		return fmt.Errorf("the seal of epoch %d is overdue", state.LastSealed()+1)
+	}
+	if r.timeStands.Load() {
+		return errors.New("ledger time stands still, so no deadline can run: check that a majority of the replicas have room, and all reach each other")
 	}
 	if epoch := r.stalled.Load(); epoch > 0 {
 		return fmt.Errorf("the reveals of epoch %d are overdue: see to the vaults", epoch)

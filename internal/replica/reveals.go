@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -50,7 +51,7 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 	defer turn.Unlock()
 	results := make([]error, len(reveals))
 	verifyEach(len(reveals), func(i int) { results[i] = reveals[i].Verify(r.self.Accord()) })
-	for stored := false; ; stored = true {
+	for stored, singly := false, false; ; {
 		var batch evidence.Batch
 		state, named := r.local(), map[wire.Hash][]byte{}
 		for i, reveal := range reveals {
@@ -64,13 +65,21 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 		}
 		slices.SortStableFunc(batch, func(x, y wire.Reveal) int { return cmp.Compare(x.Index, y.Index) })
 		batch = slices.CompactFunc(batch, func(x, y wire.Reveal) bool { return x.Index == y.Index })
+		if first := batch[0].Blob; singly {
+			batch = slices.DeleteFunc(batch, func(reveal wire.Reveal) bool { return reveal.Blob != first })
+		}
 		for _, reveal := range batch {
 			named[reveal.Blob] = blobs[reveal.Blob]
 		}
 		if !stored {
-			if err := r.putOpenings(ctx, epoch, slices.Collect(maps.Values(named))); err != nil {
+			err := r.putOpenings(ctx, epoch, slices.Collect(maps.Values(named)))
+			if errors.Is(err, lanes.ErrFull) && len(named) > 1 { // The tap would offer the same again, and they may never fit together.
+				singly = true
+				continue
+			} else if err != nil {
 				return nil, err
 			}
+			stored = !singly
 		}
 		failpoint.At("admit")
 		if err := r.decide(ctx, state.NextSlot(evidence.Reveals, epoch), batch.Marshal()); err != nil {
@@ -107,6 +116,22 @@ func (r *replica) keepNotes(_ context.Context, state rules.State) error {
 	r.stopwatch.Follow(state)
 	r.stalled.Store(state.StalledEpoch())
 	return nil
+}
+
+// watchTime returns the task that stops service once ledger time has stood still for the policy's Overdue. Records and seals need no
+// ledger time, but every deadline does, and so does every other rule that stops service when the audit is held up.
+//
+// It counts its own rounds, and not the time, so that a replica which wakes from a pause is not stopped before it has heard the others.
+func (r *replica) watchTime() task {
+	var last, stood time.Duration
+	return func(_ context.Context, state rules.State) error {
+		stood += rules.TickEvery
+		if now := r.clock.Now(); now != last {
+			last, stood = now, 0
+		}
+		r.timeStands.Store(stood > max(state.OpenPolicy().Overdue.Duration, ledgertime.Stall))
+		return nil
+	}
 }
 
 // enforceDeadlines returns the task that signs this replica's lapses, and proposes the misses that a majority's lapses make.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
@@ -88,7 +89,10 @@ func (r *replica) holdRecords(ctx context.Context, seal, previous *wire.Seal) er
 	for _, e := range seal.Cut {
 		heads, before = append(heads, e.Head), append(before, rules.HeadIn(previous, e.Head.Lane))
 	}
-	return r.lanes.Hold(ctx, heads, before)
+	if err := r.lanes.Hold(ctx, heads, before); err != nil {
+		return fmt.Errorf("%w: %w", errLacksData, err)
+	}
+	return nil
 }
 
 // reportWait is how long a replica that is asked for a report waits for the seal before that epoch.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,10 +16,15 @@ import (
 // An epoch's openings are usually deleted together, when the epoch is archived. If they do not all fit on the replicas' disks, the
 // epoch never gets that far. So a replica whose disk is full sweeps: it deletes its own copy of two kinds of blob.
 //
-//   - An opening on whose challenges every checker has voted. That never becomes false.
+//   - An opening on whose challenges every checker has voted, or whose challenges have had verdicts for thirdVoteWait. That
+//     never becomes false.
 //   - A blob that no reveal names, which a failed upload or a rival tap has left. But this replica may have endorsed a batch that
 //     names it. So it first dooms the blob, and deletes it only once the slot that was next at that moment is decided. Endorsing a
 //     blob lifts its doom.
+
+// thirdVoteWait is how long a full replica keeps an opening for the third checker. Two make a verdict, so one that is down or slow must
+// not stop the audit and the service.
+const thirdVoteWait = 10 * time.Second
 
 // doomedFor is how long a blob that no reveal names has to get into a batch.
 const doomedFor = 2 * time.Second
@@ -45,15 +51,27 @@ func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []wire.
 	return nil
 }
 
-// sweepVoted is the task that deletes the first kind of blob. It works while this replica is catching up, when it may be copying such blobs.
-func (r *replica) sweepVoted(_ context.Context, state rules.State) error {
-	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && r.lanes.Full() != nil; epoch++ {
-		voted, _ := state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
-		if err := r.freeOpenings(epoch, voted); err != nil {
-			return err
+// sweepVoted returns the task that deletes the first kind of blob. It works while this replica is catching up, when it may be copying such blobs.
+func (r *replica) sweepVoted() task {
+	judgedAt := map[wire.Hash]time.Time{} // when each blob was first seen to lack only third votes
+	return func(_ context.Context, state rules.State) error {
+		before := judgedAt
+		judgedAt = map[wire.Hash]time.Time{}
+		for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && r.lanes.Full() != nil; epoch++ {
+			free, judged, _ := state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+			for _, hash := range judged {
+				judgedAt[hash] = cmp.Or(before[hash], time.Now())
+				if time.Since(judgedAt[hash]) > min(thirdVoteWait, state.Accord.At(epoch).Policy.Grace.Duration) {
+					r.observer.DroppedOpenings(epoch)
+					free = append(free, hash)
+				}
+			}
+			if err := r.freeOpenings(epoch, free); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return nil
 }
 
 // sweepUnnamed is the task that deletes the second kind.
@@ -63,7 +81,7 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 	}
 	doomed, unnamed := map[wire.Hash]bool{}, map[uint64][]wire.Hash{}
 	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn; epoch++ {
-		_, unnamed[epoch] = state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+		_, _, unnamed[epoch] = state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
 		for _, hash := range unnamed[epoch] {
 			doomed[hash] = true
 		}
@@ -86,7 +104,7 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 			}
 		}
 		r.doomed.mu.Lock()
-		_, hashes = r.local().SortOpenings(epoch, hashes)
+		_, _, hashes = r.local().SortOpenings(epoch, hashes)
 		err := r.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return !doomed[hash] }))
 		r.doomed.mu.Unlock()
 		if err != nil {

@@ -29,13 +29,15 @@ func (r *replica) runTasks(ctx context.Context) {
 	repeat("watching lanes", rules.TickEvery, r.watchLanes())            // gaps.go
 	repeat("recording coverage", snapshotEvery, r.recordCoverage())      // coverage.go
 	repeat("keeping notes", rules.TickEvery, r.keepNotes)                // reveals.go
+	repeat("watching ledger time", rules.TickEvery, r.watchTime())       // reveals.go
 	repeat("enforcing deadlines", rules.TickEvery, r.enforceDeadlines()) // reveals.go
 	repeat("archiving", rules.TickEvery, r.archive())                    // archive.go
 	repeat("saving forks", rules.TickEvery, r.saveForks)                 // receipts.go
 	repeat("pursuing complaints", time.Second, r.pursue)                 // receipts.go
 	repeat("measuring", rules.TickEvery, r.measure)                      // facts.go
+	repeat("saving facts on a majority", time.Second, r.trySaving)       // facts.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())          // clean.go
-	repeat("sweeping voted openings", time.Second/2, r.sweepVoted)       // sweep.go
+	repeat("sweeping voted openings", time.Second/2, r.sweepVoted())     // sweep.go
 	repeat("sweeping unnamed blobs", time.Second/2, r.sweepUnnamed)      // sweep.go
 	repeat("watching its health", time.Second/2, r.watchVitals())        // health.go
 	wg.Wait()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"time"
@@ -27,6 +28,12 @@ type cachedVerdicts struct {
 
 // Verdicts needs no quorum, because the tap asks every replica.
 func (s service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
+	// Taps keep asking about old epochs, and nearly all of those need not be read.
+	if archive := s.local().Archive(req.Epoch); archive != nil {
+		if v := archive.Summary.Verdicts(); v.Match == v.Challenges {
+			return &pb.Data{Data: bytes.Repeat([]byte{byte(evidence.Replayed)}, int(v.Match))}, nil
+		}
+	}
 	c := &s.verdicts
 	c.mu.Lock()
 	defer c.mu.Unlock()

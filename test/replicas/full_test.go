@@ -236,3 +236,39 @@ func TestStatusShowsAReplicaThatHasOnlyItsReserveLeft(t *testing.T) {
 		bubble.Eventually(t, "the replica to be well", func() bool { return shows(health.OK) })
 	})
 }
+
+// Two checkers make a verdict, so full replicas must not wait for the third. Nor is it called absent for openings that it could not get.
+func TestAnEpochThatDoesNotFitIsAuditedWithOneCheckerDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=30", "--policy=grace=2s", "--policy=probe=1000h")
+		c.Stop("office-0", "checker-2")
+		var answers []bubble.Answer
+		for i := range 6 {
+			answers = append(answers, c.Post("tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", 1<<20)), 5, false)))
+		}
+		c.leaveFree(reserve*3/8+3<<20, "replica")
+		c.Restart("office-0")
+
+		c.WantClean()
+		c.makeRoom("replica")
+		c.WantSealed(answers...)
+		if !strings.Contains(c.Log("replica-0"), "deleting openings that are no longer needed") {
+			t.Error("the openings fitted, so this showed nothing")
+		}
+		c.wantNoFinding("its openings were deleted", func(f *evidence.Finding) bool { return f.Cause == evidence.CheckerAbsent && f.Epoch == 1 })
+	})
+}
+
+// The runbook has the parties replace the key and the host of a replica that is named so.
+func TestAFullReplicaNamesNoLiar(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 1, smallDisks: true}, "--vaults=3")
+		stop := c.StartLoad(bubble.Load{Rate: 5})
+		c.leaveFree(4<<20, "replica-3")
+		time.Sleep(6 * time.Second)
+		stop()
+		if log := c.Log("replica-3"); strings.Contains(log, "refusing to endorse") || !strings.Contains(log, "cannot check a proposal") {
+			t.Errorf("the full replica says:\n%s", log)
+		}
+	})
+}

@@ -39,14 +39,16 @@ type Relay struct {
 	notes    notes
 
 	mu       sync.Mutex
-	changed  chan struct{}     // closed and replaced whenever the fields below may have changed
-	replies  map[string]reply  // each replica's latest
-	status   quorum.Status     // what a majority has reported; no field ever decreases
-	draws    map[uint64]*draw  // of the epochs after status.Settled, as far as they have been fetched
-	prunable *pb.SettledSeal   // nil until an epoch is settled
-	verdicts map[uint64][]byte // of the latest settled epochs; see verdicts.go
-	hearing  vaultCalls        // since watchVaults last looked
-	heard    vaultCalls        // what it then found
+	changed  chan struct{}       // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply    // each replica's latest
+	status   quorum.Status       // what a majority has reported; no field ever decreases
+	draws    map[uint64]*draw    // of the epochs after status.Settled, as far as they have been fetched
+	prunable *pb.SettledSeal     // nil until an epoch is settled
+	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
+	followed uint64              // the last settled epoch that has been put there
+	recorded time.Time           // when a majority last confirmed an opening that the tap held
+	hearing  vaultCalls          // since watchVaults last looked
+	heard    vaultCalls          // what it then found
 }
 
 // vaultCalls sums up the vaults' calls of Revealed during one second.
@@ -66,7 +68,7 @@ type reply struct {
 func New(self *node.Self) *Relay {
 	r := &Relay{
 		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
-		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64][]byte{},
+		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
 	}
 	r.failure.Store(new(error))
 	r.posted.Store(r.ledger.Preferred.Load())
@@ -88,7 +90,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.post, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.post, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())
@@ -196,7 +198,11 @@ func (r *Relay) learn(replica string, latest reply) {
 		for _, a := range r.replies {
 			sets = append(sets, a.Revealed[epoch])
 		}
+		held := len(d.postings)
 		d.confirm(sets, r.self.Accord().Majority())
+		if len(d.postings) < held {
+			r.recorded = time.Now()
+		}
 	}
 }
 
@@ -258,6 +264,9 @@ func (r *Relay) Err() error { return *r.failure.Load() }
 // adds to a debt, and other time pays that off. The debt is cleared whenever no epoch is waiting for openings. The tap
 // serves while the debt is within the policy's Overdue. So a moment's success now and then does not keep it serving: in
 // the long run, deadlines run for a fixed share of the time that it serves.
+//
+// Openings that are slow to be recorded add nothing to the debt, since the audit is moving, and the replicas stop service if it
+// is too slow (rule 4 of their deadlines). The tap stops only if none of those that it holds is recorded for a whole Overdue.
 func (r *Relay) watch(ctx context.Context) {
 	var debt time.Duration
 	var reason error // for which the debt last grew
@@ -266,9 +275,10 @@ func (r *Relay) watch(ctx context.Context) {
 		limit := r.self.Accord().At(r.self.Epoch()).Policy.Overdue.Duration
 		r.mu.Lock()
 		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= wire.StandbyWithin })
-		_, stuck := r.waiting(stuckAfter)
+		_, stuck := r.waiting(limit)
+		stuck = stuck && time.Since(r.recorded) > limit
 		switch {
-		case !prompt || stuck || r.offered() < r.status.Drawn:
+		case !prompt || r.offered() < r.status.Drawn:
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing
 		case r.majority(func(a reply) bool { return a.Unfetched }):
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), ErrUnfetched
@@ -281,6 +291,8 @@ func (r *Relay) watch(ctx context.Context) {
 		var failure error
 		if debt > limit {
 			failure = reason
+		} else if stuck {
+			failure = errFailing
 		}
 		r.failure.Store(&failure)
 	}

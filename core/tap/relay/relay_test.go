@@ -38,7 +38,8 @@ type rig struct {
 	settled   map[string]uint64
 	unfetched map[string]bool
 	verdicts  map[string][]byte // of epoch 1
-	withheld  uint64            // how many later epochs are drawn, whose draws no replica hands out
+	frozen    uint64
+	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
 }
 
 func (r *rig) Write(p []byte) (int, error) { r.logs.Add(int64(len(p))); return len(p), nil }
@@ -54,7 +55,7 @@ func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply,
 	defer f.mu.Unlock()
 	f.calls++
 	_ = wire.Unmarshal(req.Data, &f.standby)
-	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name]}
+	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name], Frozen: f.frozen}
 	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
 }
 
@@ -71,8 +72,13 @@ func (f fakeReplica) Verdicts(context.Context, *pb.Epoch) (*pb.Data, error) {
 	return &pb.Data{Data: f.verdicts[f.name]}, nil
 }
 
-func newRig(t *testing.T) *rig {
-	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Overdue.Duration = time.Second })
+func newRig(t *testing.T, edits ...func(*wire.Policy)) *rig {
+	c := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy.Overdue.Duration = time.Second
+		for _, edit := range edits {
+			edit(&terms.Policy)
+		}
+	})
 	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]wire.ChallengeSet{}, settled: map[string]uint64{}}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -312,6 +318,54 @@ func TestVerdictsAreBelievedOnlyFromAMajority(t *testing.T) {
 			if err != nil || len(got) != 1 || len(got[1]) != 1 || byte(got[1][0]) != step.want {
 				t.Errorf("when one replica says %d and the others %d, a vault hears %v, %v", step.first, step.others, got, err)
 			}
+		}
+	})
+}
+
+// A vault keeps a user's text until it hears of the match. The verdict may come late, or the vault may have been away.
+func TestAVaultHearsOfAVerdictHoweverOldItsEpoch(t *testing.T) {
+	for name, frozen := range map[string]uint64{"the checkers were away": 0, "the vault was": 2 * verdictsKept} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				epoch, within := uint64(1), 5*time.Second
+				if frozen > 0 {
+					epoch, within = verdictsKept-10, 15*time.Second
+				}
+				r.after(func() {
+					r.verdicts, r.frozen = map[string][]byte{}, frozen
+					for _, name := range r.relay.self.Accord().Names(wire.Replica) {
+						r.settled[name], r.verdicts[name] = 2*verdictsKept, []byte{1}
+					}
+				})
+				time.Sleep(within)
+				if got, err := r.vault.Verdicts(t.Context(), epoch); len(got[epoch]) != 1 {
+					t.Errorf("the vault hears %v, %v", got, err)
+				}
+			})
+		})
+	}
+}
+
+// On slow disks each opening waits for seconds, and another is always waiting.
+func TestATapServesWhileItsOpeningsAreRecordedSlowly(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t, func(p *wire.Policy) { p.Overdue.Duration = 5 * time.Second })
+		r.relay.update(func() {
+			for index := range uint32(len(r.draw.Samples)) {
+				r.draw.postings = append(r.draw.postings, &posting{blob: []byte{1}, indexes: []uint32{index}, taken: time.Now()})
+			}
+		})
+		var revealed wire.ChallengeSet
+		for index := range uint32(len(r.draw.Samples)) {
+			time.Sleep(3 * time.Second)
+			if err := r.relay.Err(); err != nil {
+				t.Fatalf("after %d openings: %v", index, err)
+			}
+			revealed.Add(index)
+			r.after(func() {
+				r.revealed["replica-0"], r.revealed["replica-1"] = slices.Clone(revealed), slices.Clone(revealed)
+			})
 		}
 	})
 }

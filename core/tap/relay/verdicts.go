@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,13 +14,26 @@ import (
 // for each challenge, which is 0 until it has one. As with all else, the tap asks on its own schedule.
 
 const (
-	verdictsKept  = 256 // for how many settled epochs
+	// The tap keeps the verdicts of the latest verdictsKept settled epochs. It keeps an older epoch until verdictsLinger after it has
+	// learned them all, since vaults ask every second.
+	verdictsKept   = 256
+	verdictsLinger = time.Minute
+
 	verdictsEvery = 250 * time.Millisecond
+	// recallEvery is how often the tap fetches the verdicts of one more old epoch.
+	recallEvery = time.Second
 )
 
+// verdicts are what a majority has said of one epoch. The zero value means that it has said nothing yet.
+type verdicts struct {
+	reasons []byte
+	fetched time.Time
+}
+
+func (v verdicts) complete() bool { return !v.fetched.IsZero() && !slices.Contains(v.reasons, 0) }
+
 // followVerdicts asks about one epoch at a time, among those that may still gain a verdict. Every other turn goes to
-// the latest of them, and the rest go round the others. A turn lasts for as long as it completes epochs, so that those of
-// a backlog are not forgotten before they are asked about: the vaults would keep their samples.
+// the latest of them, and the rest go round the others. A turn lasts for as long as it completes epochs, so that a backlog is soon done.
 func (r *Relay) followVerdicts(ctx context.Context) {
 	for turn := 0; sleep.For(ctx, verdictsEvery); turn++ {
 		for open := r.unjudged(); len(open) > 0; open = r.unjudged() {
@@ -32,17 +44,40 @@ func (r *Relay) followVerdicts(ctx context.Context) {
 	}
 }
 
-// unjudged returns the epochs that may still gain a verdict, the latest first. It forgets those that are too old.
+// recallVerdicts goes slowly round all the older epochs, the latest first. A vault that was away for long may still keep
+// samples of any of them, and the tap must not ask on its behalf.
+func (r *Relay) recallVerdicts(ctx context.Context) {
+	for epoch := uint64(0); sleep.For(ctx, recallEvery); {
+		if epoch == 0 {
+			r.mu.Lock()
+			epoch = r.status.Settled - min(r.status.Settled, verdictsKept)
+			r.mu.Unlock()
+		}
+		if epoch > 0 {
+			r.fetchVerdicts(ctx, epoch)
+			epoch--
+		}
+	}
+}
+
+// unjudged returns the epochs that may still gain a verdict, the latest first. It forgets the old ones that cannot.
 func (r *Relay) unjudged() (open []uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	forgotten := r.status.Settled - min(r.status.Settled, verdictsKept)
-	maps.DeleteFunc(r.verdicts, func(epoch uint64, _ []byte) bool { return epoch <= forgotten })
-	for epoch := r.status.Settled; epoch > forgotten; epoch-- {
-		if known, ok := r.verdicts[epoch]; !ok || slices.Contains(known, 0) {
+	s := r.status
+	// Only a frozen epoch is sure to have all its verdicts.
+	for epoch := max(r.followed, s.Frozen-min(s.Frozen, verdictsKept)) + 1; epoch <= s.Settled; epoch++ {
+		r.verdicts[epoch], r.followed = r.verdicts[epoch], epoch
+	}
+	for epoch, v := range r.verdicts {
+		if !v.complete() {
 			open = append(open, epoch)
+		} else if epoch+verdictsKept <= s.Settled && time.Since(v.fetched) > verdictsLinger {
+			delete(r.verdicts, epoch)
 		}
 	}
+	slices.Sort(open)
+	slices.Reverse(open)
 	return open
 }
 
@@ -64,7 +99,7 @@ func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) bool {
 		if answer := <-answers; answer != nil {
 			given[string(answer.Data)]++
 			if given[string(answer.Data)] == r.self.Accord().Majority() {
-				r.update(func() { r.verdicts[epoch] = answer.Data })
+				r.update(func() { r.verdicts[epoch] = verdicts{answer.Data, time.Now()} })
 				return !slices.Contains(answer.Data, 0)
 			}
 		}
@@ -77,8 +112,8 @@ func (s service) Judged(_ context.Context, req *pb.JudgedRequest) (*pb.JudgedRep
 	defer s.mu.Unlock()
 	reply := &pb.JudgedReply{Verdicts: map[uint64][]byte{}}
 	for _, epoch := range req.Epochs {
-		if known, ok := s.verdicts[epoch]; ok {
-			reply.Verdicts[epoch] = known
+		if known := s.verdicts[epoch]; !known.fetched.IsZero() {
+			reply.Verdicts[epoch] = known.reasons
 		}
 	}
 	return reply, nil

@@ -197,7 +197,8 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 
 // overdue reports whether all of an epoch's votes should have been cast by now.
 func (q *query) overdue(e *evidence.Summary) bool {
-	return q.snapshot.Read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
+	p := q.accord.At(e.Epoch).Policy
+	return q.snapshot.Read.Sub(e.Time) > evidence.RevealWindow(p, int(e.Verdicts().Challenges))+p.Overdue.Duration
 }
 
 // names returns the names of the elements that pick selects.

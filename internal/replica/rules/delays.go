@@ -22,10 +22,12 @@ type observedEpoch struct {
 	stage  stage
 	waited time.Duration // in this stage, since anything last excused the wait
 	away   time.Duration // the part of that in which the office, or for openings every tap, was away
-	vaults time.Duration // the part in which the vaults could have handed in an opening
+	own    time.Duration // the part in which the vaults could have had an opening saved, or the checkers a vote
 	quiet  time.Duration // the time since the last opening of this epoch or an earlier one
 
 	count *VoteCount // at the last look before the epoch was archived
+
+	droppedOpenings bool // see [Observer.DroppedOpenings]
 }
 
 // A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
@@ -80,8 +82,11 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 		return seen
 	case next != nil:
 		// A seal may also have been cut on time, and been slow to be published. The next epoch's length then includes that
-		// delay (see [State.servedAfterCut]).
-		return min(seen, e.seal.Length+next.seal.Length)
+		// delay (see [State.servedAfterCut]), as what it has beyond its usual length. That too stops rising at the limit.
+		delay := next.seal.Length - s.policy(epoch+1).Epoch.Duration
+		if delay > 0 && e.seal.Length+delay >= ServiceLimit(s.policy(epoch))-SealSlack {
+			return min(seen, e.seal.Length+next.seal.Length)
+		}
 	}
 	return 0
 }
@@ -89,6 +94,7 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 // followEpochs adds the last step to each epoch's wait, and then notes what has become of the epoch since.
 func (o *Observer) followEpochs(s State) {
 	archived, openingCame := s.LastArchived(), false // for this epoch or an earlier one
+	step, saving := o.copied.step(o), o.spread.step(o)
 	for _, epoch := range slices.Sorted(maps.Keys(o.epochs)) {
 		e := o.epochs[epoch]
 		if epoch > archived {
@@ -107,7 +113,11 @@ func (o *Observer) followEpochs(s State) {
 		if epoch <= archived {
 			reached = frozen
 		}
-		e.waited += min(o.step, o.now-e.publishedAt)
+		e.waited = max(0, e.waited+min(step, o.now-e.publishedAt))
+		if saving < 0 || e.stage > awaitingReveals || e.stage == awaitingReveals && o.Stopwatch.TakingOpenings(epoch, o.realTime) {
+			e.own += saving
+		}
+		e.own = max(0, min(e.own, e.waited))
 		if at := s.noRoomAt(epoch); e.stage <= awaitingReveals && (at != e.noRoomAt || s.NoRoomFor(epoch)) {
 			e.noRoomAt = at
 			e.restart()
@@ -118,7 +128,7 @@ func (o *Observer) followEpochs(s State) {
 		case awaitingReveals:
 			opened := e.count.Reveals-e.count.Misses > before.Reveals-before.Misses
 			openingCame = openingCame || opened
-			e.quiet += o.step
+			e.quiet = max(0, e.quiet+step)
 			if openingCame {
 				e.quiet = 0
 			}
@@ -137,7 +147,7 @@ func (o *Observer) followEpochs(s State) {
 	}
 }
 
-func (e *observedEpoch) restart() { e.waited, e.away, e.vaults, e.quiet = 0, 0, 0, 0 }
+func (e *observedEpoch) restart() { e.waited, e.away, e.own, e.quiet = 0, 0, 0, 0 }
 
 // stage returns what a drawn epoch with this count is waiting for.
 func (c *VoteCount) stage() stage {
@@ -176,11 +186,8 @@ func (o *Observer) timeDraw(s State, epoch uint64, e *observedEpoch, over bool) 
 //
 // Silence alone is not reported, since it ends in misses.
 func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited uint32, opened, over bool) {
-	if o.Stopwatch.TakingOpenings(epoch, o.realTime) {
-		e.vaults += o.step
-	}
 	e.away = min(e.waited, e.away+o.awayFor(s.Accord.NamesSince(wire.Tap, o.published)))
-	e.vaults = min(e.vaults, e.waited-e.away)
+	e.own = min(e.own, e.waited-e.away)
 
 	policy := s.policy(epoch)
 	window := evidence.RevealWindow(policy, int(e.count.Challenges))
@@ -195,9 +202,9 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 		limit = min(limit, inFlight*policy.Epoch.Duration)
 	}
 	switch {
-	case e.vaults > limit:
-		o.measure(s, inEpoch(evidence.RevealsOverdue, "vaults", epoch, e.vaults, awaited), over)
-	case e.vaults+e.away > limit:
+	case e.own > limit:
+		o.measure(s, inEpoch(evidence.RevealsOverdue, "vaults", epoch, e.own, awaited), over)
+	case e.own+e.away > limit:
 		o.measure(s, inEpoch(evidence.RevealsOverdue, "taps", epoch, e.away, awaited), over)
 	case e.waited > limit+awayAfter: // Taps need a moment to fetch a draw.
 		o.measure(s, inEpoch(evidence.RevealsOverdue, evidence.Inspection, epoch, e.waited, awaited), over)
@@ -207,19 +214,22 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 // timeVerdicts measures an epoch that still lacked verdicts when the policy's Overdue had passed since its deadline. That
 // deadline is a window after the last opening, or the moment of the misses.
 func (o *Observer) timeVerdicts(s State, epoch uint64, e *observedEpoch, pending uint32, over bool) {
-	late := e.waited
+	var window time.Duration
 	if e.count.Misses == 0 {
-		late -= evidence.RevealWindow(s.policy(epoch), int(e.count.Challenges))
+		window = evidence.RevealWindow(s.policy(epoch), int(e.count.Challenges))
 	}
-	if late > s.policy(epoch).Overdue.Duration {
-		o.measure(s, inEpoch(evidence.VerdictOverdue, "checkers", epoch, late, pending), over)
+	switch limit := window + s.policy(epoch).Overdue.Duration; {
+	case e.own > limit:
+		o.measure(s, inEpoch(evidence.VerdictOverdue, "checkers", epoch, e.own-window, pending), over)
+	case e.waited > limit:
+		o.measure(s, inEpoch(evidence.VerdictOverdue, evidence.Inspection, epoch, e.waited-window, pending), over)
 	}
 }
 
 // measureAbsences measures each checker whose votes were missing when an epoch was archived, provided that it had the policy's
 // Grace. The count may be from before the last votes, so the archive's summary can lower it.
 func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
-	if grace := s.policy(epoch).Grace.Duration; e.waited < grace-min(clockCredit, grace/2) {
+	if grace := s.policy(epoch).Grace.Duration; e.own < grace-min(clockCredit, grace/2) || e.droppedOpenings {
 		return
 	}
 	summary := s.Archive(epoch).Summary
@@ -228,7 +238,7 @@ func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
 			p.Votes = max(p.Votes, summary.Participation[i].Votes)
 		}
 		if p.Votes < e.count.Challenges {
-			o.measure(s, inEpoch(evidence.CheckerAbsent, p.Checker, epoch, e.waited, e.count.Challenges-p.Votes), final)
+			o.measure(s, inEpoch(evidence.CheckerAbsent, p.Checker, epoch, e.own, e.count.Challenges-p.Votes), final)
 		}
 	}
 }

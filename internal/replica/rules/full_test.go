@@ -67,7 +67,7 @@ func TestASweepDeletesNoOpeningThatAVoteStillNeeds(t *testing.T) {
 	shared, orphan := wire.Hash(sha256.Sum256([]byte("shared"))), wire.Hash{1}
 	expect := func(voted ...wire.Hash) {
 		t.Helper()
-		if got, unnamed := w.State().SortOpenings(epoch, []wire.Hash{shared, orphan}); !slices.Equal(got, voted) || !slices.Equal(unnamed, []wire.Hash{orphan}) {
+		if got, _, unnamed := w.State().SortOpenings(epoch, []wire.Hash{shared, orphan}); !slices.Equal(got, voted) || !slices.Equal(unnamed, []wire.Hash{orphan}) {
 			t.Fatalf("%v have every vote, and %v are unnamed", got, unnamed)
 		}
 	}
@@ -79,8 +79,13 @@ func TestASweepDeletesNoOpeningThatAVoteStillNeeds(t *testing.T) {
 	must(t, w.Reveal(epoch, 0, "shared"))
 	must(t, w.Reveal(epoch, 1, "shared"))
 	vote(0, 0, 1, 2)
-	vote(1, 0, 1)
-	expect()
+	for _, checker := range []int{0, 1} {
+		vote(1, checker)
+		expect()
+		if _, judged, _ := w.State().SortOpenings(epoch, []wire.Hash{shared}); len(judged) != checker {
+			t.Fatalf("after %d votes, %v are said to have verdicts", checker+1, judged)
+		}
+	}
 	vote(1, 2)
 	expect(shared)
 }

@@ -24,6 +24,9 @@ const (
 	clockCredit = time.Second
 	// awayAfter is how long a tap or the office must go without calling to count as away.
 	awayAfter = time.Second
+	// unconfirmedFor is how long a replica may go without copying from a majority, or saving on one, before it no longer
+	// times the waits that depend on that. It tries every second, and each try may take three.
+	unconfirmedFor = 4 * time.Second
 	// observedFor is how long an observer remembers a gap or an epoch that is over.
 	observedFor = 2 * time.Minute
 )
@@ -45,6 +48,8 @@ type Observer struct {
 	realTime   time.Duration // at the last look
 	beganReal  time.Duration // the real time of the first look, or of the last one before the first epoch began
 
+	copied, spread contact // see [Observer.Copied] and [Observer.Spread]
+
 	listenedAt time.Duration // when a majority last said how long the lanes had been silent
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
 	dated      uint64        // the revision of the saved evidence up to which exhibits have been looked at
@@ -54,6 +59,52 @@ type Observer struct {
 	counts     VoteCountCache
 
 	taken []*evidence.Measurement // during this look
+}
+
+// A contact is the last time that this replica did something with a majority.
+type contact struct {
+	real, at time.Duration // in real time, and by the observer's clock
+	lost     bool          // at the last look, that was longer ago than unconfirmedFor
+}
+
+// step returns by how much the waits that depend on the contact grow at this look. When the contact turns out to be lost, that
+// is negative, and takes back what was counted since it was last made.
+func (c *contact) step(o *Observer) time.Duration {
+	wasLost := c.lost
+	c.lost = o.realTime-c.real > unconfirmedFor
+	switch {
+	case !c.lost:
+		return o.step
+	case wasLost:
+		return 0
+	}
+	return min(0, c.at-(o.now-o.step))
+}
+
+// Copied notes that this replica has just copied a majority's facts. One that cannot do so still hears ledger time, but does not
+// see an epoch move on. So it times no epoch's stages meanwhile.
+func (o *Observer) Copied(realTime time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.copied.real, o.copied.at = realTime, o.now
+}
+
+// Spread notes that a majority has saved all of this replica's facts. While that fails, openings and votes cannot be saved
+// either, so waiting for them is charged to no party.
+func (o *Observer) Spread(realTime time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.spread.real, o.spread.at = realTime, o.now
+}
+
+// DroppedOpenings notes that this replica has deleted some of an epoch's openings before every checker had voted on them. No
+// checker is then called absent from that epoch.
+func (o *Observer) DroppedOpenings(epoch uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if e := o.epochs[epoch]; e != nil {
+		e.droppedOpenings = true
+	}
 }
 
 // A caller is a tap or the office.

@@ -181,20 +181,25 @@ func (s State) Unvoted(checker string, after uint64) (page [][]byte, cursor uint
 }
 
 // SortOpenings sorts some of an epoch's blobs, for a replica that must make room. It returns those on whose challenges every checker
-// has voted, and those that no reveal names.
-func (s State) SortOpenings(epoch uint64, held []wire.Hash) (voted, unnamed []wire.Hash) {
-	needed := map[wire.Hash]bool{}
+// has voted, the others whose challenges all have verdicts, and those that no reveal names.
+func (s State) SortOpenings(epoch uint64, held []wire.Hash) (voted, judged, unnamed []wire.Hash) {
+	type lack struct{ vote, verdict bool }
+	lacks := map[wire.Hash]lack{}
 	for _, ch := range s.Challenges(epoch) {
 		if ch.Reveal != nil {
-			needed[ch.Reveal.Blob] = needed[ch.Reveal.Blob] || len(ch.Votes) < wire.Checkers
+			l := lacks[ch.Reveal.Blob]
+			lacks[ch.Reveal.Blob] = lack{l.vote || len(ch.Votes) < wire.Checkers, l.verdict || ch.Verdict() == evidence.Undecided}
 		}
 	}
 	for _, hash := range held {
-		if needs, named := needed[hash]; !named {
+		switch l, named := lacks[hash]; {
+		case !named:
 			unnamed = append(unnamed, hash)
-		} else if !needs {
+		case !l.vote:
 			voted = append(voted, hash)
+		case !l.verdict:
+			judged = append(judged, hash)
 		}
 	}
-	return voted, unnamed
+	return voted, judged, unnamed
 }

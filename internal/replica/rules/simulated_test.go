@@ -337,6 +337,8 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 }
 
 func (s *schedule) watchLanes(r *simReplica, state rules.State) {
+	r.observer.Copied(s.now)
+	r.observer.Spread(s.now)
 	for _, m := range r.observer.Follow(state, s.now) {
 		s.log("%s", m.Key())
 		if m.Verify(s.Accord) != nil || (&evidence.Finding{Cause: m.Cause}).Kind() == "concealment" {

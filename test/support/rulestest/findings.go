@@ -18,6 +18,8 @@ type Observers struct {
 	Calling    map[string]bool // the nodes that call the replicas, besides each tap whose latest lane is alive
 	NoStandby  bool            // those taps do not call either
 	Unrecorded bool            // the taps call, but the replicas record none of their openings
+	Lagging    bool            // the observers' replicas cannot copy from a majority
+	Unsaved    bool            // they cannot save on one
 }
 
 // TakingOpenings stands in for a stopwatch.
@@ -65,6 +67,12 @@ func (w *World) Observe() {
 			if w.Calling[n.Name] || lane != nil && !lane.Dead && !w.NoStandby {
 				o.Called(n.Name, state.Now()+w.Stalled)
 			}
+		}
+		if !w.Lagging {
+			o.Copied(state.Now() + w.Stalled)
+		}
+		if !w.Lagging && !w.Unsaved {
+			o.Spread(state.Now() + w.Stalled)
 		}
 		for _, m := range o.Follow(state, state.Now()+w.Stalled) {
 			w.Save(m, "")

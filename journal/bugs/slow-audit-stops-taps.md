@@ -1,0 +1,13 @@
+# Taps refused everything while the audit was slow but moving
+
+**Found by** an independent test of the known limits.
+
+**How it showed.** With 300 ms for each of the replicas' syncs, every request got 503 after about a minute, although reveals kept being recorded.
+
+**Cause.** A tap ran up a debt whenever any opening had waited for 1.5 s, and only an empty backlog cleared it. On slow disks some opening has always waited that long.
+
+**Fix.** Waiting openings add nothing to the debt. A tap stops for them only if none is recorded for a whole `overdue`. The replicas still stop service when an epoch's openings come later than its deadline and `overdue` together, so an audit that is truly overloaded slows the service to its own pace.
+
+**Cost.** None.
+
+**Test.** `TestATapServesWhileItsOpeningsAreRecordedSlowly`.

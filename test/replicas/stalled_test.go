@@ -1,0 +1,48 @@
+package replicas
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// The taps reach three replicas, and the one in the middle goes on sealing. But the outer two never hear a majority's ticks.
+func TestServiceStopsWhileLedgerTimeStandsStill(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=1h", "--policy=overdue=3s")
+		hello := bubble.Request("Hello", 5, false)
+		c.Kill("replica-0")
+		c.Partition([]string{"replica-1"}, []string{"replica-2"})
+		time.Sleep(6 * time.Second)
+		if c.Post("tap-0", hello).Whole() {
+			t.Error("the link serves, though no deadline can run")
+		}
+		c.Heal()
+		c.WaitAnswer("tap-0", hello)
+	})
+}
+
+// Two replicas of six cannot dial the others, and the office cannot reach them. The other four draw every epoch at once.
+func TestTwoLaggingReplicasDoNotCallTheOfficeLate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--replicas=6", "--vaults=3", "--epoch=2s", "--samples=2", "--policy=overdue=7s", "--policy=probe=1000h")
+		two := []string{"replica-0", "replica-1"}
+		c.Pause("office")
+		time.Sleep(3500 * time.Millisecond)
+		for _, name := range c.Names("replica") {
+			c.CutPort(c.Node(name).Addr, two...)
+		}
+		c.Partition(two, []string{"office"})
+		c.Resume("office")
+		time.Sleep(9 * time.Second)
+		c.Heal()
+		time.Sleep(3 * time.Second)
+		for _, f := range c.Findings() {
+			if f.Cause == evidence.DrawOverdue {
+				t.Errorf("%s: %s", f.Subject, f.Detail())
+			}
+		}
+	})
+}
