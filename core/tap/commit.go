@@ -114,7 +114,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			}
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
-		x.size, x.last = x.size+p.Size(), f.Number
+		x.size, x.last, x.retainedAs = x.size+p.Size(), f.Number, c.renewed
 		if p.Finish != wire.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
 			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == wire.Worked
@@ -269,7 +269,7 @@ func (s *session) append(records []wire.Record) (first, end uint64) {
 	s.counters.Delivered = s.delivered.Load() / wire.DeliveredUnit * wire.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {
-		s.counters.Oldest = e.Value.(*exchange).number
+		s.counters.Oldest = max(e.Value.(*exchange).number, s.renewal.oldest)
 	}
 	s.appended = true
 	first = s.writer.Append(records, s.counters)

@@ -57,6 +57,9 @@ type conn struct {
 	seeds  []*exchange          // those of the open exchanges that are idle work
 	batch  link.RequestBatch    // what send has yet to send
 	queued int                  // bytes in batch
+	// The exchanges below a number are renewed (renew.go). These are that number for the renewal that send has yet to ask for, the
+	// one that the gateway has yet to finish, and the last that it has finished. Each is 0 if there is none.
+	renew, renewing, renewed uint64
 
 	// Owned by receive.
 	limiter *rate.Limiter // of frames
@@ -112,8 +115,8 @@ func (c *conn) wake() {
 // send tells the gateway which connection this is, and then sends it batches of requests until ctx ends.
 func (c *conn) send(ctx context.Context) error {
 	id := link.ConnID{Lane: c.session.id, Conn: c.number}
-	for data := canon.Encode(id.Code); ; {
-		if c.stream.SendMsg(&linkpb.Message{Data: data}) != nil {
+	for data, renew := canon.Encode(id.Code), uint64(0); ; {
+		if c.stream.SendMsg(&linkpb.Message{Data: data, Renew: renew}) != nil {
 			return errGone
 		}
 		sleep.Precisely(batchInterval)
@@ -125,10 +128,13 @@ func (c *conn) send(ctx context.Context) error {
 		c.session.mu.Lock()
 		batch := c.batch
 		c.batch, c.queued = link.RequestBatch{}, 0
+		renew, c.renew = c.renew, 0
 		c.session.mu.Unlock()
 		data = canon.Append(nonblock.Emptied(data), batch.Code)
 	}
 }
+
+var errDisplaced = errors.New("a frame was stored in vaults that amendments have since displaced")
 
 // receive passes each frame to commit and queues the result for release, until the connection fails or
 // a frame breaks the protocol. A message without data is the gateway's heartbeat. The connection gets
@@ -153,6 +159,12 @@ func (c *conn) receive(ctx context.Context) error {
 			c.session.add(c)
 		}
 		if len(msg.Data) == 0 {
+			if msg.Renew > 0 {
+				if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {
+					return errDisplaced
+				}
+				c.noteRenewed(msg.Renew)
+			}
 			continue
 		}
 		if msg.Behind {
@@ -162,7 +174,7 @@ func (c *conn) receive(ctx context.Context) error {
 			return errGone
 		}
 		if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {
-			return errors.New("a frame was stored in vaults that amendments have since displaced")
+			return errDisplaced
 		}
 		m, err := c.commit(ctx, msg.Data)
 		if err != nil {

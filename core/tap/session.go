@@ -62,6 +62,7 @@ type session struct {
 	lastConn  uint32            // the number of the newest connection
 	closed    []link.ClosedConn // recently closed connections; see announce
 	appended  bool              // whether any record was appended since the last heartbeat
+	renewal   renewal
 
 	ticker *ticker // nil unless the accord sets a release schedule
 }
@@ -84,8 +85,9 @@ type exchange struct {
 	earns    *wire.Profile // what its tokens are worth; nil if the answer could come from a cache
 
 	// Guarded by session.mu.
-	inOpen    *list.Element     // its element of session.open; nil once it has its record
-	cancelled wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+	inOpen     *list.Element     // its element of session.open; nil once it has its record
+	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
+	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the goroutine that runs conn.receive.
 	validator   link.Validator
@@ -274,6 +276,7 @@ func (s *session) maintain(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		s.countTurnedAway()
+		s.renew()
 		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
 		// the writer keeps resending what it has, so more heartbeats would only pile up.
 		if first || err == nil && !s.appended {

@@ -277,7 +277,7 @@ func ParseRecord(data []byte) (r Record, err error) {
 // Counters are what a tap has counted on a lane so far. Each [Head] carries them.
 type Counters struct {
 	Totals               // those of the last record
-	Oldest        uint64 // an exchange's number; every exchange below it has ended and has its record
+	Oldest        uint64 // an exchange's number; every exchange below it has its record, or has been retained afresh under this number or a higher one
 	Admitted      uint64 // requests and seeds passed to the operator
 	AdmittedBytes uint64 // the sum of those requests' padded sizes
 

@@ -319,7 +319,9 @@ type Ack struct {
 	// The vault confirms nothing for now, since its disk may be a stand-in for one that comes back.
 	Withholding bool `protobuf:"varint,5,opt,name=withholding,proto3" json:"withholding,omitempty"`
 	// Each an encoded shard.Stream of which confirmed blocks are lost. It is set only when the list has changed.
-	Lost          [][]byte `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost [][]byte `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The vault has used up so much of that space that those exchanges must end.
+	OutOfSpace    bool `protobuf:"varint,10,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *Ack) GetLost() [][]byte {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Ack) GetOutOfSpace() bool {
+	if x != nil {
+		return x.OutOfSpace
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -1062,7 +1071,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"\xa5\x01\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"\xc7\x01\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
@@ -1071,7 +1080,10 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
 	"other_keys\x18\x04 \x03(\x06R\totherKeys\x12 \n" +
 	"\vwithholding\x18\x05 \x01(\bR\vwithholding\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\fR\x04lost\"=\n" +
+	"\x04lost\x18\x06 \x03(\fR\x04lost\x12 \n" +
+	"\fout_of_space\x18\n" +
+	" \x01(\bR\n" +
+	"outOfSpace\"=\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"K\n" +

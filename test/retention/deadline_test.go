@@ -1,13 +1,20 @@
 package retention
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	vaultrole "github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -26,8 +33,8 @@ func startWithAnswers(t *testing.T, flags ...string) (*bubble.Cluster, []bubble.
 	return c, answers
 }
 
-func failReads(c *bubble.Cluster, err error, vaults ...string) {
-	for _, name := range c.Names(vaults...) {
+func failReads(c *bubble.Cluster, err error, who ...string) {
+	for _, name := range c.Names(who...) {
 		c.Disk(name).FailReads("shards/", err)
 	}
 }
@@ -160,5 +167,37 @@ func TestABacklogOfDrawsDrainsAfterAnOutageOfTheVaults(t *testing.T) {
 			t.Errorf("the backlog has not drained: %+v", c.Progress())
 		}
 		c.WantClean()
+	})
+}
+
+// A real cheat would not give its samples up. It keeps its vaults in touch, and they never finish an opening.
+func TestAnOperatorThatNeitherOpensNorGivesUpIsStoppedAndNotCompliant(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := startWithAnswers(t, "--vaults=3")
+		stall := func(ctx context.Context, _ vaultrole.Challenge, _ *link.Opening) *link.Opening {
+			<-ctx.Done()
+			return nil
+		}
+		for _, name := range c.Names("vault") {
+			c.Wrap(name, func(daemon.Role) daemon.Role {
+				return func(ctx context.Context, self *node.Self) error {
+					return vaultrole.Run(ctx, self, vaultrole.Options{Reveal: stall})
+				}
+			})
+		}
+		c.Restart("vault", "office")
+		time.Sleep(deadline + 3*time.Second + 2*time.Second) // The policy's overdue is 3 s.
+		for range 5 {
+			if c.Post("tap-0", greeting).Whole() {
+				t.Fatal("the link serves")
+			}
+			if s := c.Standing(); s.Overall == standing.Compliant {
+				t.Fatalf("the standing is %+v", s)
+			}
+			time.Sleep(deadline)
+		}
+		if !slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.RevealsOverdue && f.Subject == "vaults" }) {
+			t.Errorf("the vaults are not called late: %v", c.Findings())
+		}
 	})
 }

@@ -22,15 +22,18 @@ const (
 )
 
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`              // the canonical encoding of one of those types
-	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`     // from the gateway: new exchanges should go elsewhere for now
-	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`     // from the gateway: how many exchanges this connection may have open; only the first message counts
-	Behind        bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`         // from the gateway: this frame has a piece that is too late for the release schedule's pace
-	Lacks         []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`            // from the gateway: the digests of the profiles for which it has no engine now, one after another
-	Amendments    uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"` // from the gateway: how many it had when it passed this frame to the vaults
-	Stored        []byte                 `protobuf:"bytes,7,opt,name=stored,proto3" json:"stored,omitempty"`          // from the gateway, with a frame: a note for the vaults on what they have confirmed, which the tap does not read
-	Checkpoint    bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // from the gateway: the note before this one is worth keeping too
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Data       []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`              // the canonical encoding of one of those types
+	Refusing   bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`     // from the gateway: new exchanges should go elsewhere for now
+	Capacity   uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`     // from the gateway: how many exchanges this connection may have open; only the first message counts
+	Behind     bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`         // from the gateway: this frame has a piece that is too late for the release schedule's pace
+	Lacks      []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`            // from the gateway: the digests of the profiles for which it has no engine now, one after another
+	Amendments uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"` // from the gateway: how many it had when it passed this frame to the vaults
+	Stored     []byte                 `protobuf:"bytes,7,opt,name=stored,proto3" json:"stored,omitempty"`          // from the gateway, with a frame: a note for the vaults on what they have confirmed, which the tap does not read
+	Checkpoint bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // from the gateway: the note before this one is worth keeping too
+	// From the tap: retain afresh every open exchange with a lower number, so that the vaults can prune what is older.
+	// From the gateway, in a message without data: that is done, and no later frame rests on anything older.
+	Renew         uint64 `protobuf:"varint,10,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,11 +124,18 @@ func (x *Message) GetCheckpoint() bool {
 	return false
 }
 
+func (x *Message) GetRenew() uint64 {
+	if x != nil {
+		return x.Renew
+	}
+	return 0
+}
+
 var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xdb\x01\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xf1\x01\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
@@ -138,7 +148,9 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\x06stored\x18\a \x01(\fR\x06stored\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\b \x01(\bR\n" +
-	"checkpoint2C\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05renew\x18\n" +
+	" \x01(\x04R\x05renew2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -36,6 +37,9 @@ const (
 
 	// maxPieces likewise limits a frame's pieces. The opening of a sample by byte has a Merkle leaf for each of them.
 	maxPieces = 2048
+
+	// renewalRetry is the time between the steps of a renewal (see [retention.Writer.Renew]).
+	renewalRetry = 250 * time.Millisecond
 )
 
 // A conn is one connection from a tap. Three goroutines form its pipeline:
@@ -51,6 +55,7 @@ type conn struct {
 	flushTimer *time.Timer       // makes a small frame due after smallFrameDelay
 	frames     chan pendingFrame // from flushFrames to send
 	slots      chan struct{}     // a semaphore for maxRetaining; flushFrames acquires it and send releases it
+	renew      atomic.Uint64     // the renewal that the tap has asked for and flushFrames has yet to finish, or 0
 
 	// mu guards the fields below, and the fields of every exchange.
 	mu     sync.Mutex
@@ -64,10 +69,11 @@ type conn struct {
 
 // An exchange is the gateway's state for one exchange that has not had its last piece.
 type exchange struct {
-	pieceIndex int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
-	cancel     func() // nil until the engine has started the exchange
-	cancelled  bool
-	isSeed     bool // nobody is waiting for its answer
+	pieceIndex   int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
+	cancel       func() // nil until the engine has started the exchange
+	cancelled    bool
+	begun, ended bool // it has had its first piece, and its last
+	isSeed       bool // nobody is waiting for its answer
 
 	// These are for a stream that a release schedule holds to its pace.
 	perMetadata time.Duration // how long each byte of its metadata may take; 0 for any other exchange
@@ -90,6 +96,7 @@ type pendingFrame struct {
 	confirmed *retention.Confirmation
 	terms     uint64 // how many amendments the gateway had before it chose the vaults
 	endsRound bool   // it is the last frame of its flush, and so releases the slot
+	renewed   uint64 // if it is not 0, there is no data, and confirmed is that of this renewal
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -132,6 +139,10 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		for _, e := range batch.Closed {
 			c.writer.ConnClosed(e)
+		}
+		if msg.Renew > 0 {
+			c.renew.Store(msg.Renew)
+			c.markDue()
 		}
 	}
 }
@@ -213,6 +224,32 @@ func (c *conn) cancel(number uint64) {
 func (c *conn) add(e *exchange, p *link.Piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.addLocked(e, p)
+}
+
+// endAll ends the clients' exchanges that are on an engine, because the vaults have no space for more of them. Otherwise they would
+// fill the vaults, whose failure counts against the operator.
+func (c *conn) endAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for number, e := range c.open {
+		if e.cancel == nil || e.isSeed {
+			continue
+		}
+		last := link.Piece{Exchange: number, Finish: wire.Overloaded}
+		if e.begun {
+			last.Finish = wire.Rejected // No refusal may follow output, and this blames the same party.
+		}
+		e.stop()
+		c.addLocked(e, &last)
+	}
+}
+
+func (c *conn) addLocked(e *exchange, p *link.Piece) {
+	if e.ended {
+		return
+	}
+	e.begun, e.ended = true, p.Finish != wire.Open
 	if p.Finish != wire.Open {
 		delete(c.open, p.Exchange)
 		if !e.isSeed {
@@ -263,12 +300,17 @@ func (c *conn) serverName(engine string) string {
 // round, which is a few milliseconds (see rounds.go).
 func (c *conn) flushFrames(ctx context.Context) {
 	var spare []link.Piece
+	var triedRenewal time.Time
 	round := roundLength(c.self.Accord())
 	for number := uint64(0); ; {
 		select {
 		case <-c.frameDue:
 		case <-ctx.Done():
 			return
+		}
+		if below := c.renew.Load(); below > 0 && time.Since(triedRenewal) >= renewalRetry {
+			triedRenewal = time.Now()
+			c.tryRenewal(ctx, below)
 		}
 		select {
 		case c.slots <- struct{}{}:
@@ -303,6 +345,23 @@ func (c *conn) flushFrames(ctx context.Context) {
 			}
 		}
 		sleep.Precisely(time.Until(nextRound(start, round)))
+	}
+}
+
+// tryRenewal goes on with the renewal that the tap has asked for. Once all of it is written, the word of that follows the frames so far
+// to the tap. Only flushFrames calls it.
+func (c *conn) tryRenewal(ctx context.Context, below uint64) {
+	terms := c.self.Accord().AmendmentCount()
+	confirmed := c.writer.Renew(below)
+	if confirmed == nil {
+		time.AfterFunc(renewalRetry, c.markDue)
+		return
+	}
+	c.renew.CompareAndSwap(below, 0)
+	select {
+	case c.frames <- pendingFrame{terms: terms, confirmed: confirmed, renewed: below}:
+		c.retaining.Add(1)
+	case <-ctx.Done():
 	}
 }
 
@@ -352,6 +411,10 @@ func (c *conn) send(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			if f.renewed > 0 {
+				m = &linkpb.Message{Renew: f.renewed, Amendments: f.terms}
+				continue
+			}
 			c.observeRetained(f.flushed)
 			if f.endsRound {
 				<-c.slots
@@ -359,6 +422,9 @@ func (c *conn) send(ctx context.Context) error {
 			m = &linkpb.Message{Data: f.data, Behind: c.tooLate(f.due), Amendments: f.terms}
 			m.Stored, m.Checkpoint = c.writer.Stored()
 		case <-heartbeat.C:
+			if c.retention.OutOfSpace() {
+				c.endAll()
+			}
 			m = new(linkpb.Message)
 		case <-c.writer.Lost():
 			return errors.New("the vaults have lost some of what it stored, so nothing more of its answers could be revealed")

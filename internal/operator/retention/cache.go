@@ -41,6 +41,7 @@ type decodedSegment struct {
 	size        int // of its plaintext
 	frames      []columns
 	requests    []link.Exchange
+	answer      link.Piece // only in a renewal: the answer to its one request, so far
 }
 
 // Clear empties the cache.

@@ -70,6 +70,8 @@ type Client struct {
 	unconfirmedBytes atomic.Int64 // of stripes without a quorum, and of large requests that are not yet stripes
 
 	confirmationTime confirmationTime // of hedged blocks
+	renewals         renewalBudget
+	outOfSpace       atomic.Bool // see OutOfSpace
 
 	// These are exported as metrics. See NewClientWithCode.
 	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes atomic.Int64
@@ -112,6 +114,10 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 
 // Err returns nil if the gateway may admit a request, and otherwise why it must refuse.
 func (c *Client) Err() error { return *c.refusal.Load() }
+
+// OutOfSpace reports whether the vaults are about to refuse writes for lack of space, or already do. The gateway should then end the
+// exchanges that are under way, while their endings can still be stored.
+func (c *Client) OutOfSpace() bool { return c.outOfSpace.Load() }
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {
@@ -237,7 +243,13 @@ func (c *Client) updateRefusal() {
 	defer c.refusalMu.Unlock()
 	r := c.currentRing()
 	var refusal error
-	if _, storing := r.choose(0, nearlyFull); storing < r.shape.Quorum() {
+	quorum := func(good func(*vaultQueue) bool) bool {
+		_, found := r.chooseFunc(0, r.shape.Quorum(), good)
+		return found >= r.shape.Quorum()
+	}
+	working := quorum(func(v *vaultQueue) bool { return nearlyFull.reachedBy(v) || v.outOfSpace.Load() })
+	c.outOfSpace.Store(working && !quorum(func(v *vaultQueue) bool { return nearlyFull.reachedBy(v) && !v.outOfSpace.Load() }))
+	if !working {
 		refusal = ErrTooFewVaults
 	} else if _, withSpace := r.choose(0, hasSpace); withSpace < r.shape.Quorum() {
 		refusal = ErrNearlyFull

@@ -21,11 +21,9 @@ const twinDelay = 100 * time.Millisecond
 // errGone means that so many vaults have searched their disks in vain that the others cannot have enough shards.
 var errGone = fmt.Errorf("%w are left", shard.ErrTooFew)
 
-// Gone reports whether an [Opener]'s error establishes that the vaults do not have the sample: its shards are lost, or they are
-// intact and hold something else. Any other error leaves that unknown. So does a failure to decrypt, since a key can be put back.
-func Gone(err error) bool {
-	return errors.Is(err, errGone) || errors.Is(err, errNotRecorded) || errors.Is(err, errMalformed)
-}
+// Gone reports whether an [Opener]'s error establishes that the sample's shards are lost. Any other error leaves that unknown. Shards
+// that cannot be decrypted or decoded may need only a key to be put back, or a bug of ours to be mended.
+func Gone(err error) bool { return errors.Is(err, errGone) }
 
 // bothFailed returns the error of a read that failed in two places, either of which would have done. earlier may be nil.
 func bothFailed(earlier, later error) error {

@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -82,6 +85,8 @@ type vaultQueue struct {
 	retire  context.CancelFunc // stops the queue
 	health  atomic.Int32
 	brokeAt atomic.Uint64 // Client.breaks, just after its stream last broke
+	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
+	outOfSpace atomic.Bool
 
 	mu          sync.Mutex
 	stream      *rpc.Stream   // nil until the vault has sent its first Ack
@@ -165,6 +170,7 @@ func (v *vaultQueue) run() {
 	for err := error(nil); v.ctx.Err() == nil; {
 		before := err
 		err = v.runStream()
+		v.outOfSpace.Store(status.Code(err) == codes.ResourceExhausted)
 		if health(v.health.Swap(int32(unavailable))) != unavailable && v.ctx.Err() == nil {
 			v.client.self.Log.Warn("a vault stopped storing", "vault", v.name, "reason", err)
 		} else if err == errOtherKey && before != errOtherKey {
@@ -210,6 +216,9 @@ func (v *vaultQueue) runStream() error {
 		case ack.Withholding && storing:
 			err = errWithholding
 		case !ack.Withholding:
+			if v.outOfSpace.Swap(ack.OutOfSpace) != ack.OutOfSpace {
+				v.client.updateRefusal()
+			}
 			storing, err = true, v.acknowledged(stream, ack.Synced-before, ack.NearlyFull)
 		}
 	}

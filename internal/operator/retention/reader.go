@@ -134,6 +134,10 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error)
 		if s.frames, err = splitFrames(run.data); err != nil || uint64(len(s.frames)) != run.last-run.start+1 {
 			return nil, errMalformed
 		}
+	} else if kind == shard.Bulk {
+		if err := s.decodeBulk(run.data); err != nil {
+			return nil, err
+		}
 	} else if s.requests, err = splitRequests(run.data); err != nil {
 		return nil, err
 	}
@@ -153,18 +157,36 @@ func (r *reader) blocks(kind shard.Kind, last uint64) ([]columns, error) {
 	return s.frames[:last-s.first+1], nil
 }
 
-// request returns an exchange's request.
-func (r *reader) request(number uint64, at origin) (*link.Exchange, error) {
+// request returns an exchange's request, and the beginning of its answer if that was retained with it (see renew.go).
+func (r *reader) request(number uint64, at origin) (*link.Exchange, *link.Piece, error) {
 	s, err := r.segment(at.Kind, at.Block)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i := range s.requests {
 		if s.requests[i].Number == number {
-			return &s.requests[i], nil
+			return &s.requests[i], &s.answer, nil
 		}
 	}
-	return nil, errNotRecorded
+	return nil, nil, errNotRecorded
+}
+
+// decodeBulk decodes a segment with one request. In a renewal, a frame with the answer so far may follow it.
+func (s *decodedSegment) decodeBulk(b []byte) error {
+	c := shard.Cursor{Rest: b}
+	s.requests = make([]link.Exchange, 1)
+	if canon.Decode(c.Field(), s.requests[0].Code) != nil {
+		return errMalformed
+	}
+	frames, err := splitFrames(c.Rest)
+	if err != nil {
+		return err
+	}
+	parts, err := collect(frames, []uint64{s.requests[0].Number})
+	if err == nil {
+		s.answer = parts[0].pieces
+	}
+	return err
 }
 
 // splitRequests decodes a segment of requests, each of which follows its length.
@@ -273,13 +295,14 @@ func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 	if err != nil {
 		return err
 	}
-	o.Answer.Exchange = number
-	for _, p := range slices.Backward(parts) {
-		o.Answer.Extend(&p.pieces)
-	}
-	x, err := r.request(number, parts[len(parts)-1].from)
+	x, beginning, err := r.request(number, parts[len(parts)-1].from)
 	if err != nil {
 		return err
+	}
+	o.Answer.Exchange = number
+	o.Answer.Extend(beginning)
+	for _, p := range slices.Backward(parts) {
+		o.Answer.Extend(&p.pieces)
 	}
 	o.Exchange = *x
 	o.Exchange.Prompt = bytes.Clone(x.Prompt) // so that other users' prompts can leave memory
@@ -365,7 +388,7 @@ func (r *reader) transcript(p *part) (*link.Transcript, error) {
 		t := new(link.Transcript)
 		return t, canon.Decode(p.from.Transcript, t.Code)
 	}
-	x, err := r.request(p.pieces.Exchange, p.from)
+	x, _, err := r.request(p.pieces.Exchange, p.from)
 	if err != nil {
 		return nil, err
 	}

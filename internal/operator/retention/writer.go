@@ -65,6 +65,7 @@ type Writer struct {
 	requests      *requestSegment // nil between segments
 	requestLimits limitChooser
 	requestBlock  uint64            // the number of the block of requests that is being filled
+	requested     uint64            // above the number of every ordinary request so far
 	bulkBlock     uint64            // the first block of the next large request
 	arrived       []*exchange       // exchanges that have begun since the last frame, which will move them to open
 	compressing   []<-chan struct{} // for each block of requests flushed since the last frame, closed once it is queued
@@ -93,7 +94,7 @@ type exchange struct {
 	// retained. Since shard.Frames is 0 and frames are numbered from 1, that reads as Kind == shard.Frames with Block
 	// == 0.
 	at       origin
-	retained *Confirmation // set only for a large request, which has a sequence of its own
+	retained *Confirmation // set only for a large request or a renewal, which has a sequence of its own
 
 	requestSegment uint64 // the first block of the segment that has its request, unless that is large
 	unsaved        bool   // it counts in Writer.unsaved
@@ -101,19 +102,20 @@ type exchange struct {
 	segments int         // how many segments of frames have a piece of it, not counting the latest
 	copy     *answerCopy // nil until it has lasted long enough to need one
 
-	unhashed link.Piece // the pieces that the transcript lacks, joined
-	pieces   int        // how many those are
+	request   *link.Exchange
+	answer    link.Piece // its pieces so far, joined
+	renewedAs uint64     // see renew.go
 
 	once       sync.Once
-	request    *link.Exchange // nil once the transcript has been made from it
 	transcript *link.Transcript
+	unhashed   int // how many of the pieces the transcript lacks
 }
 
-// add keeps a piece that leaves the exchange open, for its transcript and its copy.
+// add keeps a piece that leaves the exchange open, for its transcript, its copy and its renewal.
 func (x *exchange) add(a *wire.Accord, p *link.Piece) {
-	x.unhashed.Extend(p)
-	x.pieces++
-	if x.pieces == hashEvery {
+	x.answer.Extend(p)
+	x.unhashed++
+	if x.unhashed == hashEvery {
 		x.hashes(a)
 	}
 	if x.copy != nil {
@@ -121,17 +123,24 @@ func (x *exchange) add(a *wire.Accord, p *link.Piece) {
 	}
 }
 
+// size returns the bytes of the exchange's prompt and of its answer so far.
+func (x *exchange) size() int {
+	return len(x.request.Prompt) + len(x.answer.Text) + len(x.answer.Metadata)
+}
+
 // hashRequest begins the transcript, unless that has been done. It needs no lock.
 func (x *exchange) hashRequest(a *wire.Accord) {
-	x.once.Do(func() { x.transcript, x.request = link.NewTranscript(a, x.request), nil })
+	x.once.Do(func() { x.transcript = link.NewTranscript(a, x.request) })
 }
 
 // hashes brings the exchange's transcript up to date, and returns it.
 func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 	x.hashRequest(a)
-	if x.pieces > 0 {
-		x.transcript.Add(&x.unhashed)
-		x.unhashed, x.pieces = link.Piece{Text: x.unhashed.Text[:0], Metadata: x.unhashed.Metadata[:0]}, 0
+	if x.unhashed > 0 {
+		rest, hashed := x.answer, x.transcript.Extent()
+		rest.Text, rest.Metadata = rest.Text[hashed.Text:], rest.Metadata[hashed.Metadata:]
+		x.transcript.Add(&rest)
+		x.unhashed = 0
 	}
 	return x.transcript
 }
@@ -184,6 +193,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	}
 	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.start
 	w.requests.add(request)
+	w.requested = max(w.requested, request.Number+1)
 	if w.requests.full() {
 		w.endRequests()
 	}
@@ -197,7 +207,7 @@ func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
 // flushRequests ends the current block of requests, unless it is empty. The caller holds requestsMu.
 func (w *Writer) flushRequests() {
 	if w.requests.pending {
-		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.addBlock(w.bound.Load())))
+		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.addBlock(w.requested)))
 		w.requestBlock++
 	}
 }
@@ -205,22 +215,23 @@ func (w *Writer) flushRequests() {
 // endRequests ends the current segment of requests. The caller holds requestsMu.
 func (w *Writer) endRequests() {
 	w.flushRequests()
-	w.requests.end(w.bound.Load())
+	w.requests.end(w.requested)
 	w.requests = nil
 }
 
 // bulk retains a large request as a segment of its own, in the background. Each block is sent as soon as it is
-// compressed, so that other exchanges' blocks can pass between them. The caller holds requestsMu.
+// compressed, so that other exchanges' blocks can pass between them. If the answer has begun, which it has only in a
+// renewal, the segment holds that too. The caller holds requestsMu.
 func (w *Writer) bulk(x *exchange) *Confirmation {
 	request, name, limit := x.request, w.segmentName(shard.Bulk, w.bulkBlock), w.bound.Load()
 	own := &sequence{extents: &w.extents}
-	confs := make([]*Confirmation, (len(request.Prompt)+blockSize-1)/blockSize)
+	answer, size := x.answer, int64(x.size()) // Later pieces only append to the answer.
+	confs := make([]*Confirmation, max(1, (size+blockSize-1)/blockSize))
 	for i := range confs {
 		confs[i] = own.addBlock(limit)
 	}
 	w.bulkBlock += uint64(len(confs))
 	x.at, x.retained = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
-	size := int64(len(request.Prompt))
 	w.client.unconfirmedBytes.Add(size)
 	go func() {
 		defer w.client.unconfirmedBytes.Add(-size)
@@ -228,6 +239,14 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 		s := w.client.beginSegment(name, limit)
 		defer s.end(limit)
 		rest := shard.AppendField(nil, canon.Encode(request.Code))
+		if answer.Size() > 0 {
+			var e frameEncoder
+			answer.Exchange = x.number
+			e.add(&answer, nil)
+			for _, column := range e.columns {
+				rest = shard.AppendField(rest, column)
+			}
+		}
 		for i, conf := range confs {
 			n := len(rest) / (len(confs) - i)
 			s.write(rest[:n])
@@ -310,7 +329,7 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 		return true
 	}
 	x := w.open[p.Exchange]
-	return x != nil && x.at.Kind == shard.Frames && x.at.Block > 0
+	return x != nil && x.answer.Size() > 0
 }
 
 // encode fills w.encoder with a frame of the segment that begins at frame start. It returns one more than the highest

@@ -35,7 +35,11 @@ type server struct {
 	*Vault
 }
 
-var errFull = status.Error(codes.ResourceExhausted, "the vault is out of space")
+// Gateways take errFull for overload, which clients can cause, and errRefused for a fault.
+var (
+	errFull    = status.Error(codes.ResourceExhausted, "the vault is out of space")
+	errRefused = status.Error(codes.Unavailable, "the vault's disk refused a write")
+)
 
 // Write stores a gateway's shards, and acknowledges them once they are fsynced. That fsync is the commit point. If
 // the vault crashes before the gateway gets the Ack, the gateway sends the shards again, and duplicates are
@@ -52,10 +56,13 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		mu.Lock()
 		defer mu.Unlock()
 		space := spaceState(s.space.Load())
-		if space == full {
+		outOfSpace := s.outOfSpace.Load()
+		if space == full && outOfSpace {
 			fail(errFull)
+		} else if space == full {
+			fail(errRefused)
 		}
-		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull}
+		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull, OutOfSpace: outOfSpace}
 		if last == nil {
 			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
@@ -66,7 +73,8 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 				ack.Lost = append(ack.Lost, stream.Append(nil))
 			}
 		}
-		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.Withholding != last.Withholding || len(ack.Lost) > 0
+		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
+			ack.Withholding != last.Withholding || len(ack.Lost) > 0
 		if ctx.Err() == nil && changed {
 			if err := call.Send(ack); err != nil {
 				fail(err)
@@ -79,7 +87,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	stored := func(shards int, err error) {
 		if err != nil {
 			s.writeFailed(err)
-			fail(status.Error(codes.Unavailable, "the vault's disk refused a write"))
+			fail(errRefused)
 		}
 		acknowledge(shards)
 	}

@@ -84,6 +84,8 @@ type Vault struct {
 	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
 	space   atomic.Int32  // a spaceState
 	refused atomic.Bool   // a write has failed since the last call of updateSpace
+
+	outOfSpace atomic.Bool // it is full, or soon will be
 }
 
 // accordRings caches the history of the accord's list of vaults (see [shard.Rings]), for one version of the accord.
@@ -263,12 +265,13 @@ const (
 
 // updateSpace recomputes the vault's spaceState. The vault counts as full a little before the disk really is, and
 // also just after a write has failed. It counts as nearly full while much more of the disk is free, so that exchanges
-// under way have space to finish.
+// under way have space to finish. Those that have not finished when about half of that is gone are ended.
 func (v *Vault) updateSpace() {
 	free, total, err := v.store.Free()
 	if v.capacity > 0 {
 		free, total = min(free, v.capacity-v.store.Stats().Bytes), min(total, v.capacity)
 	}
+	v.outOfSpace.Store(err == nil && free < min(total/8, 1<<30))
 	now := hasSpace
 	switch refused := v.refused.Swap(false); {
 	case refused || err != nil || free < min(total/20, 256<<20):

@@ -1,0 +1,57 @@
+package tap
+
+import "time"
+
+// This file keeps long answers from holding up the vaults' pruning.
+//
+// Vaults keep whatever a lane retained from a certain exchange on, which the lane's counter Oldest names. If that were always the
+// oldest open exchange, one long answer would keep all that came after it. So now and then the tap asks each gateway to renew
+// the exchanges below a number: to retain them afresh, as if they had that number. Oldest may then move up to it.
+
+// renewEvery returns the time between renewals. An exchange is first renewed when it is from one to two times as old.
+func renewEvery(epoch time.Duration) time.Duration { return max(epoch/30, 10*time.Second) }
+
+// renewal is a session's state for renewals. It is guarded by session.mu.
+type renewal struct {
+	at       time.Time // of the last round
+	admitted uint64    // the latest exchange at that time
+	oldest   uint64    // the lowest number under which an open exchange is retained, as of the last heartbeat
+}
+
+// renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
+func (s *session) renew() {
+	r := &s.renewal
+	r.oldest = s.counters.Admitted + 1
+	for e := s.open.Front(); e != nil && e.Value.(*exchange).number < r.oldest; e = e.Next() {
+		x := e.Value.(*exchange)
+		r.oldest = min(r.oldest, max(x.number, x.retainedAs))
+	}
+	if time.Since(r.at) < renewEvery(s.self.Accord().Policy.Epoch.Duration) {
+		return
+	}
+	for _, c := range s.conns {
+		if r.oldest < r.admitted && c.renewing == 0 && len(c.open) > 0 {
+			c.renewing, c.renew = r.admitted, r.admitted
+			c.wake()
+		}
+	}
+	r.at, r.admitted = time.Now(), s.counters.Admitted
+}
+
+// noteRenewed takes the gateway's word that it has done the renewal that was asked for.
+//
+// An answer that has begun counts as renewed only from its next piece. If the connection ended before that, the answer's
+// record would name its last frame so far, and the opening would need what that frame rests on.
+func (c *conn) noteRenewed(below uint64) {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	if below != c.renewing {
+		return
+	}
+	c.renewing, c.renewed = 0, below
+	for _, x := range c.open {
+		if x.first == 0 {
+			x.retainedAs = below
+		}
+	}
+}

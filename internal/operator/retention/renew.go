@@ -1,0 +1,97 @@
+package retention
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// A vault prunes a segment once its limit is at or below the lane's oldest exchange that a draw may need. So a long answer would
+// keep every segment that was written while it lasted, and every file that has one. To renew an exchange is to retain its request and
+// its answer so far once more, in one segment with a higher limit. Its next piece has that segment as its origin, and so needs nothing older.
+//
+// The tap asks for renewals, and moves the lane's oldest exchange on once they are confirmed (see core/tap/renew.go). If the
+// gateway dies before that, the older segments are still there, and the new one is only wasted space.
+
+const (
+	// renewStep is how many bytes one call of Renew writes, unless one exchange is larger. The connection's frames wait for them.
+	renewStep = 2 << 20
+	// Clients choose how long and how large their exchanges are. So that they cannot multiply the vaults' load, renewals add at most
+	// a quarter to the text that a gateway retains, and renewRate bytes a second. At most renewBurst of that can be saved up.
+	renewRate  = 256 << 10
+	renewBurst = 32 << 20
+)
+
+// Renew begins to renew the open exchanges that are numbered below a number, so that every later frame rests only on segments whose limits
+// are above it. It returns nil if some are left, and should then be called again shortly. Otherwise the result succeeds once
+// all are confirmed.
+func (w *Writer) Renew(below uint64) *Confirmation {
+	w.framesMu.Lock()
+	defer w.framesMu.Unlock()
+	if err := w.client.Err(); w.isClosed() || err != nil && err != ErrNearlyFull || w.client.OutOfSpace() {
+		return nil
+	}
+	w.admitArrived()
+	var due []*exchange
+	size, all := 0, true
+	for _, x := range w.open {
+		if retained := x.at.Kind != shard.Frames || x.at.Block > 0; !retained || max(x.number, x.renewedAs) >= below {
+			continue
+		}
+		if size >= renewStep {
+			all = false
+			break
+		}
+		due, size = append(due, x), size+x.size()
+	}
+	if len(due) > 0 && !w.client.renewals.take(size, w.client.textBytes.Load()) {
+		return nil
+	}
+	if len(due) > 0 && w.frames != nil { // A segment of frames has one origin for each exchange.
+		w.endFrames()
+	}
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	if len(due) > 0 && w.requests != nil { // Until it ends, it has a generous limit.
+		w.endRequests()
+	}
+	w.bound.Store(max(w.bound.Load(), below+1))
+	w.framed, w.copyLimit = max(w.framed, below+1), max(w.copyLimit, below+1)
+	for _, x := range due {
+		x.renewedAs, x.segments, x.copy, x.unsaved = below, 0, nil, false
+		w.sequence.after(w.bulk(x))
+	}
+	if !all {
+		return nil
+	}
+	for _, queued := range w.compressing {
+		<-queued
+	}
+	conf := w.sequence.add()
+	conf.resolve(nil)
+	w.client.flush() // Earlier blocks of requests may be waiting for a frame.
+	return conf
+}
+
+// A renewalBudget limits the bytes of a gateway's renewals. The zero value is ready to use.
+type renewalBudget struct {
+	mu      sync.Mutex
+	balance int64
+	at      time.Time // when the balance was last brought up to date
+	text    int64     // how much the gateway had retained by then
+}
+
+// take reports whether so many bytes may be renewed now, given how much text the gateway has retained since its start. It may go
+// into debt, since an exchange cannot be divided.
+func (b *renewalBudget) take(size int, text int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	earned := int64(min(time.Since(b.at), time.Hour).Seconds()*renewRate) + (text-b.text)/4
+	b.balance, b.at, b.text = min(b.balance+earned, renewBurst), time.Now(), text
+	if b.balance < 0 {
+		return false
+	}
+	b.balance -= int64(size)
+	return true
+}
