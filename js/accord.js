@@ -12,9 +12,10 @@ function readTerms(r) {
   const maxTokens = r.u32();
   r.take(4 + 5 * 8 + 4); // its budgets and volume
   r.take(r.u32() > 0 ? 45 : 36); // Compute, which has two more fields if it declares accelerators
-  if (r.bool()) r.take(47); // Schedule
+  const scheduled = r.bool();
+  if (scheduled) r.take(47);
   r.list(skipModel);
-  return { name, operator, maxTokens, nodes: r.list(readNode) };
+  return { name, operator, maxTokens, scheduled, nodes: r.list(readNode) };
 }
 
 function skipModel(r) {
@@ -56,7 +57,7 @@ export class Accord {
     a.#id = await sha256(tag("accord"), first.encoded);
     a.#versions = [{ from: 0n, terms: first }];
     for (const amendment of amendments) await a.#amend(amendment);
-    return Object.assign(a, { encoded, id: hex(a.#id), name: first.name, maxTokens: first.maxTokens, amendments: amendments.length });
+    return Object.assign(a, { encoded, id: hex(a.#id), name: first.name, maxTokens: first.maxTokens, scheduled: first.scheduled, amendments: amendments.length });
   }
 
   async #amend(amendment) {

@@ -86,6 +86,7 @@ export async function verifyProof(accord, release, encoded) {
   expect(equal(proof.release.encoded, release.encoded), "the proof of inclusion is for another receipt");
   await accord.verify("inclusion", proof, "office", proof.epoch);
   const masked = release.index >= 1n << 63n;
+  expect(!masked || accord.scheduled, "the release is masked, but the accord has no release schedule");
   expect(masked === (proof.path === null), "a proof of inclusion must have a path, unless its release is masked");
   if (!masked) {
     await checkUnderEpochRoot(release, proof.path);

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -71,7 +72,7 @@ func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 	return kept
 }
 
-// A lookUp returns the status of each release.
+// A lookUp returns the status of each release. With an error it returns none, unless it has proofs to save.
 type lookUp func(context.Context, []wire.Release) ([]receipt.Status, error)
 
 func (c receiptVerifyCmd) Run(ctx context.Context) error {
@@ -102,9 +103,9 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if len(h.rows) == 0 {
 		return fmt.Errorf("%s has no receipts, so nothing was checked", c.File)
 	}
-	statuses, err := ask(ctx, h.releases)
-	if err != nil {
-		return err
+	statuses, askErr := ask(ctx, h.releases)
+	if statuses == nil && askErr != nil {
+		return askErr
 	}
 	h.fillIn(statuses)
 	if c.Save != "" {
@@ -113,7 +114,41 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	if askErr != nil {
+		return fmt.Errorf("saved %d proofs, but not all: run this again before the others expire: %w", len(h.proofs), askErr)
+	}
 	return c.print(h.rows)
+}
+
+// proveSealed looks releases up, and then fetches the proofs of those that are sealed, which takes far longer. If that fails, it
+// returns the error together with the proofs so far, since those may be about to expire.
+func proveSealed(v *receipt.Verifier) lookUp {
+	return func(ctx context.Context, releases []wire.Release) ([]receipt.Status, error) {
+		statuses, err := v.Console().LookUp(ctx, releases)
+		if err != nil {
+			return nil, err
+		}
+		var sealed []int
+		for i := range statuses {
+			if statuses[i].State == receipt.Sealed {
+				sealed = append(sealed, i)
+			}
+		}
+		for indexes := range slices.Chunk(sealed, 16) {
+			var batch []wire.Release
+			for _, i := range indexes {
+				batch = append(batch, releases[i])
+			}
+			proved, err := v.ProveReleases(ctx, batch)
+			if err != nil {
+				return statuses, err
+			}
+			for k, i := range indexes {
+				statuses[i] = proved[k]
+			}
+		}
+		return statuses, nil
+	}
 }
 
 // asUser returns the means to check receipts without a key: through the console, or else offline.
@@ -134,7 +169,7 @@ func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lo
 	}
 	switch {
 	case c.Save != "":
-		return v, v.ProveReleases, nil
+		return v, proveSealed(v), nil
 	case c.Console != "":
 		return v, v.Console().LookUp, nil
 	}
@@ -161,10 +196,13 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: self.Accord()})
 	return v, func(ctx context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
 		found, err := client.Releases(ctx, releases)
+		if err != nil {
+			return nil, err
+		}
 		for _, s := range found {
 			statuses = append(statuses, receipt.Status{State: receipt.State(s.State.String()), Epoch: s.Epoch})
 		}
-		return statuses, err
+		return statuses, nil
 	}, err
 }
 

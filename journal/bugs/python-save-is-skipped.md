@@ -4,7 +4,7 @@
 
 **How it showed.** In Python, none of ten complete exchanges was saved in either case, and no call failed.
 
-**Cause.** The callback's coroutine was dropped. And the chunk with the finish reason was released before the body's end, at which the callback ran. Go and JavaScript had that second mistake too.
+**Cause.** The callback's coroutine was dropped. And the chunk with the finish reason was released before the body's end, at which the callback ran. Go and JavaScript had that second mistake too, which an independent test of the clients then showed in Go.
 
 **Fix.** `AsyncClient` awaits the callback, and `Client` raises if it cannot. All three packages hold back an answer's last release until the exchange has been saved.
 

@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // This file has cases in which the packages that check receipts once disagreed with each other, or with the tap.
@@ -218,4 +220,36 @@ func TestAReceiptOfAnAccordThatHasEndedIsNotCalledAForgery(t *testing.T) {
 		harness.Binary(t)
 		wantVerify(t, 1, "unproven invalid", "--console", config.Console, writeLines(t, plain, &withAccord, forged))
 	}
+}
+
+func TestWithNoReleaseScheduleTheOfficeAloneProvesNothing(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	r := must(evidence.ParseReceipt(e.Receipt))
+	r.Release.MaskIndex(wire.Hash{1})
+	s.Sign(&r.Release, "tap-0")
+	word := &evidence.Inclusion{Release: r.Release, Epoch: 999}
+	s.Sign(word, "office-0")
+	e.Receipt, e.Proof = string(r.Append(nil)), wire.Marshal(word)
+	withEachProver(t, func(t *testing.T, run checker) {
+		if o := run(t, s.config, job{Exchange: e})[0]; o.Failure != "invalid" || !strings.Contains(o.Detail, "no release schedule") {
+			t.Errorf("got %+v", o)
+		}
+	})
+}
+
+// A copy of a tap's key can sign a receipt for a record that is long gone, which the office can only call expired.
+func TestAnAnswerThatHasJustComeCannotHaveExpired(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	config := receipt.Config{Console: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "receipts": []receipt.Status{{State: receipt.Expired}}})
+	})}
+	var broken error
+	if o := checkInGo(t, config, job{Exchange: e, Prove: true})[0]; o.Status == receipt.Expired {
+		broken = errors.New("an answer of a moment ago is merely expired")
+	}
+	knownbug.Shows(t, broken, "merely expired")
 }

@@ -237,3 +237,28 @@ func testCheckedLibraries(t *testing.T, setUp checkedLibraries) {
 	harness.WaitAnswer(t, c.Links[1], harness.Request("Is the bare server up?", 1, false))
 	wantRefused("plain", "streamed")
 }
+
+func TestProofsThatWereFetchedAreSavedAlthoughTheOfficeThenFails(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--taps=1", "--vaults=3")
+	user := asUser(t, c)
+	var saved []*receipt.Exchange
+	for range 5 {
+		saved = append(saved, saveAnswers(t, checkInGo, user, c.Links[0])...)
+	}
+	file := writeLines(t, saved...)
+	waitForAll(t, "sealed", user, file)
+	var batches atomic.Int64
+	proxy := harness.Retrying(c.Console)
+	failing := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		body := must(io.ReadAll(r.Body))
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if bytes.Contains(body, []byte(`"prove":true`)) && batches.Add(1) > 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	})
+	wantVerify(t, 2, "tapseal: ", "--console", failing, "--save", file, file)
+	wantVerify(t, 1, "sealed unproven", "--accord", user.AccordID, file)
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -130,5 +131,17 @@ func TestWhoeverFetchesABundleLearnsItsAmendments(t *testing.T) {
 		if bases := b.Published.Seal.Bases(self.Accord()); len(bases) != 30 || len(b.Challenges) != 30 {
 			t.Errorf("the caller's accord gives %d samples, and the bundle has %d", len(bases), len(b.Challenges))
 		}
+	})
+}
+
+func TestAnOfficeThatMayLackAmendmentsHandsOutNoAccord(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3")
+		c.Kill("office")
+		heal := c.Partition([]string{"office"}, c.Names("replica", "tap", "checker"))
+		c.Restart("office")
+		bubble.Eventually(t, "a refusal", func() bool { return strings.Contains(c.Page("/api/v1/accord"), "whether the accord was amended") })
+		heal()
+		bubble.Eventually(t, "the accord", func() bool { return strings.Contains(c.Page("/api/v1/accord"), c.Accord().ID().String()) })
 	})
 }

@@ -73,6 +73,8 @@ type console struct {
 	// The log is rebuilt at each start. Until it has reached the newest epoch, its latest checkpoint would pass for a
 	// shorter history than the one that the office has shown before.
 	logIsWhole atomic.Bool
+	// mayLackAmendments is set from the start until a majority of the replicas has answered. A true receipt could look forged.
+	mayLackAmendments atomic.Bool
 
 	snapshot  atomic.Pointer[snapshot]
 	replicas  atomic.Pointer[[]Replica]
@@ -138,7 +140,8 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	self.Gauge("console_compute_unproved", "The share of "+capacity+" that no idle work proves.", func() float64 {
 		return c.snapshot.Load().latestAccount(self.Accord()).Unproved
 	})
-	background := []func(context.Context){c.watch, c.watchReplicas, c.notes.Run}
+	c.mayLackAmendments.Store(true)
+	background := []func(context.Context){c.catchUp, c.watch, c.watchReplicas, c.notes.Run}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)
 		if err != nil {
@@ -227,15 +230,16 @@ const apiPrefix = "/api/v1"
 // A query is one HTTP request, with the snapshot, accord and time from which all of its answer is made.
 type query struct {
 	*http.Request
-	console  *console
-	snapshot *snapshot
-	accord   *wire.Accord
-	now      time.Time
-	invalid  error // set if a parameter could not be parsed; it overrides the view's result
+	console           *console
+	snapshot          *snapshot
+	accord            *wire.Accord
+	now               time.Time
+	mayLackAmendments bool  // as in console, and read before accord was
+	invalid           error // set if a parameter could not be parsed; it overrides the view's result
 }
 
 func (c *console) query(r *http.Request) *query {
-	return &query{Request: r, console: c, snapshot: c.snapshot.Load(), accord: c.self.Accord(), now: time.Now().UTC()}
+	return &query{Request: r, console: c, mayLackAmendments: c.mayLackAmendments.Load(), snapshot: c.snapshot.Load(), accord: c.self.Accord(), now: time.Now().UTC()}
 }
 
 // answer runs a view. It logs any error that is not a refusal, and shows the reader a general message

@@ -1,9 +1,12 @@
 package console
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -15,6 +18,9 @@ import (
 
 // maxPublicBody leaves room for maxLookups releases with the longest names, in base64.
 const maxPublicBody = 128 << 10
+
+// catchUpWait is how long a request waits for an office that has just started to learn the amendments.
+const catchUpWait = 5 * time.Second
 
 // receiptPagePolicy keeps the page that handles users' text from submitting a form, or talking to another site.
 const receiptPagePolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -54,6 +60,9 @@ func (c *console) servePublic(next http.Handler) http.HandlerFunc {
 			writeJSON(w, errBusy.Status, errBusy)
 			return
 		}
+		for end := time.Now().Add(catchUpWait); c.mayLackAmendments.Load() && time.Now().Before(end) && r.Context().Err() == nil; {
+			sleep.For(r.Context(), refresh/20)
+		}
 		r.Body = http.MaxBytesReader(w, r.Body, maxPublicBody)
 		next.ServeHTTP(w, r)
 	}
@@ -64,6 +73,18 @@ func preflight(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)
+}
+
+var errBehind = &refusal{http.StatusServiceUnavailable, "The office has just started, and has yet to learn from the replicas whether the accord was amended. Try again shortly."}
+
+// catchUp learns any amendments that the office has missed, or lost with its disk.
+func (c *console) catchUp(ctx context.Context) {
+	for c.ledger.CatchUp(ctx) != nil {
+		if !sleep.For(ctx, refresh/10) {
+			return
+		}
+	}
+	c.mayLackAmendments.Store(false)
 }
 
 // A publicAccord is the accord as clients fetch it. Only Accord can be verified. The rest is for people.
@@ -80,6 +101,9 @@ func (q *query) publicAccord() (any, error) {
 	if !q.console.public.allow(q.Request, accordCost) {
 		return nil, errBusy
 	}
+	if q.mayLackAmendments {
+		return nil, errBehind
+	}
 	a := q.accord
 	public := publicAccord{ID: a.ID(), Name: a.Name, Amendments: len(a.Amendments()), Accord: evidence.MarshalAccord(a)}
 	if loss := a.Loss(); loss != nil {
@@ -91,6 +115,9 @@ func (q *query) publicAccord() (any, error) {
 func (q *query) accordFile() (any, error) {
 	if !q.console.public.allow(q.Request, accordCost) {
 		return nil, errBusy
+	}
+	if q.mayLackAmendments {
+		return nil, errBehind
 	}
 	text, err := accord.Encode(q.accord)
 	return file{contentType: "application/toml", name: "accord.toml", data: text}, err

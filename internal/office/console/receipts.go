@@ -43,6 +43,9 @@ func (q *query) signedRelease(data []byte) (release wire.Release, _ error) {
 		return release, badRequest(`Send only the release of a receipt, in base64, as "tapseal receipt" does.`)
 	}
 	if release.Verify(q.accord) != nil {
+		if q.mayLackAmendments {
+			return release, errBehind
+		}
 		return release, badRequest("No tap of this accord signed that release.")
 	}
 	return release, nil
@@ -87,12 +90,20 @@ func (q *query) lookUpReceipts() (any, error) {
 	for i, status := range statuses {
 		rulings[i] = ruling{Status: status.State.String(), Epoch: status.Epoch}
 		if prove && status.State == ledger.Sealed {
-			if rulings[i].Proof, err = q.prove(&releases[i], status.Epoch, seals); err != nil {
+			rulings[i].Proof, err = q.prove(&releases[i], status.Epoch, seals)
+			if err != nil && q.hasExpired(releases[i]) { // since it was looked up
+				rulings[i] = ruling{Status: ledger.Expired.String()}
+			} else if err != nil {
 				return nil, err
 			}
 		}
 	}
 	return map[string][]ruling{"receipts": rulings}, nil
+}
+
+func (q *query) hasExpired(release wire.Release) bool {
+	statuses, err := q.console.ledger.Releases(q.Context(), []wire.Release{release})
+	return err == nil && statuses[0].State == ledger.Expired
 }
 
 // readLookups reads the body of a lookup. It charges for the work before it checks any signature.
