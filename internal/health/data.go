@@ -85,7 +85,9 @@ func dataMargin(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) int
 func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line {
 	shape, margin := shard.ShapeFor(len(rings.Vaults())), dataMargin(rings, answers)
 	var lost []string
+	var maybeLost bool
 	for _, name := range rings.Vaults() {
+		maybeLost = maybeLost || answers[name].GetMaybeLost()
 		if answers[name].GetLost() {
 			lost = append(lost, name)
 		}
@@ -97,6 +99,9 @@ func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line
 	case len(lost) > 0:
 		return Line{storedData, Lost, "confirmed data is gone, and cannot be rebuilt on " + strings.Join(lost, ", "),
 			"restart any vault whose old disk still exists on that disk, one at a time, and let each finish rebuilding; otherwise the samples that fall in that data will be missed"}
+	case maybeLost:
+		return Line{storedData, Degraded, "some of it may be gone, unless its writes were cut short: the tap that could tell is down or has restarted",
+			"restart any vault whose old disk still exists on that disk, one at a time; otherwise the next audit will show"}
 	case margin == shape.Parity:
 		return Line{Name: storedData, State: OK, Detail: bears}
 	case margin < 0:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
@@ -50,6 +51,9 @@ func checkFolder(self *node.Self) error {
 		if _, err := os.Stat(filepath.Join(self.Dir, store)); err == nil && role != self.Node().Role {
 			return fmt.Errorf("%s is a %s's data folder, and this key is that of %s: check --data and --key", self.Dir, role, self.Name)
 		}
+	}
+	if self.Node().Role == wire.Vault {
+		return vault.CheckFolder(self)
 	}
 	if self.Node().Role == wire.Replica {
 		return replica.CheckFolder(self)

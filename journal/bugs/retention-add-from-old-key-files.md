@@ -6,7 +6,7 @@
 
 **Cause.** `add` made no check, and the files were compared only with each other.
 
-**Fix.** One check for all three steps (`retention.CheckRotation`): the keys that a step leaves must include the one that each gateway encrypts with, and must decrypt the stored data of every connection.
+**Fix.** One check for all three steps (`retention.CheckRotation`): the keys that a step leaves must include the one that each gateway encrypts with, and must decrypt the stored data of every connection, and the samples that the vaults keep.
 
 **Cost.** `add` and `use` now read the vaults' inventories, and refuse while so many vaults are down that some data cannot be tried.
 

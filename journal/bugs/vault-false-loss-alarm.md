@@ -7,8 +7,8 @@ With one vault dead for good, such a write also kept the others unready. And jus
 
 **Cause.** The disks then hold exactly what they would if the write had been confirmed. A vault also forgot, at a restart, by which epoch it had pruned.
 
-**Fix.** While a lane's tap answers, only its [extents](vault-loss-unreported.md) or an end mark show that a block was confirmed, and no vault waits for a block beyond them. A vault saves the epoch by which it prunes, and reports no loss until it has read that seal again.
+**Fix.** While a lane's tap answers, only its [extents](vault-loss-unreported.md) or an end mark show that a block was confirmed, and no vault waits for a block beyond them. Without the tap's word, vaults and `status` say only that data may be lost. A vault saves the epoch by which it prunes, and reports no loss until it has read that seal again.
 
 **Cost.** None beyond that of the extents.
 
-**Test.** `TestAWriteThatWasNeverConfirmedIsNoLossAndKeepsNoVaultWaiting`, in `test/retention`. `TestNoLossIsReportedUntilTheSettledEpochHasReachedThePrunedOne` and `TestSimulationWithTheTapsWord`, in `internal/operator/vault`.
+**Test.** `TestAWriteThatWasNeverConfirmedIsNoLossAndKeepsNoVaultWaiting` and `TestWithoutTheTapsWordALossIsOnlyCalledPossible`, in `test/retention`. `TestNoLossIsReportedUntilTheSettledEpochHasReachedThePrunedOne` and `TestSimulationWithTheTapsWord`, in `internal/operator/vault`.

@@ -77,7 +77,11 @@ type StatusReply struct {
 	// It is handing in openings at present.
 	Revealing bool `protobuf:"varint,4,opt,name=revealing,proto3" json:"revealing,omitempty"`
 	// The number of the latest ring that it knows, to which caught_up and margin refer.
-	Ring          uint32 `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
+	Ring uint32 `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
+	// It knows of data that cannot be rebuilt, and nobody can tell it whether that was confirmed.
+	MaybeLost bool `protobuf:"varint,6,opt,name=maybe_lost,json=maybeLost,proto3" json:"maybe_lost,omitempty"`
+	// The fingerprints of the retention keys that its kept samples are under.
+	DrawnKeys     []uint64 `protobuf:"fixed64,7,rep,packed,name=drawn_keys,json=drawnKeys,proto3" json:"drawn_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +151,20 @@ func (x *StatusReply) GetRing() uint32 {
 	return 0
 }
 
+func (x *StatusReply) GetMaybeLost() bool {
+	if x != nil {
+		return x.MaybeLost
+	}
+	return false
+}
+
+func (x *StatusReply) GetDrawnKeys() []uint64 {
+	if x != nil {
+		return x.DrawnKeys
+	}
+	return nil
+}
+
 type DrawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -199,6 +217,86 @@ func (x *DrawnRequest) GetIndex() uint32 {
 	return 0
 }
 
+type FailedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedRequest) Reset() {
+	*x = FailedRequest{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedRequest) ProtoMessage() {}
+
+func (x *FailedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedRequest.ProtoReflect.Descriptor instead.
+func (*FailedRequest) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
+}
+
+type FailedReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cases         []*DrawnRequest        `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedReply) Reset() {
+	*x = FailedReply{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedReply) ProtoMessage() {}
+
+func (x *FailedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedReply.ProtoReflect.Descriptor instead.
+func (*FailedReply) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FailedReply) GetCases() []*DrawnRequest {
+	if x != nil {
+		return x.Cases
+	}
+	return nil
+}
+
 type DrawnReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encrypted drawn.Case, or nothing.
@@ -209,7 +307,7 @@ type DrawnReply struct {
 
 func (x *DrawnReply) Reset() {
 	*x = DrawnReply{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +319,7 @@ func (x *DrawnReply) String() string {
 func (*DrawnReply) ProtoMessage() {}
 
 func (x *DrawnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +332,7 @@ func (x *DrawnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawnReply.ProtoReflect.Descriptor instead.
 func (*DrawnReply) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DrawnReply) GetFile() []byte {
@@ -250,14 +348,16 @@ type Shards struct {
 	// From a gateway that other vaults accept, at the start of a call: the fingerprint of the key that it encrypts with.
 	Key uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Only in the answer to a Read: the vault has a file that it cannot read at present, which may hold more.
-	Unsure        bool `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Unsure bool `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// From a gateway, once the vault has answered: each shard.Extent that it remembers.
+	Extents       []byte `protobuf:"bytes,4,opt,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +369,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +382,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shards) GetShards() [][]byte {
@@ -304,6 +404,13 @@ func (x *Shards) GetUnsure() bool {
 		return x.Unsure
 	}
 	return false
+}
+
+func (x *Shards) GetExtents() []byte {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
 }
 
 type Ack struct {
@@ -328,7 +435,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +447,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +460,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ack) GetSynced() uint64 {
@@ -416,7 +523,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +535,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +548,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetStream() []byte {
@@ -472,7 +579,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +591,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +604,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetRunId() uint64 {
@@ -532,7 +639,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +651,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +664,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InventoryRequest) GetFrom() *Cursor {
@@ -586,7 +693,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +705,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +718,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Watermark) GetTap() string {
@@ -660,7 +767,7 @@ type InventoryPage struct {
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +779,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +792,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InventoryPage) GetEntries() []*IndexEntry {
@@ -768,7 +875,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +887,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +900,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -850,7 +957,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +969,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +982,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{12}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Section) GetStream() []byte {
@@ -923,7 +1030,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1042,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1055,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{13}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexEntry) GetStream() []byte {
@@ -1055,23 +1162,31 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
 	"\x19proto/vaultpb/vault.proto\x12\x05vault\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\x88\x01\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xc6\x01\n" +
 	"\vStatusReply\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06margin\x18\x02 \x01(\x11R\x06margin\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1c\n" +
 	"\trevealing\x18\x04 \x01(\bR\trevealing\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\rR\x04ring\":\n" +
+	"\x04ring\x18\x05 \x01(\rR\x04ring\x12\x1d\n" +
+	"\n" +
+	"maybe_lost\x18\x06 \x01(\bR\tmaybeLost\x12\x1d\n" +
+	"\n" +
+	"drawn_keys\x18\a \x03(\x06R\tdrawnKeys\":\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\" \n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x0f\n" +
+	"\rFailedRequest\"8\n" +
+	"\vFailedReply\x12)\n" +
+	"\x05cases\x18\x01 \x03(\v2\x13.vault.DrawnRequestR\x05cases\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"J\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"d\n" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"\xc7\x01\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x18\n" +
+	"\aextents\x18\x04 \x01(\fR\aextents\"\xc7\x01\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
@@ -1137,13 +1252,14 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\bpromised\x18\v \x01(\x04R\bpromised\x12\x16\n" +
 	"\x06newest\x18\f \x01(\rR\x06newest\x12\x12\n" +
 	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
-	"\x05first\x18\x0e \x01(\rR\x05first2\xfd\x01\n" +
+	"\x05first\x18\x0e \x01(\rR\x05first2\xb1\x02\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
 	"\x04Read\x12\x12.vault.ReadRequest\x1a\r.vault.Shards0\x01\x12:\n" +
 	"\tInventory\x12\x17.vault.InventoryRequest\x1a\x14.vault.InventoryPage\x12/\n" +
 	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReply\x122\n" +
+	"\x06Failed\x12\x14.vault.FailedRequest\x1a\x12.vault.FailedReply\x122\n" +
 	"\x06Status\x12\x14.vault.StatusRequest\x1a\x12.vault.StatusReplyB*Z(github.com/tapseal/tapseal/proto/vaultpbb\x06proto3"
 
 var (
@@ -1158,45 +1274,50 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*StatusRequest)(nil),    // 0: vault.StatusRequest
 	(*StatusReply)(nil),      // 1: vault.StatusReply
 	(*DrawnRequest)(nil),     // 2: vault.DrawnRequest
-	(*DrawnReply)(nil),       // 3: vault.DrawnReply
-	(*Shards)(nil),           // 4: vault.Shards
-	(*Ack)(nil),              // 5: vault.Ack
-	(*ReadRequest)(nil),      // 6: vault.ReadRequest
-	(*Cursor)(nil),           // 7: vault.Cursor
-	(*InventoryRequest)(nil), // 8: vault.InventoryRequest
-	(*Watermark)(nil),        // 9: vault.Watermark
-	(*InventoryPage)(nil),    // 10: vault.InventoryPage
-	(*IndexHead)(nil),        // 11: vault.IndexHead
-	(*Section)(nil),          // 12: vault.Section
-	(*IndexEntry)(nil),       // 13: vault.IndexEntry
+	(*FailedRequest)(nil),    // 3: vault.FailedRequest
+	(*FailedReply)(nil),      // 4: vault.FailedReply
+	(*DrawnReply)(nil),       // 5: vault.DrawnReply
+	(*Shards)(nil),           // 6: vault.Shards
+	(*Ack)(nil),              // 7: vault.Ack
+	(*ReadRequest)(nil),      // 8: vault.ReadRequest
+	(*Cursor)(nil),           // 9: vault.Cursor
+	(*InventoryRequest)(nil), // 10: vault.InventoryRequest
+	(*Watermark)(nil),        // 11: vault.Watermark
+	(*InventoryPage)(nil),    // 12: vault.InventoryPage
+	(*IndexHead)(nil),        // 13: vault.IndexHead
+	(*Section)(nil),          // 14: vault.Section
+	(*IndexEntry)(nil),       // 15: vault.IndexEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
-	7,  // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	9,  // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	13, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
-	7,  // 3: vault.InventoryPage.next:type_name -> vault.Cursor
-	9,  // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	13, // 5: vault.Section.entries:type_name -> vault.IndexEntry
-	4,  // 6: vault.Vault.Write:input_type -> vault.Shards
-	6,  // 7: vault.Vault.Read:input_type -> vault.ReadRequest
-	8,  // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	2,  // 9: vault.Vault.Drawn:input_type -> vault.DrawnRequest
-	0,  // 10: vault.Vault.Status:input_type -> vault.StatusRequest
-	5,  // 11: vault.Vault.Write:output_type -> vault.Ack
-	4,  // 12: vault.Vault.Read:output_type -> vault.Shards
-	10, // 13: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	3,  // 14: vault.Vault.Drawn:output_type -> vault.DrawnReply
-	1,  // 15: vault.Vault.Status:output_type -> vault.StatusReply
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	2,  // 0: vault.FailedReply.cases:type_name -> vault.DrawnRequest
+	9,  // 1: vault.InventoryRequest.from:type_name -> vault.Cursor
+	11, // 2: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	15, // 3: vault.InventoryPage.entries:type_name -> vault.IndexEntry
+	9,  // 4: vault.InventoryPage.next:type_name -> vault.Cursor
+	11, // 5: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	15, // 6: vault.Section.entries:type_name -> vault.IndexEntry
+	6,  // 7: vault.Vault.Write:input_type -> vault.Shards
+	8,  // 8: vault.Vault.Read:input_type -> vault.ReadRequest
+	10, // 9: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	2,  // 10: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	3,  // 11: vault.Vault.Failed:input_type -> vault.FailedRequest
+	0,  // 12: vault.Vault.Status:input_type -> vault.StatusRequest
+	7,  // 13: vault.Vault.Write:output_type -> vault.Ack
+	6,  // 14: vault.Vault.Read:output_type -> vault.Shards
+	12, // 15: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	5,  // 16: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	4,  // 17: vault.Vault.Failed:output_type -> vault.FailedReply
+	1,  // 18: vault.Vault.Status:output_type -> vault.StatusReply
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }
@@ -1210,7 +1331,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

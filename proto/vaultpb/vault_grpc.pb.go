@@ -23,6 +23,7 @@ const (
 	Vault_Read_FullMethodName      = "/vault.Vault/Read"
 	Vault_Inventory_FullMethodName = "/vault.Vault/Inventory"
 	Vault_Drawn_FullMethodName     = "/vault.Vault/Drawn"
+	Vault_Failed_FullMethodName    = "/vault.Vault/Failed"
 	Vault_Status_FullMethodName    = "/vault.Vault/Status"
 )
 
@@ -43,6 +44,8 @@ type VaultClient interface {
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.CallOption) (*DrawnReply, error)
+	// Failed lists the failed samples that this vault keeps, and of which the caller should have a copy.
+	Failed(ctx context.Context, in *FailedRequest, opts ...grpc.CallOption) (*FailedReply, error)
 	// Status says how the vault and the stored data are doing.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
 }
@@ -107,6 +110,16 @@ func (c *vaultClient) Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *vaultClient) Failed(ctx context.Context, in *FailedRequest, opts ...grpc.CallOption) (*FailedReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FailedReply)
+	err := c.cc.Invoke(ctx, Vault_Failed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *vaultClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusReply)
@@ -134,6 +147,8 @@ type VaultServer interface {
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(context.Context, *DrawnRequest) (*DrawnReply, error)
+	// Failed lists the failed samples that this vault keeps, and of which the caller should have a copy.
+	Failed(context.Context, *FailedRequest) (*FailedReply, error)
 	// Status says how the vault and the stored data are doing.
 	Status(context.Context, *StatusRequest) (*StatusReply, error)
 	mustEmbedUnimplementedVaultServer()
@@ -157,6 +172,9 @@ func (UnimplementedVaultServer) Inventory(context.Context, *InventoryRequest) (*
 }
 func (UnimplementedVaultServer) Drawn(context.Context, *DrawnRequest) (*DrawnReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drawn not implemented")
+}
+func (UnimplementedVaultServer) Failed(context.Context, *FailedRequest) (*FailedReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Failed not implemented")
 }
 func (UnimplementedVaultServer) Status(context.Context, *StatusRequest) (*StatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -236,6 +254,24 @@ func _Vault_Drawn_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Vault_Failed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FailedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VaultServer).Failed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Vault_Failed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VaultServer).Failed(ctx, req.(*FailedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Vault_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -268,6 +304,10 @@ var Vault_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drawn",
 			Handler:    _Vault_Drawn_Handler,
+		},
+		{
+			MethodName: "Failed",
+			Handler:    _Vault_Failed_Handler,
 		},
 		{
 			MethodName: "Status",

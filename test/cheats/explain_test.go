@@ -12,7 +12,9 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/explain"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -98,6 +100,48 @@ func TestVaultsKeepASampleUntilItHasMatched(t *testing.T) {
 		bubble.Eventually(t, "the vaults to drop the samples", func() bool { return keptByVaults(c) == 0 })
 		if e := explained(t, c, epoch, 0); e.Verdict != "match" || e.ID != "" {
 			t.Errorf("after the match, the explanation is %+v", e)
+		}
+	})
+}
+
+func TestAFailedSampleOutlivesEveryDiskInTurnAndNoRotationLosesIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=5", "--epoch=2s", "--samples=6", "--policy=probe=1h", "--cheat=other-model=1")
+		c.Chat(6)
+		last := c.Progress().Sealed + 2
+		epochs := c.WaitClosed(last)
+		for _, vault := range c.Names("vault") {
+			time.Sleep(7 * time.Second)
+			c.Wipe(vault)
+			c.Restart(vault)
+		}
+		c.WaitReady("vault")
+		failures := 0
+		for _, summary := range epochs {
+			for i, ch := range c.Bundle(summary.Epoch).Challenges {
+				if ch.Verdict().Outcome() != evidence.Mismatch {
+					continue
+				}
+				failures++
+				if e := explained(t, c, summary.Epoch, i); e.ID == "" {
+					t.Errorf("%d/%d is explained as %+v", summary.Epoch, i, e)
+				}
+			}
+		}
+		if failures == 0 {
+			t.Fatal("no sample failed")
+		}
+
+		// The vaults encrypt the samples with the next key as soon as they have it. Key files from before lack that key.
+		old := c.Secrets("operator")
+		if err := c.RotateRetentionKey("add"); err != nil {
+			t.Fatal(err)
+		}
+		c.Restart("vault")
+		c.WaitReady("vault")
+		accord.AddRetentionKey(&old)
+		if err := retention.CheckRotation(t.Context(), c.As("vault-0"), old, false); err == nil || !strings.Contains(err.Error(), "keeps samples") {
+			t.Errorf("a step from old key files: %v", err)
 		}
 	})
 }

@@ -3,11 +3,13 @@ package retention
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests are of what the vaults say about the stored data: it must be true when they say it.
@@ -72,6 +74,13 @@ func TestALossIsReportedThoughNoEndMarkProvesIt(t *testing.T) {
 			c.Wipe("vault")
 			c.Restart("vault")
 		},
+		"every vault comes back empty after a power cut": func(c *bubble.Cluster) {
+			c.Chat(5)
+			time.Sleep(3 * time.Second)
+			c.Crash("tap-0", "gateway-0")
+			c.Wipe("vault")
+			c.Restart("tap-0", "gateway-0", "vault")
+		},
 		"every vault goes back to an old copy, and the connection goes on before they reach the tap": func(c *bubble.Cluster) {
 			restore := backUp(c, c.Names("vault")...)
 			c.Chat(5)
@@ -93,6 +102,47 @@ func TestALossIsReportedThoughNoEndMarkProvesIt(t *testing.T) {
 	}
 }
 
+// tearAWrite leaves a write on five vaults. It kills the gateway, and the first four vaults.
+func tearAWrite(t *testing.T, c *bubble.Cluster) {
+	c.Chat(5)
+	time.Sleep(3 * time.Second)
+	c.Partition(vaults(0, 4), []string{"gateway-0"})
+	time.AfterFunc(time.Second, func() { c.Kill("gateway-0") })
+	if a := c.Post("tap-0", bubble.Request("Hello", 5, false)); a.Whole() {
+		t.Fatal("five vaults confirmed a write")
+	}
+	c.Kill(vaults(0, 4)...)
+}
+
+func TestWithoutTheTapsWordALossIsOnlyCalledPossible(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t)
+		tearAWrite(t, c)
+		c.Wipe(vaults(0, 2)...)
+		c.Restart(append(vaults(0, 4), "tap-0")...)
+		awaitStoredData(t, c, "degraded: some of it may be gone")
+		if strings.Contains(c.Log("vault"), "confirmed data is lost") {
+			t.Error("a vault was sure of the loss")
+		}
+	})
+}
+
+// Only the ledger still knows of the answers, and the operator's nodes learn its records only when they are drawn.
+func TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t)
+		c.Chat(5)
+		c.Wipe("vault", "gateway-0")
+		c.Restart("tap-0", "gateway-0", "vault")
+		time.Sleep(15 * time.Second)
+		var broken error
+		if line, _ := storedData(c); strings.HasPrefix(line, "ok") {
+			broken = errors.New("status says " + line)
+		}
+		knownbug.Shows(t, broken, "status says ok")
+	})
+}
+
 func TestAWriteThatWasNeverConfirmedIsNoLossAndKeepsNoVaultWaiting(t *testing.T) {
 	for name, afterwards := range map[string]func(c *bubble.Cluster) (running []string){
 		"two other vaults lose their disks": func(c *bubble.Cluster) []string { c.Wipe(vaults(0, 2)...); return vaults(0, 9) },
@@ -101,14 +151,7 @@ func TestAWriteThatWasNeverConfirmedIsNoLossAndKeepsNoVaultWaiting(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := startQuiet(t)
-				c.Chat(5)
-				time.Sleep(3 * time.Second)
-				c.Partition(vaults(0, 4), []string{"gateway-0"})
-				time.AfterFunc(time.Second, func() { c.Kill("gateway-0") })
-				if a := c.Post("tap-0", bubble.Request("Hello", 5, false)); a.Whole() {
-					t.Fatal("five vaults confirmed a write")
-				}
-				c.Kill(vaults(0, 4)...)
+				tearAWrite(t, c)
 				running := afterwards(c)
 				c.Restart(running[:len(running)-5]...)
 				time.Sleep(15 * time.Second)
@@ -202,6 +245,8 @@ func TestVaultsWhoseDisksAreGoneConfirmWritesAgain(t *testing.T) {
 func TestAnAnswerWhoseBeginningIsLostIsCut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t, "--pace=10")
+		c.Chat(1) // so that the copies are not of empty folders, on which the vaults would confirm nothing
+		time.Sleep(3 * time.Second)
 		restore := backUp(c, vaults(0, 4)...)
 		answer := make(chan bubble.Answer, 1)
 		go func() { answer <- c.Post("tap-0", bubble.Request("Hello", 250, true)) }()

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
 // leastSize is what even the smallest file counts as, so that a limit in bytes also limits the number of files.
@@ -31,6 +32,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	files   map[string]entry // by name; changed only under both locks
+	keys    map[uint64]int   // how many of them are under each key
 	bytes   int64
 	evicted int
 }
@@ -40,6 +42,7 @@ type entry struct {
 	epoch      uint64
 	challenges []Challenge // none if the file could not be read
 	size       int64
+	key        uint64 // the fingerprint of the retention key that it is under, or 0 if the file could not be read
 }
 
 func undecided(ch Challenge) bool { return ch.Verdict == evidence.Undecided }
@@ -47,7 +50,7 @@ func failed(ch Challenge) bool    { return !undecided(ch) && ch.Verdict.Outcome(
 
 // NewStore returns a store that holds about limit bytes at most. It knows nothing of the folder's files until Load is called.
 func NewStore(folder disk.Disk, secrets config.Secrets, limit int64) *Store {
-	return &Store{folder: folder, secrets: secrets, limit: limit, files: map[string]entry{}}
+	return &Store{folder: folder, secrets: secrets, limit: limit, files: map[string]entry{}, keys: map[uint64]int{}}
 }
 
 // Load reads the files that are in the folder, and encrypts again any that is under an older key. A file that it cannot read
@@ -78,7 +81,7 @@ func (s *Store) load(name string) error {
 		s.set(name, &entry{size: size})
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	s.set(name, &entry{k.Epoch, k.Challenges, size})
+	s.set(name, &entry{k.Epoch, k.Challenges, size, shard.Fingerprint(key[:])})
 	if key != newestKey(s.secrets) {
 		return s.write(k)
 	}
@@ -98,9 +101,11 @@ func (s *Store) set(name string, e *entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.bytes -= s.files[name].size
+	s.keys[s.files[name].key]--
 	delete(s.files, name)
 	if e != nil {
 		e.size = max(e.size, leastSize)
+		s.keys[e.key]++
 		s.files[name], s.bytes = *e, s.bytes+e.size
 	}
 }
@@ -111,7 +116,8 @@ func (s *Store) write(k *Case) error {
 	if err := disk.Replace(s.folder, name, file); err != nil {
 		return err
 	}
-	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file))})
+	key := newestKey(s.secrets)
+	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file)), shard.Fingerprint(key[:])})
 	return nil
 }
 
@@ -234,6 +240,40 @@ func (s *Store) File(epoch uint64, index uint32) ([]byte, error) {
 		return nil, nil
 	}
 	return disk.ReadFile(s.folder, found)
+}
+
+// A Name identifies a case by its first challenge.
+type Name struct {
+	Epoch uint64
+	Index uint32
+}
+
+// Failed returns the cases that have failed. room is how many more bytes of them the store can take without evicting one.
+func (s *Store) Failed() (names map[Name]bool, room int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	names, room = map[Name]bool{}, s.limit/2 // see victim
+	for _, e := range s.files {
+		if slices.ContainsFunc(e.challenges, failed) {
+			names[Name{e.epoch, e.challenges[0].Index}], room = true, room-e.size
+		}
+	}
+	return names, room
+}
+
+// Size returns how much of a store's limit the file of a case takes.
+func Size(file []byte) int64 { return max(int64(len(file)), leastSize) }
+
+// Keys returns the fingerprints of the retention keys that the cases are under.
+func (s *Store) Keys() (keys []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, cases := range s.keys {
+		if key != 0 && cases > 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Stats returns how many cases the store holds, and how many it has evicted.

@@ -78,6 +78,9 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	if err != nil {
 		return err
 	}
+	var remembering sync.WaitGroup
+	defer func() { stop(); remembering.Wait() }()
+	remembering.Go(func() { client.Remember(serving) })
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")

@@ -64,6 +64,9 @@ type Client struct {
 	breaks  atomic.Uint64 // how often the stream to a vault has broken
 	writers sync.Map      // from a link.ConnID to its *Writer, until that is closed or lost
 
+	memoryMu sync.Mutex     // taken after extents.mu
+	memory   []shard.Extent // the latest of each stream, even of a connection that has ended; least recently changed first
+
 	encoding atomic.Int32 // how many frames are being encoded; see beginFrame
 	busy     atomic.Bool  // during the last tick, text arrived faster than quietRate
 
@@ -89,6 +92,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 		return nil, errors.New("this node's secrets have no retention key")
 	}
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64(), key: shard.Fingerprint(self.Secrets.Retention[:])}
+	c.recall()
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
 	c.currentRing()

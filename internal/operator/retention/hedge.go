@@ -211,9 +211,14 @@ func (h *hedge) end(limit uint64) {
 
 // sendMarks queues the end marks that are due, in the background. The caller holds mu.
 func (h *hedge) sendMarks() {
-	for _, which := range h.tally.DueMarks() {
-		side := h.sides[which]
-		side.header.Block, side.header.Limit = h.last, h.limit
+	send := func(side hedgeSide, last uint64) {
+		side.header.Block, side.header.Limit = last, h.limit
 		go h.client.queue(side.placement, shard.EndMarks(side.header), nil)
+	}
+	for _, which := range h.tally.DueMarks() {
+		send(h.sides[which], h.last)
+	}
+	if last, due := h.tally.DueCut(); due {
+		send(h.sides[shard.Original], last)
 	}
 }

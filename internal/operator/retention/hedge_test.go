@@ -151,3 +151,30 @@ func TestAHedgedBlockFailsOnlyOnceBothSidesHave(t *testing.T) {
 		f.run(5 * time.Millisecond)
 	})
 }
+
+// A reader needs the original's first block, whose loss the vaults could otherwise take for a torn write.
+func TestAnOriginalThatFailsGetsAnEndMarkForWhatItConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeRing(t, 18)
+		f.write()
+		f.run(5 * time.Millisecond)
+		late := f.write()
+		f.run(time.Second, 0, 1, 2)
+		f.hedge.end(1)
+		f.run(5*time.Millisecond, 0, 1, 2)
+		if !confirmed(late) || f.marks[shard.Frames] > 0 {
+			t.Fatalf("while the original may yet succeed, confirmed is %t, and the end marks are %v", confirmed(late), f.marks)
+		}
+		f.vaults[0].expire(failTicks + 1)
+		synctest.Wait()
+		if len(f.vaults[0].queued) == 0 {
+			t.Fatal("the original gets no end mark")
+		}
+		mark, _, _ := shard.Parse(f.vaults[0].queued[0].shard)
+		f.run(5*time.Millisecond, 0, 1, 2)
+		if f.marks[shard.Frames] != 6 || mark.Block != 0 {
+			t.Errorf("the end marks are %v, at block %d", f.marks, mark.Block)
+		}
+		f.run(5 * time.Millisecond)
+	})
+}

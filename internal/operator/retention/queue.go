@@ -210,9 +210,12 @@ func (v *vaultQueue) runStream() error {
 			break
 		}
 		v.client.noteLost(ack.Lost)
+		if first := ack.Key != 0; first && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key) {
+			return errOtherKey
+		} else if first {
+			stream.Post(&vaultpb.Shards{Extents: v.client.remembered()})
+		}
 		switch {
-		case ack.Key != 0 && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key):
-			err = errOtherKey
 		case ack.Withholding && storing:
 			err = errWithholding
 		case !ack.Withholding:

@@ -89,7 +89,16 @@ func CheckRotation(ctx context.Context, self *node.Self, after config.Secrets, d
 	if err == nil && others > 0 {
 		err = fmt.Errorf("the vaults still hold data that "+ifData, others)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	kept := Fingerprints(after)
+	for name, status := range Statuses(ctx, self, self.Accord().Names(wire.Vault), answerTimeout) {
+		if slices.ContainsFunc(status.DrawnKeys, func(key uint64) bool { return !slices.Contains(kept, key) }) {
+			return fmt.Errorf("%s keeps samples under a key that this step would lose: check that this folder of keys is the latest, and restart that vault, which encrypts them again", name)
+		}
+	}
+	return nil
 }
 
 // askAll returns an error for each of some nodes that says no to all of the keys, and if mustAnswer is set, for each

@@ -460,6 +460,7 @@ func (w *Writer) endSegments(andThen func()) {
 // Close ends the writer. Confirmations that it has returned already still get their outcomes.
 func (w *Writer) Close() {
 	w.client.writers.CompareAndDelete(w.conn, w)
+	w.client.note(w)
 	w.endSegments(func() {
 		if !w.isClosed() {
 			close(w.closed)

@@ -48,6 +48,7 @@ const (
 // blocks, and all of the original's that come before the twin.
 type Tally struct {
 	next  uint64 // the number of the next block
+	start uint64
 	ended bool
 	sides []side // indexed by Side; it has one element until the twin begins
 }
@@ -60,7 +61,9 @@ type side struct {
 }
 
 // NewTally returns the tally of an empty segment.
-func NewTally(start uint64) *Tally { return &Tally{next: start, sides: []side{{confirmed: start}}} }
+func NewTally(start uint64) *Tally {
+	return &Tally{start: start, next: start, sides: []side{{confirmed: start}}}
+}
 
 // Add counts one more block, and returns its number. The caller must write it to the original, and to any twin.
 func (t *Tally) Add() (block uint64) {
@@ -122,4 +125,17 @@ func (t *Tally) DueMarks() (due []Side) {
 		}
 	}
 	return due
+}
+
+// DueCut returns, at most once, the block at which an original that has failed should get an end mark. That is its last
+// confirmed block, provided that the twin has all the rest. Readers need the blocks before the twin, and without a mark the
+// vaults could take their loss for a torn write.
+func (t *Tally) DueCut() (last uint64, ok bool) {
+	s := &t.sides[Original]
+	twinIsWhole := t.ended && len(t.sides) > 1 && t.sides[Twin].confirmed == t.next
+	if !twinIsWhole || !s.failed || s.marked || len(s.ahead) > 0 || s.confirmed == t.start {
+		return 0, false
+	}
+	s.marked = true
+	return s.confirmed - 1, true
 }

@@ -16,11 +16,20 @@ func TestAFolderThatCannotBeListedIsNotTakenForUnclaimed(t *testing.T) {
 		t.Fatal(err)
 	}
 	disktest.EveryReadFailure(t, theirs, func(d *disktest.Disk, _ error, endFault func()) error {
-		err := claimFolder(d, ours)
+		err := claimFolder(d, ours, "vault-0")
 		endFault()
 		if names, _ := d.List(); err == nil || len(names) != 1 {
 			return fmt.Errorf("another accord's folder was claimed, and has %v", names)
 		}
 		return nil
 	})
+}
+
+func TestAVaultRefusesAPeersFolder(t *testing.T) {
+	a, folder := nodetest.New(t, nil).Accord, disktest.New()
+	for i, name := range []string{"vault-0", "vault-1", "vault-0"} {
+		if err := claimFolder(folder, a, name); (err == nil) != (name == "vault-0") {
+			t.Errorf("start %d, as %s: %v", i, name, err)
+		}
+	}
 }

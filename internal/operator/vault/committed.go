@@ -19,7 +19,8 @@ import (
 )
 
 // This file keeps what the taps say has been confirmed (see [shard.Extent]), which repair compares with the disks. A tap
-// that restarts forgets it. So the vault saves it, and passes it to its peers once no tap speaks for the lane.
+// that restarts forgets it. So the vault saves it, and passes it to its peers once no tap speaks for the lane. Gateways
+// remember it too.
 
 const (
 	// askTapsEvery is how often a vault asks each tap, and saves what it knows.
@@ -75,14 +76,15 @@ func (c *committed) add(e shard.Extent) {
 	}
 }
 
-// recall adds the encoded extents of a peer, or of an earlier run, for the lanes that no tap speaks for.
-func (c *committed) recall(encoded []byte) {
+// recall adds the unexpired extents of a peer, a gateway or an earlier run, for the lanes that no tap speaks for.
+func (c *committed) recall(encoded []byte, w *watermarks) {
 	extents, _ := shard.ParseExtents(encoded) // Damaged ones say nothing.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.init()
 	for _, e := range extents {
-		if _, spoken := c.spoken[e.Header.Segment.Stream.Conn.Lane]; !spoken {
+		lane := e.Header.Segment.Stream.Conn.Lane
+		if _, spoken := c.spoken[lane]; !spoken && e.Needed > w.oldest(lane) {
 			c.add(e)
 		}
 	}
@@ -138,6 +140,19 @@ func (v *Vault) followTaps(ctx context.Context) {
 	}
 }
 
+// recallOnceInformed adds the extents that a gateway remembers. Most have long expired, so it waits until the vault knows which.
+func (v *Vault) recallOnceInformed(ctx context.Context, encoded []byte) {
+	if v.askedTaps == nil {
+		return
+	}
+	for v.uninformed.Load() {
+		if !sleep.For(ctx, eagerPause) {
+			return
+		}
+	}
+	v.committed.recall(encoded, &v.watermarks)
+}
+
 // A committedSaver writes the vault's committedFile. Only maintain uses it.
 type committedSaver struct {
 	folder disk.Disk
@@ -168,5 +183,5 @@ func (s *committedSaver) load(c *committed) {
 	}
 	content := shard.Cursor{Rest: b[:end]}
 	s.epoch, s.last = content.Number(), b
-	c.recall(content.Rest)
+	c.recall(content.Rest, new(watermarks))
 }

@@ -76,7 +76,9 @@ func (l *localStore) noteRound(c repair.Conditions, report repair.Report) {
 	} else if report.Behind == nil && l.refilling.Swap(false) {
 		_ = disk.WriteUnsynced(l.folder, filledMarker, nil)
 	}
-	if !l.refilling.Load() && l.provisional.Swap(false) {
+	// While the store is empty, the vault may only seem to have caught up, for want of word from a tap or a gateway.
+	if l.provisional.Load() && report.Behind == nil && !l.refilling.Load() && l.store.Stats().Files > 0 {
+		l.provisional.Store(false)
 		_ = l.folder.Remove(provisionalMarker)
 	}
 }

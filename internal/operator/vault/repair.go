@@ -111,10 +111,13 @@ func (r *repairer) run(ctx context.Context) {
 // publish makes the planner's state the one that readiness, metrics and peers see.
 func (r *repairer) publish() {
 	state := r.planner.State()
-	before := r.report().Lost
+	before := r.report()
 	r.repairState.Store(&state)
-	if lost := r.report().Lost; lost > 0 && before == 0 {
-		r.self.Log.Error("confirmed data is lost: too few of its shards are left on any vault", "blocks", lost)
+	switch now := r.report(); {
+	case now.Guessed && before.Lost == 0:
+		r.self.Log.Error("data may be lost: too few shards are left of writes that may have been cut short", "blocks", now.Lost)
+	case now.Lost > 0 && !now.Guessed && (before.Lost == 0 || before.Guessed):
+		r.self.Log.Error("confirmed data is lost: too few of its shards are left on any vault", "blocks", now.Lost)
 	}
 }
 
@@ -135,7 +138,7 @@ func (r *repairer) readInventories(ctx context.Context, peers []string) {
 					return
 				}
 				taken, more = taken+len(page.Entries), page.More
-				r.committed.recall(page.Extents)
+				r.committed.recall(page.Extents, &r.watermarks)
 				r.mu.Lock()
 				r.planner.AddPage(name, page)
 				r.mu.Unlock()

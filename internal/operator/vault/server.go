@@ -23,6 +23,7 @@ var access = rpc.Access{
 	vaultpb.Vault_Read_FullMethodName:      {wire.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {wire.Vault},
 	vaultpb.Vault_Drawn_FullMethodName:     {wire.Vault},
+	vaultpb.Vault_Failed_FullMethodName:    {wire.Vault},
 	vaultpb.Vault_Status_FullMethodName:    {wire.Vault, wire.Gateway},
 }
 
@@ -96,6 +97,9 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			m, err := call.Recv()
 			if m.GetKey() != 0 && !slices.Contains(s.keys, m.Key) {
 				s.keyOffer.Store(&keyOffer{rpc.Caller(ctx).Name, time.Now()})
+			}
+			if len(m.GetExtents()) > 0 {
+				go s.recallOnceInformed(ctx, m.Extents)
 			}
 			if len(m.GetShards()) > 0 {
 				err = s.store.Append(m.Shards, func(err error) { stored(len(m.Shards), err) })
@@ -178,5 +182,8 @@ func (s server) Status(ctx context.Context, request *vaultpb.StatusRequest) (*va
 		}
 	}
 	ring, r := s.conditions().Rings.Current(), s.report()
-	return &vaultpb.StatusReply{Ring: ring, CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0, Revealing: s.revealing != nil && s.revealing()}, nil
+	return &vaultpb.StatusReply{
+		Ring: ring, CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0 && !r.Guessed, MaybeLost: r.Guessed,
+		DrawnKeys: s.drawn.Keys(), Revealing: s.revealing != nil && s.revealing(),
+	}, nil
 }

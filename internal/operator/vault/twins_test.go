@@ -151,6 +151,11 @@ func (h *simHedge) end() {
 		mark.Block, mark.Limit = h.block-1, h.exchange
 		h.send(mark, shard.EndMarks(mark))
 	}
+	if last, due := h.tally.DueCut(); due {
+		mark := h.headers[shard.Original]
+		mark.Block, mark.Limit = last, h.exchange
+		h.send(mark, shard.EndMarks(mark))
+	}
 }
 
 // dropConnection sends the marks that retention's Writer.ConnClosed would send.

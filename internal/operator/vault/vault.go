@@ -4,7 +4,7 @@
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
-//   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go).
+//   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go and failed.go).
 //
 // It guarantees that:
 //
@@ -26,7 +26,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +35,6 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -99,34 +97,13 @@ func Folder(dataDir string) string { return filepath.Join(dataDir, shardsFolder)
 
 const shardsFolder = "shards"
 
-// claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's id.
-// It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords' shards
-// would have the same names, and the vault could prune one accord's shards because the other's were no longer needed.
-func claimFolder(folder disk.Disk, a *wire.Accord) error {
-	const prefix = "accord-"
-	mark := prefix + a.ID().String()
-	names, err := folder.List()
-	if err != nil && disk.Classify(err) != disk.Absent {
-		return fmt.Errorf("cannot tell which accord it belongs to: %w", err)
-	}
-	for _, name := range names {
-		if id, ok := strings.CutPrefix(name, prefix); ok && len(name) == len(mark) && name != mark {
-			return fmt.Errorf("it belongs to another accord, %s: check the data folder, or empty it", id)
-		}
-	}
-	// Errors are ignored, since a vault with a full disk must still start and serve its shards.
-	_ = folder.Mkdir()
-	_ = disk.WriteUnsynced(folder, mark, nil)
-	return nil
-}
-
 // Open opens the node's store, which may be missing, old or damaged. If capacity
 // is not 0, the vault uses no more than about that many bytes.
 func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if self.Secrets.Retention == (wire.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	if err := claimFolder(nodedisk.Of(self), self.Accord()); err != nil {
+	if err := claimFolder(nodedisk.Of(self), self.Accord(), self.Name); err != nil {
 		return nil, fmt.Errorf("%s: %w", self.Dir, err)
 	}
 	v := &Vault{self: self, capacity: capacity, keys: retention.Fingerprints(self.Secrets), saver: committedSaver{folder: nodedisk.Of(self)}}
@@ -149,7 +126,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.space.Load()) })
 	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",
 		func() float64 { return float64(v.report().Margin) })
-	self.Gauge("vault_lost_blocks", "Confirmed blocks that should have a shard here, and have too few left to be rebuilt.",
+	self.Gauge("vault_lost_blocks", "Blocks that were or may have been confirmed, should have a shard here, and have too few left to be rebuilt.",
 		func() float64 { return float64(v.report().Lost) })
 	return v, nil
 }

@@ -302,8 +302,10 @@ func (p *Planner) End() (thorough bool) {
 			s.Unconfirmed++
 		}
 		s.Stuck = s.Stuck || item.stuck()
-		if lost := min(item.lost, len(item.blocks)); lost > 0 {
-			s.lost, lostStreams[shard.Segment{Stream: segment.Stream}] = s.lost+lost, true
+		lost := min(item.lost, len(item.blocks))
+		s.lost += lost
+		if lost > 0 && (item.end != 0 || segment.Start+uint64(slices.Min(item.blocks)) < item.confirmed) {
+			lostStreams[shard.Segment{Stream: segment.Stream}] = true
 		}
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
 	}

@@ -38,7 +38,7 @@ type State struct {
 	Backlog         int                  // how many segments are known to have shards missing here
 	Unconfirmed     int                  // how many of those lack only blocks that were never confirmed to a gateway
 	IncompleteLanes map[wire.LaneID]bool // the lanes of the segments that could not be rebuilt in full
-	LostStreams     []shard.Stream       // those that have lost blocks, in order
+	LostStreams     []shard.Stream       // those that have lost blocks which were confirmed for certain, in order
 
 	// Tried means that repair has attempted to rebuild some block since the start, or has found none to rebuild. Stuck means
 	// that some block which may be needed has too few shards, although most peers answer.
@@ -64,13 +64,15 @@ type Report struct {
 	Margin int
 	// Lost counts the confirmed blocks that should have a shard on this vault and can no longer be rebuilt.
 	Lost int
+	// Guessed means that none of those blocks is known for certain to have been confirmed: see [Committed].
+	Guessed bool
 
 	redundant bool // the current ring has more than one vault, so it can survive a loss at all
 }
 
 // Report returns what the state still proves at a later time, and under the conditions of that time.
 func (s State) Report(now time.Time, c Conditions) Report {
-	r := Report{Behind: s.behind, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
+	r := Report{Behind: s.behind, Lost: s.lost, Guessed: s.lost > 0 && len(s.LostStreams) == 0, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
 	stale := now.Sub(s.caughtUpAt) > MaxLag || s.caughtUpAt.Before(c.Resumed)
 	if !c.same(s.conditions) || r.Behind == nil && stale {
 		r.Behind = errComparing
@@ -96,6 +98,8 @@ func (s State) CaughtUpSince(t time.Time) bool { return !s.caughtUpAt.Before(t) 
 // Ready returns nil if the vault is caught up, and one more vault can be lost without losing data.
 func (r Report) Ready() error {
 	switch {
+	case r.Guessed:
+		return fmt.Errorf("data may be lost: %d blocks have too few shards left, unless their writes were cut short; put back any old disk that still exists, one vault at a time", r.Lost)
 	case r.Lost > 0:
 		return fmt.Errorf("confirmed data is lost: %d blocks have too few shards left; put back any old disk that still exists, one vault at a time", r.Lost)
 	case r.Behind != nil:
