@@ -71,11 +71,9 @@ func TestAReplayersKeyIsRefusedEverywhereButAtItsOwnCheckersReplay(t *testing.T)
 		b := newBench(t)
 		// A thief would not run our program, which refuses to dial anybody but its own checker. So it runs as a tap, which
 		// may dial everybody, under an accord that it has altered to suit.
-		stolen, terms := b.Secrets["checker-0"].Replayer(), b.Accord.Terms
-		terms.Nodes = append([]wire.Node{}, terms.Nodes...)
-		terms.Nodes[0].Key = stolen.Public()
-		altered := *b.Cluster
-		altered.Accord, _ = wire.NewAccord(terms)
+		// It keeps the accord's identity, so that it is refused for its key and nothing else.
+		stolen, altered := b.Secrets["checker-0"].Replayer(), *b.Cluster
+		altered.Amend(func(t *wire.Terms) { t.Nodes[0].Key = stolen.Public() })
 		altered.Secrets = map[string]config.Secrets{"tap-0": {Signing: stolen.Signing}}
 		thief, honest := altered.Self("tap-0"), b.Self("tap-0")
 
