@@ -74,6 +74,12 @@ func CheckChange(a *wire.Accord, t wire.Terms) error {
 	return nil
 }
 
+// CheckTimes returns an error if a first accord has a time that no amendment could shorten one to.
+func CheckTimes(p *wire.Policy) error {
+	long := wire.Duration{Duration: time.Hour}
+	return checkShortened(&wire.Policy{Epoch: long, Deadline: long, Overdue: long, Silence: long, Probe: long}, p)
+}
+
 // checkShortened refuses to shorten a time below what the nodes' own timers allow, as a slip of "ms" for "m" would. Healthy
 // nodes would be reported as late, or would be too busy to take the amendment that mends it.
 func checkShortened(was, is *wire.Policy) error {
@@ -89,7 +95,7 @@ func checkShortened(was, is *wire.Policy) error {
 		{"probe", was.Probe, is.Probe, 100 * time.Millisecond},
 	} {
 		if d.is.Duration < min(d.was.Duration, d.least) {
-			return fmt.Errorf("an amendment may not shorten %s to less than %v, which even healthy nodes could not keep to: check the unit of %v", d.name, d.least, d.is.Duration)
+			return fmt.Errorf("the terms may not shorten %s to less than %v, which even healthy nodes could not keep to: check the unit of %v", d.name, d.least, d.is.Duration)
 		}
 	}
 	return nil

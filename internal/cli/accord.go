@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/replica"
@@ -77,7 +78,7 @@ func (c accordAssembleCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := checkReplicas(a); err != nil {
+	if err := checkDeployable(a); err != nil {
 		return err
 	}
 	if err := accord.Save(c.Out, terms); err != nil {
@@ -87,12 +88,13 @@ func (c accordAssembleCmd) Run() error {
 	return nil
 }
 
-// checkReplicas refuses a number of replicas with which one of them could change the evidence. No amendment could mend that.
-func checkReplicas(a *wire.Accord) error {
+// checkDeployable refuses what only the lab may have: times too short for healthy nodes, or a number of replicas with which one
+// of them could change the evidence.
+func checkDeployable(a *wire.Accord) error {
 	if a.Overlap() < 2 {
 		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.Names(wire.Replica)))
 	}
-	return nil
+	return evidence.CheckTimes(&a.Policy)
 }
 
 type accordCheckCmd struct {
@@ -109,7 +111,7 @@ func (c accordCheckCmd) Run() error {
 	}
 	describe(a)
 	forTheLab := slices.ContainsFunc(a.Models, func(m wire.Model) bool { return !engine.Serves(&m.Profile) }) // it has a stand-in
-	if err := checkReplicas(a); err != nil && !forTheLab {
+	if err := checkDeployable(a); err != nil && !forTheLab {
 		return Failed(err)
 	}
 	for _, path := range c.Key {

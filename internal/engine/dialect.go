@@ -57,6 +57,8 @@ type dialect struct {
 	// dropsHeldText says that the engine never sends the text that it is holding back, as the possible start of a stop string,
 	// when an answer reaches its limit. The adapter then looks for the stop strings itself.
 	dropsHeldText bool
+	// morePinned is more members like those of pinned, which the engine's first dialect lacks.
+	morePinned string
 	// mustNotJoin says that the engine's text can depend on whether it sends several tokens in one event.
 	mustNotJoin bool
 	// byInput matches the errors that depend on the input alone. See [refusal].
@@ -73,6 +75,9 @@ var dialects = map[string]*dialect{
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
 			`"n_cache_reuse":0,"n_indent":0,"t_max_predict_ms":0,"reasoning_format":"deepseek"`,
+		// Without these it uses its own stop strings and budget, even if the request has an empty list or -1. This stop string
+		// begins with U+10FFFF, which is not a character.
+		morePinned: `,"stop":["\udbff\udfffno stop string"],"reasoning_budget_tokens":2147483647`,
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
@@ -88,7 +93,7 @@ var dialects = map[string]*dialect{
 func init() {
 	earlier := func(latest string, r rules) *dialect {
 		d := *dialects[latest]
-		d.gatewayRules, d.rules, d.dropsHeldText = d.rules, r, false
+		d.gatewayRules, d.rules, d.dropsHeldText, d.morePinned = d.rules, r, false, ""
 		return &d
 	}
 	dialects[firstLlamaCpp] = earlier(LlamaCpp, firstRules)
@@ -136,7 +141,7 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTo
 		body = fmt.Appendf(body, `,"max_tokens":%d`, maxTokens)
 	}
 	body = fmt.Appendf(body, `,"stream":true,"stream_options":{"include_usage":true},"n":1,"seed":%d,"ignore_eos":%t,%s,`,
-		foldSeed(x.SamplingSeed()), x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest))
+		foldSeed(x.SamplingSeed()), x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest)+d.morePinned)
 	body = fmt.Appendf(body, `"temperature":%g,"top_p":%g,"top_k":%d,"min_p":%g,"frequency_penalty":%g,"presence_penalty":%g,%q:%g,`,
 		temperature, topP, cmp.Or(int64(x.TopK), d.noTopK), x.MinP, x.FrequencyPenalty, x.PresencePenalty, d.repetitionPenalty, cmp.Or(x.RepetitionPenalty, 1))
 

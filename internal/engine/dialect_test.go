@@ -35,7 +35,7 @@ func TestWhatADialectSendsAndRejectsNeverChanges(t *testing.T) {
 		}
 	}
 	want := map[string]string{
-		firstLlamaCpp: "70f896107e116a95", LlamaCpp: "d530489ba26de63f", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
+		firstLlamaCpp: "70f896107e116a95", LlamaCpp: "1624c40491ec5fd1", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
 		SGLang: "8480ddef90b23564", VLLM: "0e4b0496e1bcebab",
 	}
 	for _, name := range slices.Sorted(maps.Keys(want)) {

@@ -142,7 +142,7 @@ var responses = []struct {
 	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", wire.Rejected},
 	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"` + deadEnd + `SECRET"}}` + "\n\n", "Hello", wire.Rejected},
 
-	{"an unknown error in a stream", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Rejected},
+	{"an unknown error in a stream", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Unavailable},
 
 	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", wire.Aborted},
 	{"a full cache", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"Context size has been exceeded."}}` + "\n\n", "Hello", wire.Aborted},
@@ -171,7 +171,7 @@ var responses = []struct {
 	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", wire.ContextTooLong},
 	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", wire.ContextTooLong},
 	{"a proxy's limit", VLLM, 413, "", "", wire.Rejected},
-	{"a proxy's full disk", VLLM, 500, "<html>500 Internal Server Error</html>", "", wire.Rejected},
+	{"a proxy's full disk", VLLM, 500, "<html>500 Internal Server Error</html>", "", wire.Unavailable},
 	{"a proxy's filter", LlamaCpp, 400, "", "", wire.Rejected},
 	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", wire.ContextTooLong},
 	{"an error after joined tokens", SGLang, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":400}}` + "\n\n", "Hello", wire.Rejected},

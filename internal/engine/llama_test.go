@@ -64,7 +64,7 @@ func TestKnownAnswersTellEnginesApart(t *testing.T) {
 	if err := m.Check(); err != nil || !slices.Contains(m.Accepts, wire.Tools) || slices.Contains(m.Accepts, wire.Images) {
 		t.Errorf("%v; it accepts %v", err, m.Accepts)
 	}
-	same := enginetest.Config{Slots: 1, Flags: []string{"--ubatch-size", "32", "--temp", "2", "--top-k", "1", "--mirostat", "2", "--dynatemp-range", "1", "--logit-bias", "300+9"}}
+	same := enginetest.Config{Slots: 1, Flags: []string{"--ubatch-size", "32", "--temp", "2", "--top-k", "1", "--mirostat", "2", "--dynatemp-range", "1", "--logit-bias", "300+9", "--reverse-prompt", "e"}}
 	if err := inference.CheckKnownAnswers(t.Context(), startLlama(t, same).Replayer(m), m); err != nil {
 		t.Errorf("with other slots and other default samplers: %v", err)
 	}

@@ -256,7 +256,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		case neverSent(err):
 			m.suspect()
 			unreachable = append(unreachable, m)
-		case reason != wire.Open:
+		case reason != wire.Open && !isDoubtful(err):
 			return finishReason(reason, a.hasOutput)
 		default:
 			p.config.Log.Warn("an engine failed an exchange", "url", m.server.url, "why", err)

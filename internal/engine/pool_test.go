@@ -46,6 +46,7 @@ func hangingUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler)
 func queueing(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
 func TestAFailureIsTheOperatorsOnlyIfClientsCannotExplainIt(t *testing.T) {
+	stopping := respond(500, `{"error":{"code":500,"message":"cannot schedule new futures after shutdown"}}`)
 	otherWeights := respond(200, event(`"content":"Hello"`, 2)+ending("stop", 1))
 	for name, c := range map[string]struct {
 		first, later http.HandlerFunc
@@ -54,9 +55,11 @@ func TestAFailureIsTheOperatorsOnlyIfClientsCannotExplainIt(t *testing.T) {
 	}{
 		"it hangs up on one request":        {hangingUp, answering, 0, wire.Rejected, wire.Stop},
 		"it has no slot for one request":    {queueing, answering, 0, wire.Overloaded, wire.Stop},
+		"a proxy gives up waiting for it":   {respond(504, ""), answering, 0, wire.Overloaded, wire.Stop},
 		"it has no slot for the check":      {queueing, queueing, 0, wire.Overloaded, wire.Overloaded},
 		"it refuses the check as too many":  {hangingUp, respond(429, ""), 0, wire.Overloaded, wire.Overloaded},
 		"one request holds up all slots":    {stalling, stalling, 0, wire.Rejected, wire.Overloaded},
+		"it says that it is stopping":       {stopping, stopping, time.Hour, wire.Overloaded, wire.Overloaded},
 		"it has crashed just now":           {hangingUp, hangingUp, time.Hour, wire.Overloaded, wire.Overloaded},
 		"it has crashed during a stream":    {respond(200, hello), hangingUp, time.Hour, wire.Rejected, wire.Overloaded},
 		"it has had its time to restart":    {hangingUp, hangingUp, 0, wire.Unavailable, wire.Unavailable},

@@ -24,10 +24,11 @@ import (
 // A status does not show whose fault a rejection is: llama.cpp answers 400 when it runs out of memory. So a rejection
 // counts as the input's only if its wording is known to mean that.
 type refusal struct {
-	reason  wire.FinishReason
-	what    string // in our own words
-	detail  string // in the server's words, which can quote the prompt, so Error leaves them out
-	byInput bool   // every server with the same profile would have stopped at the same point
+	reason   wire.FinishReason
+	what     string // in our own words
+	detail   string // in the server's words, which can quote the prompt, so Error leaves them out
+	byInput  bool   // every server with the same profile would have stopped at the same point
+	doubtful bool   // it is a 500 in unknown words, so the server may just as well be failing
 }
 
 func (r *refusal) Error() string { return r.what }
@@ -56,6 +57,11 @@ func refusalIn(err error) wire.FinishReason {
 		return wire.Rejected
 	}
 	return wire.Open
+}
+
+func isDoubtful(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.doubtful
 }
 
 // IsRejection reports whether err says that the server works, but cannot handle that one input.
@@ -151,15 +157,18 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
 	case status == http.StatusTooManyRequests:
 		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
+	case status == http.StatusGatewayTimeout: // a proxy has given up before we did
+		return errTimeout
 	case outOfMemory.MatchString(detail):
 		return errors.New("the engine has run out of memory or stack")
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
 		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail, byInput: true}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
+		known := !overLimit && d.byInput.MatchString(detail)
 		return &refusal{
 			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
-			byInput: !overLimit && d.byInput.MatchString(detail),
+			byInput: known, doubtful: !known && status == http.StatusInternalServerError,
 		}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)

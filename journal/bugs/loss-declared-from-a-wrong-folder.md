@@ -10,4 +10,4 @@
 
 **Cost.** An office that has lost its own disk must give that flag.
 
-**Test.** The test of a lost majority, in `test/replicas/loss_test.go`.
+**Test.** `TestASuccessorReplacesReplicasThatHaveLostTheirKeys`.

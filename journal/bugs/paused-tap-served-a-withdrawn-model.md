@@ -10,4 +10,4 @@
 
 **Cost.** Requests that waited through such a pause get 503. So do those for a model that is about to change, while the tap gets no word of the seals.
 
-**Test.** `TestATapThatWasPausedDoesNotServeAModelThatWasWithdrawnMeanwhile` and `TestATapServesAModelOnlyWhileItKnowsThatNoChangeHasBegun`.
+**Test.** `TestATapThatHasNotReadTheSealsDoesNotServeAWithdrawnModel` and `TestATapServesAModelOnlyWhileItKnowsThatNoChangeHasBegun`.

@@ -9,9 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
@@ -66,23 +72,28 @@ func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
 	})
 }
 
-func TestATapThatWasPausedDoesNotServeAModelThatWasWithdrawnMeanwhile(t *testing.T) {
+// A tap that wakes from a pause takes requests before it has read the seals. Here it never gets to read them.
+func TestATapThatHasNotReadTheSealsDoesNotServeAWithdrawnModel(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--models=nano,small", "--taps=1", "--policy=silence=1m")
-		textOf(t, c, "small")
-		from := c.Amend(c.SetModels("nano"))
-		bubble.Eventually(t, "the tap to hear of it", func() bool { return c.Self("tap-0").Accord().Version() == c.Accord().Version() })
-		c.Pause("tap-0")
-		c.WaitSealed(from - 1)
+		c := start(t, "--models=nano,small", "--taps=1", "--policy=overdue=1m")
+		var blind atomic.Bool
+		c.SetHooks("tap-0", rpc.Hooks{Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+			func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if blind.Load() && method == replicapb.Replica_Seal_FullMethodName {
+					return status.Error(codes.Unavailable, "not yet")
+				}
+				return call(ctx, method, request, reply, conn, options...)
+			})}})
+		c.Restart("tap-0")
+		c.WaitSealed(c.Progress().Sealed + 2)
+		c.WaitAnswer("tap-0", greedy("small"))
+		blind.Store(true)
+		c.WaitSealed(c.Amend(c.SetModels("nano")) - 1)
 		time.Sleep(3 * time.Second)
-		answer := make(chan bubble.Answer)
-		go func() { answer <- c.Post("tap-0", greedy("small")) }()
-		time.Sleep(100 * time.Millisecond)
-		c.Resume("tap-0")
-		if a := <-answer; a.Status == 200 {
+		if a := c.Post("tap-0", greedy("small")); a.Status == 200 {
 			t.Error("the withdrawn model has answered")
 		}
-		c.WaitAnswer("tap-0", greedy("nano"))
+		textOf(t, c, "nano")
 	})
 }
 

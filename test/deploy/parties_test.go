@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,6 +99,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	harness.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
 	wantFailure(t, 2, "list four or six", assemble...)
 	write(hosts, "127.0.0.1 replica-0..3 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
+	wantFailure(t, 2, "check the unit of 10ms", append(slices.Clone(assemble), "--policy=overdue=10ms")...)
 	harness.Must(t, assemble...)
 
 	sealed := filepath.Join(public, "opening.age")

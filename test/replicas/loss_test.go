@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,6 +110,9 @@ func TestASuccessorReplacesReplicasThatHaveLostTheirKeys(t *testing.T) {
 	}
 	c.stopWatching()
 	c.Wipe(lost...)
+	if result := c.Run(append(slices.Clone(declare), "--data", filepath.Join(c.Dir, "mistyped"))...); !strings.Contains(result.Stderr, "check --data") {
+		t.Fatalf("with a wrong folder, the loss gave %+v", result)
+	}
 	c.Must(declare...)
 	if shown := c.Run("loss", "accept", "--sign", file); shown.Exit != 0 || strings.Count(shown.Stdout, "replaces  ") != 2 {
 		t.Fatalf("the operator was shown %+v", shown)

@@ -9,6 +9,8 @@
 package lineartest
 
 import (
+	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -74,8 +76,13 @@ func (a Allowance) Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) 
 	for i, seed := range seeds {
 		f.Add(seed, uint64(i))
 	}
+	var running slowCheck
 	f.Fuzz(func(t *testing.T, input []byte, choice uint64) {
-		if len(input) == 0 || len(input) > smallest/2 {
+		ended, err := running.wait(fuzzerPatience)
+		if err != nil {
+			t.Fatal("an earlier input: ", err)
+		}
+		if !ended || len(input) == 0 || len(input) > smallest/2 {
 			return
 		}
 		random, pumps := rand.New(rand.NewPCG(choice, 0)), pumpsOf(input)
@@ -86,10 +93,56 @@ func (a Allowance) Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) 
 			start := random.IntN(len(input))
 			return pump{repeat(input, start, start+1+random.IntN(min(len(input)-start, 64)))}
 		}
-		if err := a.checkPair(input, choose(), choose(), work); err != nil {
+		first, second, example := choose(), choose(), bytes.Clone(input)
+		if worker := flag.Lookup("test.fuzzworker"); worker.Value.String() != "true" {
+			if err := a.checkPair(example, first, second, work); err != nil {
+				t.Fatal(err)
+			}
+			return
+		}
+		running.start(example, func() error { return a.checkPair(example, first, second, work) })
+		if _, err := running.wait(fuzzerPatience); err != nil {
 			t.Fatal(err)
 		}
 	})
+}
+
+// Go's fuzzer takes an input that runs for ten seconds for a hang. On a busy machine, sound work on the largest size takes that
+// long. So a check may go on during the following inputs, and its ten seconds are counted in processor time.
+const (
+	fuzzerPatience = 4 * time.Second // an input waits for two checks at most
+	longestCheck   = 10 * time.Second
+)
+
+// A slowCheck is a check that runs in the background. The zero value has none.
+type slowCheck struct {
+	result  chan error
+	example []byte
+	began   time.Duration // in processor time
+}
+
+func (c *slowCheck) start(example []byte, check func() error) {
+	result := make(chan error, 1)
+	*c = slowCheck{result, example, processorTime()}
+	go func() { result <- check() }()
+}
+
+// wait waits a while for the check to end. It returns an error if the check has failed, is blocked, or has run for too long.
+func (c *slowCheck) wait(patience time.Duration) (ended bool, err error) {
+	if c.result == nil {
+		return true, nil
+	}
+	before := processorTime()
+	select {
+	case err := <-c.result:
+		c.result = nil
+		return true, err
+	case <-time.After(patience):
+	}
+	if now := processorTime(); now-c.began > slowdown*longestCheck || now-before < patience/1000 {
+		return false, fmt.Errorf("the work hangs on what was made of %q", c.example)
+	}
+	return false, nil
 }
 
 // checkPair returns an error if work is too slow on what two pumps make of an example.

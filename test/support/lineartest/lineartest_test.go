@@ -3,6 +3,7 @@ package lineartest
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 )
@@ -55,5 +56,18 @@ func TestLinearWorkPassesAndQuadraticWorkFails(t *testing.T) {
 		if r.failed != c.slow {
 			t.Errorf("%s: found too slow: %v", c.name, r.failed)
 		}
+	}
+}
+
+func TestACheckThatOutlastsItsInputStillGivesItsResult(t *testing.T) {
+	var c slowCheck
+	finish, slow := make(chan struct{}), errors.New("too slow")
+	c.start(nil, func() error { <-finish; return slow })
+	if ended, _ := c.wait(time.Millisecond); ended {
+		t.Fatal("it has ended")
+	}
+	close(finish)
+	if ended, err := c.wait(time.Minute); !ended || err != slow {
+		t.Errorf("got %v and %v", ended, err)
 	}
 }
