@@ -130,7 +130,9 @@ func (p *prober) urgent(link quorum.Link) bool {
 	l := p.counters.record(link.Tap)
 	untested := !l.receipted && l.tried < firstProbes
 	recovering := l.failing && !l.missed
-	return link.Gap || untested || recovering
+	// The replicas may have been out of reach since they spoke of the gap. So many more probes would then pass for customers.
+	gap := link.Gap && !l.answered.After(p.links.Load().asked)
+	return gap || untested || recovering
 }
 
 // watch keeps p.links up to date until ctx ends.

@@ -46,8 +46,9 @@ type linkHistory struct {
 	form    probeForm // of the last probe
 	logged  time.Time // when a failure was last logged
 
-	quiet time.Duration // since the last receipt, not counting the link's gaps
-	broke time.Time     // when an answer last broke off
+	answered time.Time     // when a probe last got a receipt
+	quiet    time.Duration // since the last receipt, not counting the link's gaps
+	broke    time.Time     // when an answer last broke off
 }
 
 // A report is a probe report, with what is needed to add to it.
@@ -242,7 +243,7 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 		if now.Sub(c.passed) >= probeTimeout { // This process was paused.
 			c.countQuiet(nil, now)
 		}
-		l.receipted, l.lead, l.quiet = true, max(l.lead-1, 0), 0
+		l.receipted, l.lead, l.answered, l.quiet = true, max(l.lead-1, 0), now, 0
 		l.failing = l.failing && l.lead > 0
 	} else {
 		if l.lead == 0 {

@@ -113,3 +113,14 @@ func TestAReportHasTheLongestWaitForAReceiptOutsideGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestOldNewsOfAGapDoesNotKeepProbesFast(t *testing.T) {
+	p, link, now := &prober{counters: newProbeCounters()}, quorum.Link{Tap: "tap-0", Lane: 1, Gap: true}, time.Now()
+	p.links.Store(&linkStatus{[]quorum.Link{link}, now})
+	for receipt, want := range map[time.Duration]bool{-time.Second: true, time.Second: false} {
+		p.counters.count("tap-0", probeForm{}, true, time.Second, now.Add(receipt))
+		if p.urgent(link) != want {
+			t.Errorf("with a receipt %v after the replicas spoke of a gap, probes are fast: %v", receipt, !want)
+		}
+	}
+}
