@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -107,7 +108,14 @@ func TestAFramedStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 			t.Errorf("a caller that has a quota was not refused: %v", err)
 		}
 
-		stranger := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
+		// The stranger's certificate names the true accord, so that only its key is wrong.
+		altered := *c
+		altered.Secrets = maps.Clone(c.Secrets)
+		altered.Secrets["gateway-0"] = nodetest.New(t, nil).Secrets["gateway-0"]
+		altered.Amend(func(terms *wire.Terms) {
+			terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "gateway-0" })].Key = altered.Secrets["gateway-0"].Public()
+		})
+		stranger := altered.Self("gateway-0")
 		stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
 		if err := openStream(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
 			t.Errorf("a stranger got past the handshake: %v", err)

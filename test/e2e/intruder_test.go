@@ -100,7 +100,11 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 		terms, strangerKey := a.Terms, config.Secrets{Signing: accord.NewSecret()}
 		terms.Nodes = slices.Clone(terms.Nodes)
 		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
-		stranger := as(must(wire.NewAccord(terms)), "replica-1", strangerKey)
+		// Its certificate names the true accord, which takes an amendment here. No other node hears of that.
+		m := &wire.Amendment{Number: 1, From: 2, Terms: terms}
+		m.Agree(a, c.Secrets(accord.OperatorName).SigningKey())
+		c.As("office-0").Sign(m)
+		stranger := as(must(a.Amend(m)), "replica-1", strangerKey)
 		office := as(a, "office-0", c.Secrets("office-0"))
 		for method, target := range methods {
 			if code := send(t.Context(), stranger, target, method, nil); code != codes.Unavailable {
