@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -197,4 +198,18 @@ func (c *Client) LastArchived(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return p.Facts[0].Slot.Epoch, nil
+}
+
+// savedOnly is the key of the gRPC metadata that [SavedOnly] sets.
+const savedOnly = "tapseal-saved-only"
+
+// SavedOnly returns a context under which a replica that has caught up lists epochs and incidents, and gives bundles, from what it has
+// saved itself. It then needs no majority, so its answers may be out of date.
+func SavedOnly(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, savedOnly, "yes")
+}
+
+// AsksForSavedOnly reports whether a call to a replica was made under [SavedOnly].
+func AsksForSavedOnly(call context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(call, savedOnly)) > 0
 }

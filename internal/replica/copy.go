@@ -77,6 +77,14 @@ func (r *replica) read(ctx context.Context) (rules.State, error) {
 	return state, r.spread(ctx, state)
 }
 
+// readEvidence is like read, unless the caller asks only for what this replica has saved.
+func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
+	if ledger.AsksForSavedOnly(ctx) {
+		return r.local(), r.checkReady()
+	}
+	return r.read(ctx)
+}
+
 // spread returns nil once all of a state's facts count as saved.
 func (r *replica) spread(ctx context.Context, state rules.State) error {
 	if state.View.Revision() <= r.spreadState.Load().View.Revision() {
@@ -192,15 +200,15 @@ func (r *replica) cursorOf(peer string) uint64 {
 	return cursor
 }
 
-// cursorAt returns the cursor for a revision of the store. Revisions start again with the process, so its high half is from the run.
-func (r *replica) cursorAt(revision uint64) uint64 { return r.runID&^math.MaxUint32 | revision }
+// cursorAt returns the cursor for a revision of the store. Revisions start again with the process, so cursors count from its run.
+func (r *replica) cursorAt(revision uint64) uint64 { return r.runID + revision }
 
 // revisionAt reverses cursorAt. A cursor from another process starts a listing again.
 func (r *replica) revisionAt(cursor uint64) uint64 {
-	if r.cursorAt(uint64(uint32(cursor))) != cursor {
-		return 0
+	if revision := cursor - r.runID; revision <= r.store.View().Revision() {
+		return revision
 	}
-	return uint64(uint32(cursor))
+	return 0
 }
 
 // page answers a call for a listing of the store.
@@ -222,7 +230,7 @@ func (s service) Saved(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	caller, run := rpc.Caller(ctx).Name, s.runIfReady() // before the facts are listed, in case it catches up in between
 	if req.Take != 0 && run != 0 {
 		var err error
-		if has := s.cursorOf(caller); has>>32 != req.Take>>32 || has < req.Take {
+		if has := s.cursorOf(caller); has-req.Take > math.MaxUint32 { // It is behind, or from another run.
 			_, err = s.copyPeer(ctx, caller, 0)
 		}
 		if err := cmp.Or(err, s.store.Sync()); err != nil {

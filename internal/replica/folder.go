@@ -52,9 +52,9 @@ func refuseFolder(self *node.Self, store *saved.Store, opening error) error {
 }
 
 // openStore reads the files of facts and of Raft. A read that fails proves no loss, and may be failing on every replica, so it tries again
-// until ctx ends.
+// until ctx ends, or until it may give the files up.
 func (r *replica) openStore(ctx context.Context) error {
-	for {
+	for began := time.Now(); ; {
 		err := r.raft.Open()
 		if err == nil {
 			err = r.store.Open()
@@ -68,6 +68,9 @@ func (r *replica) openStore(ctx context.Context) error {
 			r.change(func(rules.State) kv.Txn { return rules.Damaged() })
 		} else if err != nil && disk.Classify(err) != disk.Absent {
 			r.self.Log.Warn("cannot read the facts; if that lasts, and the other replicas are sound, empty the data folder", "reason", err)
+			if r.mayGiveUp(ctx, err, began) {
+				r.self.Log.Warn("setting the facts aside, to copy them from the other replicas", "problem", errors.Join(r.store.SetAside(), r.raft.SetAside()))
+			}
 			if sleep.For(ctx, time.Second) {
 				continue
 			}

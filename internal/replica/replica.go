@@ -77,7 +77,7 @@ type replica struct {
 	raft    *raftkv.Store
 	clock   *ledgertime.Clock
 
-	runID   uint64    // random, and never 0 in its high half
+	runID   uint64    // random, and so far from 0 that no cursor reaches it
 	started time.Time // the zero of the stopwatch's clock
 
 	opened             atomic.Bool // the files of store and raft have been read
@@ -153,12 +153,12 @@ func (o Options) Run(ctx context.Context, self *node.Self) error {
 // some replicas are down. Package handover explains how. It must be called only once this replica can no longer
 // acknowledge anything.
 func (r *replica) handOver(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
-	defer cancel()
 	err := lanes.ErrCatchingUp
 	if r.opened.Load() {
 		err = cmp.Or(r.raft.Close(), r.store.Close())
 	}
+	ctx, cancel := context.WithTimeout(ctx, handover.Timeout) // not before, since a slow disk would use the time up
+	defer cancel()
 	if err == nil {
 		err = r.lanes.HandOver(ctx)
 	}
@@ -172,7 +172,7 @@ func (r *replica) handOver(ctx context.Context) {
 func newReplica(self *node.Self) *replica {
 	r := &replica{
 		self: self, store: newStore(nodedisk.Of(self), self.Accord()), raft: raftkv.New(self),
-		runID: rand.Uint64() | 1<<63, started: time.Now(), refusals: rate.Sometimes{Interval: time.Second},
+		runID: rand.Uint64()>>1 | 1<<62, started: time.Now(), refusals: rate.Sometimes{Interval: time.Second},
 	}
 	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch
 	r.reminders.Store(new(reminderWait))
@@ -187,6 +187,7 @@ func newReplica(self *node.Self) *replica {
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r}, ColdStart: r.noteColdStart,
 		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
 		ByLanesKey:   func(h *wire.Head) bool { return r.local().ByLanesKey(h.Lane, h) },
+		MayGiveUp:    r.mayGiveUp,
 		SilenceLimit: func() time.Duration { return r.local().OpenPolicy().Silence.Duration },
 	})
 	r.clock = ledgertime.New(self, r.fitToKeepTime, func(beyond time.Duration) time.Duration { return r.local().WatchedUntil(self.Name, beyond) })

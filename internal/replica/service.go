@@ -253,7 +253,7 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	read := s.read
+	read := s.readEvidence
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
 	}
@@ -319,7 +319,7 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 }
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.readEvidence, func(state rules.State) (*pb.Facts, error) {
 		var summaries [][]byte
 		published := state.LastSealed()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), quorum.MaxBatch); last++ {

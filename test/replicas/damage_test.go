@@ -1,14 +1,18 @@
 package replicas
 
 import (
+	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -106,4 +110,73 @@ func TestOneRestartedReplicaGivesTheEvidenceOfAnEpochUnderReview(t *testing.T) {
 // unwatched starts a cluster that is going to lose data, so that its roots are not watched.
 func unwatched(t *testing.T, flags ...string) *testCluster {
 	return &testCluster{bubble.Start(t, flags...), &rootWatch{t: t}}
+}
+
+func TestFilesThatOnlyReadAsDamagedCanBePutBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s")
+		c.AllowHalt()
+		answers := c.Chat(3)
+		c.Kill("replica")
+		for _, name := range c.Names("replica") {
+			c.Disk(name).FailReads("s", fs.ErrNotExist) // which is in the name of every file but Raft's
+		}
+		c.Restart("replica")
+		c.waitReason("replica-0", "empty or damaged")
+		c.Kill("replica")
+		for _, name := range c.Names("replica") {
+			c.Disk(name).FailReads("s", nil)
+			for file := range c.Files(name) {
+				if was, ok := strings.CutSuffix(file, disk.Damaged); ok {
+					c.must(c.Disk(name).Rename(file, was))
+				}
+			}
+		}
+		c.Restart("replica")
+		c.WaitReady("replica")
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+func TestAReplicaWithABadSectorRefillsItselfOnlyBesideAWorkingMajority(t *testing.T) {
+	for _, file := range []string{"facts", "lanes/journal.1"} {
+		t.Run(file, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
+				c.Kill("tap", "gateway", "vault", "checker", "replayer", "office", "replica-0")
+				c.Pause("replica-1")
+				c.Disk("replica-0").FailReads(file, syscall.EIO)
+				c.Restart("replica-0")
+				setAside := func() bool {
+					names, _ := c.Disk("replica-0").List()
+					return slices.Contains(names, file+disk.Damaged)
+				}
+				time.Sleep(70 * time.Second)
+				if setAside() {
+					t.Fatal("the file was given up, though no majority was working")
+				}
+				c.Resume("replica-1")
+				bubble.Eventually(t, "the file to be set aside", setAside)
+				c.Disk("replica-0").FailReads(file, nil) // The new file is in other sectors.
+				c.WaitReady("replica-0")
+			})
+		})
+	}
+}
+
+func TestAMismatchStillShowsWithoutAMajorityOfTheReplicas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=2s", "--cheat=other-model")
+		c.Chat(3)
+		c.WaitClosed(2)
+		c.Kill("replica-0", "replica-1")
+		reading, err := recount.NewReader(c.As("office-0"), "").Next(t.Context(), new(recount.Reading))
+		if err != nil || len(reading.Failed()) == 0 || reading.Trouble == nil || reading.Archived > 0 {
+			t.Fatalf("the reading is %+v: %v", reading, err)
+		}
+		if s := c.Standing(); s.Claims.Answers.State != standing.Violated {
+			t.Errorf("the answers are %s", s.Claims.Answers.State)
+		}
+	})
 }

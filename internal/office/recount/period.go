@@ -35,7 +35,7 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return r.orSaved(ctx, new(Reading), err)
 	}
 	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
 	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived

@@ -147,7 +147,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return r.orSaved(ctx, last, err)
 	}
 	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived}
 	var links [][]quorum.Link

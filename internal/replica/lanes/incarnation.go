@@ -292,6 +292,7 @@ func (inc *incarnation) scrub(ctx context.Context, limiter *rate.Limiter) {
 			}
 		}
 	}
+	inc.blobs.Revive()
 	for _, pack := range inc.blobs.Packs() {
 		for owed := inc.scrubPack(pack); owed >= 0; owed -= scrubStep {
 			if limiter.WaitN(ctx, int(min(owed, scrubStep))) != nil {

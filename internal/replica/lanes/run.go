@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -88,8 +89,14 @@ func (s *Store) runIncarnation(running context.Context) error {
 	}
 	inc, err := s.open(rand.Uint64())
 	if err != nil {
+		s.failingSince = cmp.Or(s.failingSince, time.Now())
+		if s.MayGiveUp != nil && s.MayGiveUp(running, err, s.failingSince) {
+			s.failingSince = time.Time{}
+			s.log.Warn("setting the lanes aside, to copy them from the other replicas", "problem", logstore.SetAside(s.disk, s.journal))
+		}
 		return err
 	}
+	s.failingSince = time.Time{}
 	s.current.Store(inc)
 	ctx, cancel := context.WithCancelCause(running)
 	var workers sync.WaitGroup

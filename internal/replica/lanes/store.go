@@ -69,6 +69,10 @@ type Hooks struct {
 	// ByLanesKey reports whether a verified head is signed with a key that may write its lane, and not with one that was replaced.
 	ByLanesKey func(*wire.Head) bool
 
+	// MayGiveUp reports whether to set the snapshot and the journal aside, and count the disk as lost, given why it has not been possible
+	// to open it since a certain time. It may wait.
+	MayGiveUp func(ctx context.Context, err error, since time.Time) bool
+
 	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
 	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
 	ColdStart func(sizes map[wire.LaneID]uint64) error
@@ -109,6 +113,8 @@ type Store struct {
 	notReady  atomic.Pointer[error]       // the latest reason for not being ready
 	acks      ackQueue
 	questions atomic.Int64 // how many questions from replicas are being answered (see service.Ask)
+
+	failingSince time.Time // since when Run has been unable to open the disk, or zero
 
 	// stopped is the last incarnation, if nothing was wrong with it when Run was told to return.
 	// Run writes it, and HandOver reads it afterwards.

@@ -112,6 +112,9 @@ func (s *Store) Open() error {
 	return nil
 }
 
+// SetAside renames a file that cannot be read, so that Open finds none.
+func (s *Store) SetAside() error { return s.disk.Rename(fileName, fileName+disk.Damaged) }
+
 // Distrust says that this start does not resume from a clean stop, whatever the file says.
 func (s *Store) Distrust() { s.resumes.Store(false) }
 

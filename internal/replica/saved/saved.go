@@ -51,7 +51,7 @@ type Store struct {
 	sum     uint32      // of the file
 	digest  wire.Hash   // see Digest
 	closed  bool
-	damage  *disk.Loss // what Open found wrong with the file, until that has been set aside
+	suspect bool // Open found the file damaged or missing, and whatever has its name is yet to be set aside
 }
 
 // New returns a store that is empty until it is opened.
@@ -74,6 +74,9 @@ var errClosed = errors.New("the file of facts is closed")
 // If the file is missing or the disk gives no answer, the store stays empty.
 func (s *Store) Open() error {
 	content, err := disk.Load(s.disk, FileName)
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.suspect = disk.Classify(err) == disk.Absent
 	if err != nil {
 		return err
 	}
@@ -81,8 +84,6 @@ func (s *Store) Open() error {
 	if err != nil {
 		return err
 	}
-	s.syncing.Lock()
-	defer s.syncing.Unlock()
 	// The last process may have died before it synced the file, so size stays 0, and the first Sync rewrites it.
 	data := content.Bytes
 	s.digest = sha256.Sum256(data)
@@ -99,7 +100,7 @@ func (s *Store) Open() error {
 	}
 	reachesMark := int64(end) >= mark.Size && uint64(disk.Checksum(0, data[:mark.Size])) == mark.Tag
 	if end == 0 || !reachesMark || !isTorn(end, data[end:]) {
-		s.damage = new(content.Corrupt("it is damaged"))
+		s.suspect = true
 		return ErrDamaged
 	}
 	return nil
@@ -201,20 +202,25 @@ func (s *Store) rewrite() ([]byte, error) {
 	return data, nil
 }
 
+// SetAside durably renames the file, if there is one, so that nothing overwrites it. It may only have read as damaged or missing.
+func (s *Store) SetAside() error {
+	if err := s.disk.Rename(FileName, FileName+disk.Damaged); err != nil && disk.Classify(err) != disk.Absent {
+		return err
+	}
+	return s.disk.SyncNames()
+}
+
 // clearOld durably removes the mark, which a new file would fall short of. A damaged file goes first, since
 // it might pass for a sound one without its mark.
 func (s *Store) clearOld() error {
 	if err := s.disk.Mkdir(); err != nil {
 		return err
 	}
-	if s.damage != nil {
-		if err := disk.SetAside(s.disk, *s.damage); err != nil && disk.Classify(err) != disk.Absent {
+	if s.suspect {
+		if err := s.SetAside(); err != nil {
 			return err
 		}
-		if err := s.disk.SyncNames(); err != nil {
-			return err
-		}
-		s.damage = nil
+		s.suspect = false
 	}
 	if err := s.disk.Remove(markFile); err != nil {
 		return err

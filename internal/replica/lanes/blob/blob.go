@@ -7,7 +7,7 @@
 // of all blobs, which Open rebuilds from the packs. A blob that is in that index is said to be listed.
 //
 // Every read is checked against the blob's name. A blob that cannot be read is taken out of the index,
-// so that package lanes sees that it is missing, and copies it from another replica. Its pack is deleted
+// so that package lanes sees that it is missing, and copies it from another replica. Its pack is set aside
 // only if the pack is proven corrupt, and not after a mere I/O error.
 package blob
 
@@ -40,6 +40,7 @@ type Store struct {
 	// changing is held while packs are written or deleted. It is taken before mu. The maps below
 	// are changed with both held, so either is enough to read them, and readers never wait for the disk.
 	changing sleep.Mutex
+	aside    map[string]uint64 // guarded by changing; the epoch of each pack that is set aside (aside.go)
 
 	mu      sync.Mutex
 	epochs  map[uint64]*epochBlobs
@@ -68,10 +69,12 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s = &Store{disk: d, epochs: map[uint64]*epochBlobs{}}
+	s = &Store{disk: d, epochs: map[uint64]*epochBlobs{}, aside: map[string]uint64{}}
 	for _, file := range files {
 		var problem error
-		switch {
+		switch was, aside := isAside(file); {
+		case aside:
+			s.noteAside(was)
 		case strings.HasSuffix(file, suffix+disk.Draft):
 			err = s.removeUnneeded(file) // a Put that was never acknowledged
 		case strings.HasSuffix(file, suffix):
@@ -84,6 +87,7 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 			problems = append(problems, problem)
 		}
 	}
+	s.Revive()
 	return s, problems, d.SyncNames() // the last process may have died before its own sync
 }
 
@@ -92,7 +96,7 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 func (s *Store) openPack(file string) (problem, err error) {
 	epoch, items, err := readIndex(s.disk, file)
 	if loss, proven := disk.ProvenLoss(err); proven {
-		return loss, disk.Discard(s.disk, loss)
+		return loss, s.setAside(file, loss)
 	}
 	switch disk.Classify(err) {
 	case disk.OK:
@@ -107,7 +111,7 @@ func (s *Store) openPack(file string) (problem, err error) {
 }
 
 // removeUnneeded deletes a file that holds nothing which the store still lists: its blobs have expired,
-// were never acknowledged, or are in other packs. A damaged file goes through disk.Discard instead.
+// were never acknowledged, or are in other packs. A damaged file is set aside instead.
 func (s *Store) removeUnneeded(file string) error { return s.disk.Remove(file) }
 
 // addPack lists the items of a pack. Nil items mean that the pack is unreadable, and is kept for a scrub to retry.
@@ -265,6 +269,7 @@ func (s *Store) Drop(through uint64) error {
 		}
 	}
 	s.mu.Unlock()
+	files = append(files, s.dropAside()...)
 	slices.Sort(files)
 	for _, file := range files {
 		if err := s.removeUnneeded(file); err != nil {

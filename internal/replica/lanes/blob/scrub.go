@@ -12,7 +12,7 @@ import (
 // Scrub rehashes a pack (one file of blobs), and returns how many bytes it read and whether the pack needed repair.
 //
 // The intact blobs of a damaged pack move to a new pack. The others are unlisted, that is, taken out of the index,
-// so that package lanes copies them from another replica. The damaged file is deleted only if each of the unlisted
+// so that package lanes copies them from another replica. The damaged file is set aside only if each of the unlisted
 // blobs is proven to be lost (see disk.Loss).
 // After an I/O error the file is kept, and a later scrub that can read it lists its blobs again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
@@ -98,7 +98,7 @@ func (s *Store) retirePack(e *epochBlobs, file string, missing []wire.Hash, read
 	case mayReadAgain:
 		return nil
 	case proven:
-		return disk.Discard(s.disk, loss)
+		return s.setAside(file, loss)
 	}
 	return s.removeUnneeded(file)
 }

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,7 +78,9 @@ func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *S
 	}
 	if len(problems) > 0 {
 		s.metadata.Genesis = false
-		keepCopies(d)
+		if err := SetAside(d, journalSize); err != nil {
+			return nil, nil, err
+		}
 	}
 	// With a random generation, no group from an earlier start can pass for one of this start,
 	// even on a disk that was pieced together from several backups.
@@ -88,24 +89,32 @@ func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *S
 	if err = s.journal.reserve(); err == nil {
 		err = s.writeSnapshot(generation, s.Sync)
 	}
-	if err == nil && len(problems) == 0 { // Otherwise a tile that no lane accounts for may be the last copy.
+	if err == nil && s.metadata.Genesis { // Otherwise a tile that no lane accounts for may be the last copy.
 		err = s.Sweep()
 	}
 	return s, problems, err
 }
 
-// keepCopies copies the files that Open is about to overwrite, in case the other replicas' are damaged too. It ignores
-// failures, since a disk that has no room for the copies must still be repaired.
-func keepCopies(d disk.Disk) {
-	for _, file := range []string{snapshotFile, journalFile(0), journalFile(1)} {
-		data, _ := disk.ReadFile(d, file)
-		if file != snapshotFile {
-			data = data[:min(len(data), len(bytes.TrimRight(data, "\x00"))+wire.RecordSize)] // most of it is padding
+// SetAside renames the snapshot and the journal, so that the next Open finds them lost, and overwrites neither. They may only have
+// read as damaged, or the other replicas' may be damaged too. A disk with little room keeps only the snapshot, since it must still be repaired.
+func SetAside(d disk.Disk, journalSize int64) error {
+	rename := func(file string) error {
+		if err := d.Rename(file, file+disk.Damaged); disk.Classify(err) != disk.Absent {
+			return err
 		}
-		if len(data) > 0 {
-			_ = disk.Replace(d, file+disk.Damaged, data)
-		}
+		return nil
 	}
+	// The snapshot goes first, or a crash could leave it beside a journal that no longer shows its damage.
+	if err := rename(snapshotFile); err != nil {
+		return err
+	}
+	if err := d.SyncNames(); err != nil {
+		return err
+	}
+	if free, _, err := d.Space(); err != nil || free < 16*uint64(journalSize) {
+		rename = d.Remove
+	}
+	return errors.Join(rename(markFile), rename(journalFile(0)), rename(journalFile(1)))
 }
 
 // load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.

@@ -1,0 +1,60 @@
+package recount
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// No claim can hold without a majority of the replicas that can write. But a violation is proved by its signatures, whoever has kept
+// them, and an operator must not be able to hide one by filling the replicas' disks.
+
+// savedWithin is how long the replicas have to list what they have saved.
+const savedWithin = 3 * time.Second
+
+// orSaved is for a reading that failed with the given error. If what single replicas have saved proves a violation that last lacks,
+// it returns last with that added, and with the error as its Trouble. Otherwise it returns the error.
+func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Reading, error) {
+	if len(r.replicas) == 1 || ctx.Err() != nil {
+		return nil, failure
+	}
+	ctx = ledger.SavedOnly(ctx)
+	asking, cancel := context.WithTimeout(ctx, savedWithin)
+	defer cancel()
+	listings, err := r.survey(asking, func(ctx context.Context, l *listing) (err error) {
+		replica := r.ledger.Pinned(l.replica)
+		if l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica]); err != nil {
+			return err
+		}
+		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
+		return err
+	})
+	if err != nil {
+		return nil, failure
+	}
+	// With a listing that has no epochs, no count is taken for final.
+	recent, _, err := r.recount(ctx, append(slices.Clip(listings), new(listing)), last.Epochs[last.Archived:])
+	next := *last
+	next.Read, next.Trouble, next.Epochs = time.Now(), failure, append(slices.Clip(last.Epochs[:last.Archived]), recent...)
+	if err != nil || next.completeEpochs(r.self.Accord()) != nil {
+		return nil, failure
+	}
+	r.dropUnvouched(listings)
+	next.deriveFindings(last, listings, r.quorum())
+	if next.violations() <= last.violations() {
+		return nil, failure
+	}
+	return &next, nil
+}
+
+// violations counts a reading's failed verdicts and findings of concealment.
+func (r *Reading) violations() (n uint64) {
+	for _, e := range r.Epochs {
+		n += uint64(e.Failures())
+	}
+	concealments := slices.DeleteFunc(slices.Clone(r.Findings), func(f *evidence.Finding) bool { return f.Kind() != "concealment" })
+	return n + uint64(len(concealments))
+}
