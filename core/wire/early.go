@@ -8,7 +8,7 @@ import "time"
 const (
 	// CrowdedLanes is how many lanes a seal must close if it is to come early.
 	CrowdedLanes = 256
-	// MaxTaps leaves a seal room for that many, and for two more lanes of each tap.
+	// MaxTaps leaves a seal room for that many, and for a live lane of each tap.
 	MaxTaps = 256
 	// ShortestEpoch bounds the rate of early seals, whatever the taps do.
 	ShortestEpoch = 4 * time.Second

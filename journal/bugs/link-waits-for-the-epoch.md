@@ -6,7 +6,7 @@
 
 **Cause.** Claims were refused at 384 open lanes, but an early seal needs 256 that have ended, and live lanes took up the difference. With some hundreds of taps, their shares could also outgrow a seal.
 
-**Fix.** The limit is 256 more than the number of taps, and the taps' shares shrink to match. Never more than 784 lanes are open, and an accord may have at most 256 taps.
+**Fix.** The limit is 256 more than the number of taps, with 64 to spare for lanes that are not yet fenced, and the taps' shares shrink to match. Never more than 784 lanes are open, and an accord may have at most 256 taps.
 
 **Cost.** An accord with more taps is refused.
 

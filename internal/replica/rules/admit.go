@@ -114,7 +114,8 @@ func (s State) CheckRivals(f wire.Fact) error {
 // laneLimits returns each tap's share of the open lanes, and the number of open lanes from which no tap may go beyond its share.
 // Each tap has at most one live lane. So by then [wire.CrowdedLanes] have ended, and the seal comes early to close them.
 func laneLimits(taps int) (share, common int) {
-	common = wire.CrowdedLanes + max(taps, 128)
+	const unfenced = 64 // A lane that has ended counts only once it is fenced, which may wait for its successor's first record.
+	common = wire.CrowdedLanes + max(taps, 64) + unfenced
 	return min(max(1, (mostLanes-common)/taps), largestShare), common
 }
 
