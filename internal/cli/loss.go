@@ -130,8 +130,13 @@ func replaceReplicas(t *wire.Terms, flags []string) error {
 	return nil
 }
 
-// describeReplaced prints each replica to which a successor gives another key or address.
-func describeReplaced(a, successor *wire.Accord) {
+// describeChanges prints what a successor changes: amendments that were not yet in force, and replicas' keys and addresses.
+func describeChanges(a, successor *wire.Accord, l *wire.Loss) {
+	for _, m := range a.Amendments() {
+		if m.From > l.Epoch+1 {
+			fmt.Printf("applies   amendment %d from the start, although it was to wait until epoch %d\n", m.Number, m.From)
+		}
+	}
 	for _, now := range successor.Nodes {
 		if was, _ := a.Node(now.Name); was.Key != now.Key || was.Addr != now.Addr {
 			fmt.Printf("replaces  %s, with the key %x at %s; check both with its party\n", now.Name, now.Key[:], now.Addr)
@@ -186,7 +191,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	describe(successor)
-	describeReplaced(a, successor)
+	describeChanges(a, successor, loss)
 	describeLoss(loss)
 	fmt.Printf("Give %s to the operator, for \"tapseal loss accept\".\n", c.Out)
 	return nil
@@ -211,7 +216,7 @@ func (c lossAcceptCmd) Run() error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	describe(successor)
-	describeReplaced(a, successor)
+	describeChanges(a, successor, loss)
 	describeLoss(loss)
 	if !c.Sign {
 		fmt.Println("Nothing was signed. To agree, run this again with --sign.")

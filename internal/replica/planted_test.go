@@ -22,7 +22,7 @@ func TestOneFunctionReadsRaft(t *testing.T) {
 		"chosen":      {"awaitChosen", "certify", "finishSlots"},
 		"awaitChosen": {"breakTie", "cosign"},
 	}
-	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.Open", "raft.Close", "raft.Digest", "raft.Distrust"}
+	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.Open", "raft.Close", "raft.Digest", "raft.Distrust", "raft.SetAside"}
 	files, err := filepath.Glob("*.go")
 	must(t, err)
 	for _, path := range slices.DeleteFunc(files, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {

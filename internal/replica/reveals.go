@@ -111,7 +111,7 @@ func (r *replica) keepNotes(_ context.Context, state rules.State) error {
 		}
 	}
 	verdicts := state.NoteVerdicts(&r.counts) // Counting is slow, so it is done before the store is locked.
-	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, r.stopwatch.SavePutOff)
+	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, rules.State.BackdateSeal, r.stopwatch.SavePutOff)
 	state = r.local()
 	r.stopwatch.Follow(state)
 	r.stalled.Store(state.StalledEpoch())

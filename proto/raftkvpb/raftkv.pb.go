@@ -137,7 +137,8 @@ func (x *StateReply) GetVoting() bool {
 
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"` // a raftpb.Message
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                       // a raftpb.Message
+	WriteNs       int64                  `protobuf:"varint,2,opt,name=write_ns,json=writeNs,proto3" json:"write_ns,omitempty"` // how long the sender's last write took or, if it leads, the slowest that it knows of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +178,13 @@ func (x *Message) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Message) GetWriteNs() int64 {
+	if x != nil {
+		return x.WriteNs
+	}
+	return 0
 }
 
 // Command is the payload of one Raft entry. It removes some keys, and then creates one unless that exists.
@@ -260,9 +268,10 @@ const file_proto_raftkvpb_raftkv_proto_rawDesc = "" +
 	"StateReply\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x16\n" +
-	"\x06voting\x18\x03 \x01(\bR\x06voting\"\x1d\n" +
+	"\x06voting\x18\x03 \x01(\bR\x06voting\"8\n" +
 	"\aMessage\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"Y\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
+	"\bwrite_ns\x18\x02 \x01(\x03R\awriteNs\"Y\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x12\x10\n" +

@@ -38,6 +38,9 @@ var (
 var mayDestroy = map[string]string{
 	"logstore.Sweep":      "the tiles hold only expired records",
 	"blob.removeUnneeded": "the blobs have expired, were never acknowledged, or are in other packs",
+	"blob.Revive":         "the pack has just read as sound, and gets its name back",
+	"logstore.SetAside":   "the files are kept under other names",
+	"raftkv.SetAside":     "the file is kept under another name",
 	"handover.Discard":    "the note is spent",
 	"vault.noteRound":     "the marker is an empty file",
 	"store.remove":        "every segment in the file has expired",

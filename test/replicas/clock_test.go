@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -81,4 +82,23 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 			t.Logf("the longest of %d epochs lasted %v", len(epochs), longest)
 		})
 	}
+}
+
+// Moving replicas to new hosts wipes them one at a time. The epoch must still end on time, or get samples for its true length.
+func TestReplicasThatAreWipedInTurnKnowTheEpochsAge(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=12s")
+		c.WaitSealed(1)
+		began := time.Now()
+		time.Sleep(5 * time.Second)
+		for _, name := range c.Names("replica") {
+			c.Wipe(name)
+			c.Restart(name)
+			c.WaitReady(name)
+		}
+		c.WaitSealed(2)
+		if lasted, says := time.Since(began), c.Epochs()[1].Length; lasted > says+2*time.Second {
+			t.Errorf("the epoch lasted %v, and its seal says %v", lasted, says)
+		}
+	})
 }

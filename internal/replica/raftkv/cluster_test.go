@@ -39,9 +39,10 @@ type host struct {
 	drive           *disktest.Disk
 	store           atomic.Pointer[Store] // the latest, running or not
 	stop            func()
-	partitionedFrom sync.Map    // names of the peers whose surveys and Raft messages do not reach this host
-	full            atomic.Bool // the disk refuses writes
-	resumes         bool        // its next start has proved a clean stop
+	partitionedFrom sync.Map     // names of the peers whose surveys and Raft messages do not reach this host
+	slow            atomic.Int64 // how long each write waits
+	full            atomic.Bool  // the disk refuses writes
+	resumes         bool         // its next start has proved a clean stop
 }
 
 func newCluster(t testing.TB, n int) *cluster {
@@ -238,6 +239,7 @@ type faultyDisk struct {
 }
 
 func (d faultyDisk) Write(name string, offset int64, data []byte) error {
+	time.Sleep(time.Duration(d.host.slow.Load()))
 	if d.host.full.Load() {
 		d.Disk.Write(name, offset, data[:len(data)/2])
 		return syscall.ENOSPC

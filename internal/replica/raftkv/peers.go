@@ -3,6 +3,7 @@ package raftkv
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,6 +71,7 @@ func (svc service) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raft
 		if err != nil {
 			return grpcstatus.Error(codes.InvalidArgument, err.Error())
 		}
+		s.pace.heard(from, time.Duration(m.WriteNs))
 		if msg.GetFrom() != from || msg.GetTo() != s.id {
 			continue // a proposal that a former leader forwarded; its origin will retry
 		}
@@ -128,7 +130,7 @@ func (s *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.
 				return err
 			}
 		}
-		if err = stream.Send(&raftkvpb.Message{Data: b}); err != nil {
+		if err = stream.Send(&raftkvpb.Message{Data: b, WriteNs: int64(s.pace.slowest(s.IsLeader()))}); err != nil {
 			stream.CloseAndRecv() // frees the stream
 			stream = nil
 		}

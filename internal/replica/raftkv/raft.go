@@ -21,9 +21,8 @@ import (
 
 const (
 	heartbeat     = 50 * time.Millisecond
-	electionTicks = 10 // so a dead leader is replaced after 0.5 to 1 s
-	proposeAgain  = electionTicks * heartbeat
-	longElection  = 3 * electionTicks * heartbeat
+	electionTicks = 10                // so a dead leader is replaced after 0.5 to 1 s, unless a disk is slow (pace.go)
+	longElection  = 3 * electionTicks // ticks
 	diskRetry     = 250 * time.Millisecond
 	keptEntries   = 16 // of those applied, so that a peer that is a little behind needs no snapshot
 )
@@ -133,6 +132,7 @@ func (s *Store) runLoop(ctx context.Context) (err error) {
 			return ctx.Err()
 		case <-tick.C:
 			l.node.Tick()
+			tick.Reset(s.pace.tick())
 		case msg := <-s.inbox:
 			l.step(msg)
 		case p := <-s.proposals:
@@ -154,7 +154,7 @@ func (l *loop) advance(ctx context.Context) error {
 	l.pending = slices.DeleteFunc(l.pending, func(p *proposal) bool { return p.ctx.Err() != nil })
 	for _, p := range l.pending {
 		if l.leader != raft.None && !time.Now().Before(p.due) && l.node.Propose(p.command) == nil {
-			p.due = time.Now().Add(proposeAgain)
+			p.due = time.Now().Add(electionTicks * l.pace.tick())
 		}
 	}
 	for l.node.HasReady() {

@@ -53,6 +53,8 @@ type Store struct {
 	resumes atomic.Bool // the file was final, and nothing has yet cast doubt on that
 	voting  atomic.Bool // the guard has been passed
 
+	pace pace
+
 	proposals chan *proposal
 	inbox     chan *raftpb.Message // from peers
 }
@@ -128,6 +130,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) write(data []byte) error {
+	defer func(began time.Time) { s.pace.wrote(time.Since(began)) }(time.Now())
 	return cmp.Or(s.disk.Mkdir(), disk.Replace(s.disk, fileName, data))
 }
 
@@ -193,7 +196,7 @@ func (s *Store) Create(ctx context.Context, key string, value []byte, spent func
 func (s *Store) commit(ctx context.Context, c *raftkvpb.Command) error {
 	c.Id = rand.Uint64()
 	command, err := proto.Marshal(c)
-	if now := s.status.Load(); err != nil || now.err != nil && (now.err != errNoLeader || time.Since(now.since) > longElection) {
+	if now := s.status.Load(); err != nil || now.err != nil && (now.err != errNoLeader || time.Since(now.since) > longElection*s.pace.tick()) {
 		return errors.Join(err, now.err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

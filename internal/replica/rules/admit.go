@@ -125,7 +125,7 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	if claim.Lane.Number <= s.LatestLane(tap) {
 		return nil
 	}
-	if s.isRetired(tap) {
+	if _, listedAgain := s.Accord.Node(tap); s.isRetired(tap) && !listedAgain {
 		return fmt.Errorf("an amendment has retired %s", tap)
 	}
 	open := s.OpenLanes()

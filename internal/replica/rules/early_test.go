@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -195,4 +197,34 @@ func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
 			t.Errorf("%s: an epoch of a minute has %d samples, want %d", name, got, c.want)
 		}
 	}
+}
+
+// No seal may come early while a retired vault stays, so then a link that has used up the lanes waits for the epoch's end.
+func TestALinkThatFlapsGetsALaneWhileARetiredVaultStays(t *testing.T) {
+	nodes := nodetest.New(t, nodetest.Counts{wire.Vault: 10}, hourly)
+	amended := nodes.Amend(func(terms *wire.Terms) {
+		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "vault-9" })
+	})
+	var broken error
+	if least := evidence.LeastLength(amended, amended.Retirements()[0].From, wire.CrowdedLanes); least > wire.ShortestEpoch {
+		broken = fmt.Errorf("a crowded epoch must last %v", least)
+	}
+	knownbug.Shows(t, broken, "must last 1h")
+}
+
+func TestATapThatIsListedAgainGetsALaneAtOnce(t *testing.T) {
+	nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2})
+	w, all := rulestest.Of(t, nodes), nodes.Accord.Nodes
+	must(t, w.Decide(w.ProposeSeal(time.Hour, 0)))
+	claim, state := &wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-1", Number: 1}}, w.State()
+	nodes.Sign(claim, "tap-1")
+	state.Accord = nodes.Amend(func(terms *wire.Terms) {
+		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "tap-1" })
+	})
+	if _, err := state.Admit("tap-1", wire.Marshal(claim)); err == nil {
+		t.Fatal("a retired tap got a lane")
+	}
+	state.Accord = nodes.Amend(func(terms *wire.Terms) { terms.Nodes = all })
+	_, err := state.Admit("tap-1", wire.Marshal(claim))
+	must(t, err)
 }

@@ -99,8 +99,48 @@ func (s State) Seal(epoch uint64) *wire.Seal {
 	return nil
 }
 
-// SealedAt returns the ledger time at which this replica saved the last seal, or 0 if there is none.
+// SealedAt returns the ledger time at which the last seal came, or 0 if there is none.
 func (s State) SealedAt() time.Duration { return s.marked(sealedAt) }
+
+// BackdateSeal returns the change that corrects [State.SealedAt], if this replica saved the last seal only well after two others had, as
+// it does when it catches up. Otherwise the open epoch would seem younger, and get too few samples.
+func (s State) BackdateSeal() kv.Txn {
+	var began []time.Duration
+	for _, replica := range s.Accord.Names(wire.Replica) {
+		if at, ok := s.firstWatched(replica, s.SealedAt()-SealSlack); ok {
+			began = append(began, at)
+		}
+	}
+	if len(began) < 2 {
+		return kv.Txn{}
+	}
+	slices.Sort(began)
+	return put(sealedAt.entry(began[1]))
+}
+
+// firstWatched returns the ledger time from which a replica has watched the open epoch, if that is before a given time. It looks ever
+// further back, until it finds a watch of an earlier epoch.
+func (s State) firstWatched(replica string, before time.Duration) (first time.Duration, ok bool) {
+	keyAt := func(at time.Duration) string {
+		return (&evidence.Watch{From: at, Signed: wire.Signed{Signer: replica}}).Key()
+	}
+	open, earlier := s.LastSealed()+1, false
+	for back := time.Second; before > 0 && !earlier; back *= 2 {
+		from := max(0, before-back)
+		for e := range s.View.Range(watches.under(replica).name, keyAt(from)) {
+			w := watches.parse(e)
+			if w.From >= before {
+				break
+			}
+			earlier = earlier || w.Epoch < open
+			if w.Epoch == open && (!ok || w.From < first) {
+				first, ok = w.From, true
+			}
+		}
+		before = from
+	}
+	return first, ok
+}
 
 // Edges returns the lanes that the next cut must include, which are all the open ones.
 // A lane that has a gap is to be closed, so its head must be taken behind a fence.

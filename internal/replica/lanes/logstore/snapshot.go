@@ -96,7 +96,7 @@ func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *S
 }
 
 // SetAside renames the snapshot and the journal, so that the next Open finds them lost, and overwrites neither. They may only have
-// read as damaged, or the other replicas' may be damaged too. A disk with little room keeps only the snapshot, since it must still be repaired.
+// read as damaged, or the other replicas' may be damaged too. A disk with little room sets only the snapshot aside, since it must still be repaired.
 func SetAside(d disk.Disk, journalSize int64) error {
 	rename := func(file string) error {
 		if err := d.Rename(file, file+disk.Damaged); disk.Classify(err) != disk.Absent {
@@ -112,7 +112,7 @@ func SetAside(d disk.Disk, journalSize int64) error {
 		return err
 	}
 	if free, _, err := d.Space(); err != nil || free < 16*uint64(journalSize) {
-		rename = d.Remove
+		return nil
 	}
 	return errors.Join(rename(markFile), rename(journalFile(0)), rename(journalFile(1)))
 }

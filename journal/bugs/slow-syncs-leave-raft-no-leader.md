@@ -1,0 +1,13 @@
+# With syncs of 0.3 s Raft kept no leader, and the audit all but stopped
+
+**Found by** an independent check of recorded histories.
+
+**How it showed.** On slow disks, epochs were sealed late or not at all, while the links went on serving.
+
+**Cause.** A store neither ticks nor sends while it writes, and a write is two syncs. That outlasted the election's timeout of half a second.
+
+**Fix.** Each store tells its peers how long its last write took. All stretch their ticks so that a timeout is at least four of the slowest write, up to sixteen times the usual.
+
+**Cost.** While one disk is slow, or a liar says so, a dead leader takes up to 16 s to replace. No request waits for that.
+
+**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`.
