@@ -192,23 +192,39 @@ func (s *Store) Create(ctx context.Context, key string, value []byte, spent func
 }
 
 // commit waits until this store has applied a command. While there is no leader it waits, because that is usually brief.
-// Once that has lasted longer than an election it fails at once: the others may have a leader, and the caller should turn to them.
+// Once that has lasted longer than an election it fails: the others may have a leader, and the caller should turn to them.
 func (s *Store) commit(ctx context.Context, c *raftkvpb.Command) error {
 	c.Id = rand.Uint64()
 	command, err := proto.Marshal(c)
-	if now := s.status.Load(); err != nil || now.err != nil && (now.err != errNoLeader || time.Since(now.since) > longElection*s.pace.tick()) {
-		return errors.Join(err, now.err)
+	if err := cmp.Or(err, s.cannotCommit()); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	p := &proposal{ctx: ctx, id: c.Id, command: command, done: make(chan struct{})}
-	for queue := s.proposals; ; queue = nil {
+	look := time.NewTicker(heartbeat)
+	defer look.Stop()
+	for queue := s.proposals; ; {
 		select {
 		case queue <- p:
+			queue = nil
+		case <-look.C:
+			if err := s.cannotCommit(); err == errNoLeader {
+				return err
+			}
 		case <-p.done:
 			return nil
 		case <-ctx.Done():
 			return fmt.Errorf("%w: no majority answered: %w", ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+// cannotCommit is like Err, but passes over an election that has not yet lasted long.
+func (s *Store) cannotCommit() error {
+	now := s.status.Load()
+	if now.err == errNoLeader && time.Since(now.since) <= longElection*s.pace.tick() {
+		return nil
+	}
+	return now.err
 }
