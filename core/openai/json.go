@@ -22,6 +22,7 @@ type Reader struct {
 	name     []byte       // of the last member that was read
 	scratch  []byte       // for unescape
 	err      *Error
+	odd      *Error // see setAside
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -29,7 +30,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // NewReader returns a reader, which the caller must close or discard.
 func NewReader(document []byte) *Reader {
 	r := readers.Get().(*Reader)
-	r.document, r.input, r.err = document, *bytes.NewBuffer(document), nil
+	r.document, r.input, r.err, r.odd = document, *bytes.NewBuffer(document), nil, nil
 	r.decoder.Reset(&r.input)
 	return r
 }
@@ -192,7 +193,16 @@ func (r *Reader) ignore() {
 	if kind := r.peek(); kind != '{' && kind != '[' {
 		r.value()
 	} else if _, depth := r.appendValue(nil, maxIgnoredDepth); depth > maxIgnoredDepth {
-		r.Invalid(fmt.Sprintf("may nest at most %d objects and arrays", maxIgnoredDepth))
+		r.setAside(func() { r.Invalid(fmt.Sprintf("may nest at most %d objects and arrays", maxIgnoredDepth)) })
+	}
+}
+
+// setAside runs reject, and keeps its error for [Request.CheckFeatures] to return. Such a request is one that some verifiers
+// of receipts cannot read. A tap refuses it, but earlier ones did not, and their receipts must still verify.
+func (r *Reader) setAside(reject func()) {
+	if r.err == nil && r.odd == nil {
+		reject()
+		r.odd, r.err = r.err, nil
 	}
 }
 

@@ -27,6 +27,7 @@ type Request struct {
 	prompt       promptBuilder // may share the memory of the request's body
 	IncludeUsage bool          // the client wants token counts at the end of a stream
 	noStore      bool          // the client knows that the response will not be stored
+	odd          *Error        // see Reader.setAside
 }
 
 // Parse is ParseRequest for a known dialect.
@@ -35,6 +36,7 @@ func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
 	r := NewReader(body)
 	d.readRequest(r, q)
 	r.require(q.Model != "", "model")
+	q.odd = r.odd
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
@@ -82,8 +84,12 @@ func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 	}
 }
 
-// CheckFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
+// CheckFeatures returns an error if the request uses a part of the API that the model's profile does not accept, or
+// that not every verifier of receipts can read.
 func (q *Request) CheckFeatures(m *wire.Model) *Error {
+	if q.odd != nil {
+		return q.odd
+	}
 	p := &q.prompt
 	for _, use := range [...]struct {
 		used    bool

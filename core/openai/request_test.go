@@ -426,3 +426,14 @@ func refusal(err error) *Error {
 	e, _ := errors.AsType[*Error](err)
 	return cmp.Or(e, ErrUnavailable)
 }
+
+func TestARequestThatOnlyEarlierTapsTookStillHasItsCanonicalForm(t *testing.T) {
+	for _, body := range []string{
+		`{"model":"nano","input":"Hi","metadata":` + strings.Repeat("[", 300) + strings.Repeat("]", 300) + `}`,
+		`{"model":"nano","input":[{"type":"item_reference","id":"msg_1"},{"type":"item_reference","id":"rs_memo.rs_2.YQ"},{"type":"item_reference","id":"rs_memo.msg_1.YQ"}]}`,
+	} {
+		if q, err := Parse(Responses{}, []byte(body), 100); err != nil || q.CheckFeatures(new(wire.Model)) == nil {
+			t.Errorf("%.80s cannot be parsed, or a tap takes it: %v", body, err)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func TestACheckerThatLostItsKeyFileGetsTheEarlierOpeningKeys(t *testing.T) {
 func TestWhatRootMakesForANodeIsReadableWhateverTheUmask(t *testing.T) {
 	top := t.TempDir()
 	defer syscall.Umask(syscall.Umask(0o077))
-	if err := errors.Join(disk.Folder(top+"/etc/tapseal/keys").Mkdir(), config.Replace(top+"/etc/tapseal/accord.toml", struct{}{}, 0o644)); err != nil {
+	if err := errors.Join(disk.Folder(top+"/etc/tapseal/keys").MkdirForNode(), config.Replace(top+"/etc/tapseal/accord.toml", struct{}{}, 0o644)); err != nil {
 		t.Fatal(err)
 	}
 	for path, want := range map[string]os.FileMode{"/etc": 0o755, "/etc/tapseal": 0o755, "/etc/tapseal/keys": 0o700, "/etc/tapseal/accord.toml": 0o644} {

@@ -31,7 +31,7 @@ type keysNewCmd struct {
 }
 
 func (c keysNewCmd) Run() error {
-	if err := disk.Folder(c.Dir).Mkdir(); err != nil {
+	if err := disk.Folder(c.Dir).MkdirForNode(); err != nil {
 		return err
 	}
 	for _, name := range c.Names {

@@ -1,23 +1,31 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/receipt"
 )
 
 // This file writes a history again, with its new proofs. That is often over the file that was read, to which the user's
 // program may be adding lines all the while. Those lines cannot be replaced, so none may be lost.
 
-// save writes every line to a file that only its owner can read, and adds the new proofs. source is the open file from which
+// save writes every line to a file, which only its owner can read unless it replaces the source, and adds the new proofs. source is the open file from which
 // h was read. A crash leaves either the old file or the new one at path.
 func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
@@ -32,10 +40,53 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	if h.inPlace {
 		return h.replace(path, source, file, evidence.MarshalAccord(a))
 	}
+	if err := h.keepProofsOf(path); err != nil {
+		return err
+	}
 	if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
 		return err
 	}
 	return rename(file.Name(), path)
+}
+
+// keepProofsOf takes over every line with a proof from a file that is about to be replaced, since an expired proof cannot be
+// fetched again. Such a line takes the place of its exchange's line, or else goes at the end.
+func (h *history) keepProofsOf(path string) error {
+	earlier, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	at, proved := map[[sha256.Size]byte]int{}, map[int]bool{}
+	for i, line := range h.lines {
+		id, hasProof := identify(line)
+		at[id], proved[i] = i, hasProof || h.proofs[i] != nil
+	}
+	lines := bufio.NewScanner(earlier)
+	lines.Buffer(nil, maxHistoryLine)
+	for lines.Scan() {
+		id, hasProof := identify(lines.Bytes())
+		i, isRead := at[id]
+		switch {
+		case !hasProof || isRead && proved[i]:
+		case isRead:
+			h.lines[i] = bytes.Clone(lines.Bytes())
+		default:
+			h.lines = append(h.lines, bytes.Clone(lines.Bytes()))
+		}
+	}
+	return lines.Err()
+}
+
+// identify returns a hash of a line's exchange, and whether the line has a proof.
+func identify(line []byte) (id [sha256.Size]byte, hasProof bool) {
+	var e receipt.Exchange
+	if json.Unmarshal(line, &e) != nil {
+		return id, false
+	}
+	return sha256.Sum256(fmt.Appendf(nil, "%q %x %x", e.Receipt, sha256.Sum256(e.Request), sha256.Sum256(e.Response))), len(e.Proof) > 0
 }
 
 // replace puts file in the place of old, which is at path, with whatever has been added to old since it was read.
@@ -44,12 +95,13 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 	if err := unix.Flock(int(old.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil || !isAt(old, path) {
 		return fmt.Errorf("another program is replacing %s, %s", path, advice)
 	}
-	if err := waitForWriters(old); err != nil {
-		return fmt.Errorf("%s cannot be replaced without the risk of losing lines (%w), %s", path, err, advice)
-	}
-	info, err := old.Stat()
-	if err != nil {
+	var info fs.FileInfo
+	err := betweenWriters(old, false, func() (err error) {
+		info, err = old.Stat()
 		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s cannot be replaced without the risk of losing lines (%w), %s", path, err, advice)
 	}
 	if info.Size() > h.size && h.unfinished > 0 { // the last line was read while it was being written
 		h.lines, h.size = h.lines[:len(h.lines)-1], h.size-h.unfinished
@@ -60,46 +112,59 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 	if _, err := io.Copy(file, io.NewSectionReader(old, h.size, info.Size()-h.size)); err != nil {
 		return err
 	}
+	// The program that appends must still be able to, whoever runs this.
+	owner := info.Sys().(*syscall.Stat_t)
+	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(info.Mode().Perm()), file.Sync()); err != nil {
+		return fmt.Errorf("%w, %s", err, advice)
+	}
 	// A writer that opens the file just before the rename writes to the old one. So that keeps a name until it is done.
 	kept := file.Name() + ".old"
-	if err := errors.Join(file.Sync(), os.Link(path, kept)); err != nil {
-		return err
+	if err := os.Link(path, kept); err != nil {
+		return fmt.Errorf("%w, %s", err, advice)
 	}
 	if err := rename(file.Name(), path); err != nil {
 		return err
 	}
-	if err := appendRest(path, old, info.Size()); err != nil {
+	if err := appendRest(file, old, info.Size()); err != nil {
 		return fmt.Errorf("the proofs were saved, but the last lines of %s may be missing from %s: %w", kept, path, err)
 	}
 	return os.Remove(kept)
 }
 
-// appendRest waits until nobody writes to old, and adds what it has from an offset on to the file at path.
-func appendRest(path string, old *os.File, offset int64) error {
+// appendRest waits until nobody writes to old, and adds what it has from an offset on to file.
+func appendRest(file, old *os.File, offset int64) error {
 	time.Sleep(200 * time.Millisecond) // for an open that has found the old file, and is not yet counted as its writer
-	if err := waitForWriters(old); err != nil {
+	var rest []byte
+	err := betweenWriters(old, false, func() (err error) {
+		rest, err = io.ReadAll(io.NewSectionReader(old, offset, math.MaxInt64-offset))
+		return err
+	})
+	if err != nil || len(rest) == 0 {
 		return err
 	}
-	rest, err := io.ReadAll(io.NewSectionReader(old, offset, maxHistoryLine))
-	if err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(rest) // in one piece, since others are appending too
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// waitForWriters waits a little for a moment at which no process has the file open for writing.
-func waitForWriters(file *os.File) error {
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		if busy, err := hasWriter(file); !busy {
+	err = betweenWriters(file, true, func() error { // A program may write one line in several parts.
+		if _, err := file.Seek(0, io.SeekEnd); err != nil {
 			return err
 		}
+		_, err := file.Write(rest)
+		return err
+	})
+	return errors.Join(err, file.Sync())
+}
+
+// betweenWriters waits a little for a moment at which no other process has the file open for writing, and keeps them out
+// while it runs f. If writable is set, the file is open for writing here, and readers count too.
+func betweenWriters(file *os.File, writable bool, f func() error) error {
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		release, err := lease(file, writable)
+		if err != nil {
+			return err
+		}
+		if release != nil {
+			return errors.Join(f(), release())
+		}
 	}
-	return errors.New("another program keeps it open for writing")
+	return errors.New("another program keeps it open")
 }
 
 // isAt reports whether an open file is the one that path names.

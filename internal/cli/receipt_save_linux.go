@@ -7,15 +7,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasWriter reports whether any process has the file open for writing. Linux grants a read lease only if none has.
-func hasWriter(file *os.File) (bool, error) {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+// lease keeps other processes from opening the file for writing, until release is called. If one has it open, release is nil.
+func lease(file *os.File, writable bool) (release func() error, _ error) {
+	kind := unix.F_RDLCK
+	if writable {
+		kind = unix.F_WRLCK
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, kind)
 	if err == unix.EAGAIN {
-		return true, nil
+		return nil, nil
 	}
 	if err != nil {
-		return false, fmt.Errorf("cannot tell whether another program writes to it: %w", err)
+		return nil, fmt.Errorf("cannot tell whether another program writes to it: %w", err)
 	}
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
-	return false, err
+	return func() error {
+		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+		return err
+	}, nil
 }

@@ -7,13 +7,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // readToSave reads a file as "receipt verify --save FILE FILE" does, and returns the function that then saves it.
-func readToSave(t *testing.T, path string) (save func() error) {
+func readToSave(t *testing.T, path string) (save func() error) { return readToSaveAs(t, path, path) }
+
+func readToSaveAs(t *testing.T, path, out string) (save func() error) {
 	t.Helper()
 	a := nodetest.New(t, nodetest.Counts{}).Accord
 	verifier, err := receipt.NewVerifier(t.Context(), receipt.Config{Accord: a})
@@ -29,15 +32,19 @@ func readToSave(t *testing.T, path string) (save func() error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h.inPlace = isAt(file, path)
-	return func() error { return h.save(path, file, a) }
+	h.inPlace = isAt(file, out)
+	return func() error { return h.save(out, file, a) }
 }
 
-func appendText(t *testing.T, path, text string) {
+// appendText opens a file, writes the parts with a pause after each, and closes it.
+func appendText(t *testing.T, path string, parts ...string) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.WriteString(text)
-		file.Close()
+		for _, part := range parts {
+			file.WriteString(part)
+			time.Sleep(time.Millisecond)
+		}
+		err = file.Close()
 	}
 	if err != nil {
 		t.Error(err)
@@ -54,8 +61,8 @@ func TestSavingProofsKeepsTheLinesThatAreAddedMeanwhile(t *testing.T) {
 	go func() { saved <- save() }()
 	for len(saved) == 0 {
 		want = append(want, fmt.Sprint("line-", len(want)))
-		appendText(t, path, want[len(want)-1]+"\n")
-		os.ReadDir(filepath.Dir(path)) // a program does other things too
+		appendText(t, path, want[len(want)-1], "\n")
+		time.Sleep(time.Millisecond) // a program does other things too
 	}
 	if err := <-saved; err != nil {
 		t.Fatal(err)
@@ -91,5 +98,48 @@ func TestSavingProofsLeavesAloneAFileThatAnotherProgramIsUsing(t *testing.T) {
 	}
 	if text, _ := os.ReadFile(path); string(text) != "first\nsecond\nthird\n" {
 		t.Errorf("the file has %q", text)
+	}
+}
+
+func TestStragglersAreNotAppendedWithinAnotherLine(t *testing.T) {
+	dir := t.TempDir()
+	appendText(t, dir+"/old", "straggler\n")
+	old, _ := os.Open(dir + "/old")
+	file, _ := os.Create(dir + "/new")
+	writer, _ := os.OpenFile(dir+"/new", os.O_WRONLY|os.O_APPEND, 0)
+	defer old.Close()
+	defer file.Close()
+	writer.WriteString("half a ")
+	time.AfterFunc(500*time.Millisecond, func() {
+		writer.WriteString("line\n")
+		writer.Close()
+	})
+	err := appendRest(file, old, 0)
+	if text, _ := os.ReadFile(dir + "/new"); err != nil || string(text) != "half a line\nstraggler\n" {
+		t.Errorf("the file has %q: %v", text, err)
+	}
+}
+
+func TestSavingInPlaceKeepsTheFilesMode(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	os.Chmod(path, 0o660)
+	err := readToSave(t, path)()
+	if info, _ := os.Stat(path); err != nil || info.Mode().Perm() != 0o660 {
+		t.Errorf("the mode is %v: %v", info.Mode(), err)
+	}
+}
+
+func TestSavingToAnotherFileKeepsTheProofsThatItHad(t *testing.T) {
+	line := func(receipt, more string) string {
+		return `{"request":"QQ==","receipt":"` + receipt + `"` + more + "}\n"
+	}
+	const proof = `,"proof":"QQ=="`
+	dir := t.TempDir()
+	appendText(t, dir+"/in", line("expired", "")+line("new", ""))
+	appendText(t, dir+"/out", line("rotated", proof)+line("expired", proof)+line("stale", ""))
+	err := readToSaveAs(t, dir+"/in", dir+"/out")()
+	if text, _ := os.ReadFile(dir + "/out"); err != nil || string(text) != line("expired", proof)+line("new", "")+line("rotated", proof) {
+		t.Errorf("the file has %s: %v", text, err)
 	}
 }

@@ -7,6 +7,6 @@ import (
 	"os"
 )
 
-func hasWriter(*os.File) (bool, error) {
-	return false, errors.New("only Linux can tell whether another program writes to it")
+func lease(*os.File, bool) (func() error, error) {
+	return nil, errors.New("only Linux can tell whether another program writes to it")
 }

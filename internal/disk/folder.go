@@ -68,13 +68,15 @@ func (f Folder) Sync(name string) error {
 func (f Folder) SyncNames() error  { return f.withDescriptor(".", "sync", unix.O_RDONLY, syncFolder) }
 func (f Folder) SyncParent() error { return Folder(filepath.Dir(string(f))).SyncNames() }
 
-// Mkdir makes the folder private. Any parents that it makes are open to all, whatever the umask, since root may be making a
-// folder for a node that runs as another user.
-func (f Folder) Mkdir() error {
+func (f Folder) Mkdir() error { return os.MkdirAll(string(f), 0o700) }
+
+// MkdirForNode is Mkdir for a command that root may run on behalf of a node that runs as another user. Only the folder itself is
+// private. Any parents that it makes are open to all, whatever the umask.
+func (f Folder) MkdirForNode() error {
 	if err := makeParents(filepath.Clean(string(f))); err != nil {
 		return err
 	}
-	return os.MkdirAll(string(f), 0o700)
+	return f.Mkdir()
 }
 
 func makeParents(path string) error {

@@ -8,6 +8,6 @@
 
 **Fix.** JavaScript scans strings with a loop. The tap refuses an ignored field that is over 256 levels deep, and the stray memo.
 
-**Cost.** The tap refuses two kinds of request that it took, and Go's verifier refuses a saved one of either kind.
+**Cost.** The tap refuses two kinds of request that it took. At first Go's verifier refused a saved one too, as a test of this fix found; now only the tap does.
 
 **Test.** `TestNoPackageRejectsTheTrueAnswerToAnOddRequest`.

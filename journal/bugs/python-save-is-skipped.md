@@ -10,4 +10,4 @@
 
 **Cost.** The last release waits for the end of the response, which the tap writes together with it.
 
-**Test.** `TestAnExchangeIsSavedBeforeTheProgramSeesThatItHasEnded`. The asynchronous driver of every test in `test/clients` now has an asynchronous callback.
+**Test.** `TestAnExchangeIsSavedBeforeTheProgramSeesThatItHasEnded`. The asynchronous driver of every test in `test/clients` now takes turns with both kinds of callback.

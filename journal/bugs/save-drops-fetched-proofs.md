@@ -6,7 +6,7 @@
 
 **Cause.** One proof that could no longer be made failed its whole batch, and the command saved nothing after any error.
 
-**Fix.** The office answers `expired` for that receipt. The command saves what it has before it fails. It also looks every line up first, so that old lines do not use up the allowance for proofs.
+**Fix.** The office asks the other replicas, and answers `expired` for that receipt once they have forgotten it. The command saves what it has before it fails. It also looks every line up first, so that old lines do not use up the allowance for proofs.
 
 **Cost.** One more lookup for each line.
 

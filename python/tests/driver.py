@@ -35,8 +35,11 @@ async def main(mode, config):
     def save(exchange):
         outcomes[-1]["exchange"] = exchange
 
-    async def save_async(exchange):
+    async def save_later(exchange):
         save(exchange)
+
+    def save_async(exchange):  # an AsyncClient takes both kinds of callback
+        return save_later(exchange) if len(outcomes) % 2 else save(exchange)
 
     make, on_verified = (tapseal.Client, save) if mode == "sync" else (tapseal.AsyncClient, save_async)
     client = make(config["console"], config.get("accordId"), on_verified=on_verified, timeout=120)

@@ -74,10 +74,8 @@ func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint6
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(self.Accord().Policy.Epoch.Duration/2, maxPause) {
 		// Ask the replicas in turn, so that no single one can hold the archive back.
 		a.ledger.AskAnother()
-		status, statusErr := a.ledger.Status(ctx)
-		if statusErr == nil {
-			a.frozen = max(a.frozen, min(status.Frozen, accepted()))
-		}
+		archived, statusErr := a.ledger.LastArchived(ctx) // It is proved, so a liar cannot have a bundle stored before it is final.
+		a.frozen = max(a.frozen, min(archived, accepted()))
 		documents, err := a.documents()
 		if err == nil {
 			err = a.pass(ctx, documents)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -36,21 +37,19 @@ type changeQueue struct {
 	latest  string // the Line of the last change that was noticed
 }
 
-func (h *webhook) loadChanges() error {
+// loadChanges reads the queue. A file that cannot be read must not keep the office from starting.
+func (h *webhook) loadChanges() {
 	data, err := disk.ReadFile(nodedisk.Of(h.self), changesFile)
-	if disk.Classify(err) == disk.Absent {
-		return nil
-	} else if err != nil {
-		return err
+	if err == nil {
+		err = json.Unmarshal(data, &h.changes.waiting)
 	}
-	if json.Unmarshal(data, &h.changes.waiting) != nil {
-		h.self.Log.Warn("the webhook's queue is damaged, so some past changes of the standing will not be posted", "file", changesFile)
+	if err != nil && disk.Classify(err) != disk.Absent {
+		h.self.Log.Warn("cannot read the webhook's queue, so some past changes of the standing will not be posted", "file", changesFile, "error", err)
 		h.changes.waiting = nil
 	}
 	if n := len(h.changes.waiting); n > 0 {
 		h.changes.latest = h.changes.waiting[n-1].Line
 	}
-	return nil
 }
 
 // saveChanges writes the queue. The caller holds its lock.
@@ -106,26 +105,38 @@ func (h *webhook) noticeChange() error {
 	return h.saveChanges()
 }
 
-// announce posts the changes that are waiting, in order.
-func (h *webhook) announce(ctx context.Context) error {
+// announce posts the changes that are waiting, in order. If the receiver refuses one for good, the next is tried, so that its
+// last word is not a stale one. Once that is accepted, the refused one is given up, since it would arrive out of order.
+func (h *webhook) announce(ctx context.Context) (failure error) {
 	h.changes.mu.Lock()
 	waiting := slices.Clone(h.changes.waiting)
 	h.changes.mu.Unlock()
-	for _, c := range waiting {
+	done := 0
+	for i, c := range waiting {
 		status, err := h.post(ctx, c.Post)
 		if err != nil {
 			return err
 		}
 		if status/100 != 2 {
-			return fmt.Errorf("status %d for the standing", status)
+			failure = fmt.Errorf("status %d for the standing", status)
+			if status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
+				continue
+			}
+			return failure
 		}
 		h.changes.mu.Lock()
-		h.changes.waiting = h.changes.waiting[1:]
+		h.changes.waiting, done = h.changes.waiting[i+1-done:], i+1
 		err = errors.Join(h.remember(c.Line), h.saveChanges())
 		h.changes.mu.Unlock()
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return failure
+}
+
+func (q *changeQueue) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
 }

@@ -16,6 +16,7 @@ import (
 const (
 	maxConnections = 512
 	maxHeaderBytes = 32 << 10 // a sign-in proxy's cookies can take half of that
+	fairShare      = 32       // connections of one caller, within which it is treated like any other
 	maxStreams     = 8        // on one connection of HTTP/2
 )
 
@@ -65,7 +66,8 @@ func (c *connections) follow(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// closeOne closes a connection of the caller who has the most: the one that has waited longest, or else the longest request.
+// closeOne closes the connection that has waited longest, or else the longest request. If a caller has more than its fair share,
+// it is one of those of the caller who has the most.
 func (c *connections) closeOne() {
 	counts, greediest := map[netip.Addr]int{}, netip.Addr{}
 	for _, held := range c.held {
@@ -78,7 +80,7 @@ func (c *connections) closeOne() {
 	var worst connection
 	for conn, held := range c.held {
 		before := worst.active && !held.active || worst.active == held.active && held.since.Before(worst.since)
-		if held.caller == greediest && (chosen == nil || before) {
+		if (held.caller == greediest || counts[greediest] <= fairShare) && (chosen == nil || before) {
 			chosen, worst = conn, held
 		}
 	}

@@ -113,9 +113,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		l = tls.NewListener(l, o.TLS)
 	}
 	c := newConsole(self, o, alarm)
-	if err := c.signedOut.load(nodedisk.Of(self)); err != nil {
-		return err
-	}
+	c.signedOut.load(nodedisk.Of(self))
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})

@@ -86,6 +86,9 @@ func (q *query) checkpoint() (any, error) {
 		size = q.pathNumber("epoch")
 	}
 	note, err := q.console.log.Checkpoint(size)
+	if errors.Is(err, epochlog.ErrNotFound) && !q.console.logIsWhole.Load() {
+		return nil, errUnread
+	}
 	if errors.Is(err, epochlog.ErrNotFound) {
 		return nil, notFound("There is no such checkpoint yet.")
 	}

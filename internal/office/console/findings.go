@@ -292,7 +292,7 @@ const reportChallenges = 5
 
 func (q *query) finding() (*Finding, error) {
 	i := slices.IndexFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == q.PathValue("id") })
-	if i < 0 && q.snapshot.Complete.IsZero() {
+	if i < 0 && q.snapshot.isPartial() {
 		return nil, errUnread
 	}
 	if i < 0 {

@@ -103,15 +103,15 @@ func (c *console) isToken(guess string) bool {
 	return c.Token != "" && hmac.Equal(a[:], b[:])
 }
 
-// session returns the value of a new session cookie: the expiry time, a random name, and their MAC under the token. Sessions
-// therefore survive a restart without being stored, and all end when the token changes.
+// session returns the value of a new session cookie: the expiry time, a random name, and their MAC under the token and the office's key. Sessions
+// therefore survive a restart without being stored, and all end when either changes.
 func (c *console) session(expiry int64) string {
 	text := strconv.FormatInt(expiry, 10) + "-" + rand.Text()
 	return text + "." + c.sessionMAC(text)
 }
 
 func (c *console) sessionMAC(text string) string {
-	mac := hmac.New(sha256.New, []byte(c.Token))
+	mac := hmac.New(sha256.New, append(c.self.Secrets.Signing[:], c.Token...)) // With the token alone, a cookie could test a guess at it.
 	mac.Write(append(c.self.Accord().Domain("session"), text...))
 	return hex.EncodeToString(mac.Sum(nil))
 }
@@ -125,7 +125,7 @@ func (c *console) sessionOf(r *http.Request) (value string, expiry int64, ok boo
 	text, mac, _ := strings.Cut(cookie.Value, ".")
 	seconds, _, _ := strings.Cut(text, "-")
 	expiry, _ = strconv.ParseInt(seconds, 10, 64)
-	return cookie.Value, expiry, time.Now().Unix() < expiry && hmac.Equal([]byte(mac), []byte(c.sessionMAC(text))) && !c.signedOut.has(cookie.Value)
+	return cookie.Value, expiry, time.Now().Unix() < expiry && hmac.Equal([]byte(mac), []byte(c.sessionMAC(text))) && !c.signedOut.has(cookie.Value, expiry)
 }
 
 func (c *console) inSession(r *http.Request) bool {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -90,10 +91,7 @@ func (q *query) lookUpReceipts() (any, error) {
 	for i, status := range statuses {
 		rulings[i] = ruling{Status: status.State.String(), Epoch: status.Epoch}
 		if prove && status.State == ledger.Sealed {
-			rulings[i].Proof, err = q.prove(&releases[i], status.Epoch, seals)
-			if err != nil && q.hasExpired(releases[i]) { // since it was looked up
-				rulings[i] = ruling{Status: ledger.Expired.String()}
-			} else if err != nil {
+			if rulings[i], err = q.proveUnlessExpired(&releases[i], status.Epoch, seals); err != nil {
 				return nil, err
 			}
 		}
@@ -101,9 +99,23 @@ func (q *query) lookUpReceipts() (any, error) {
 	return map[string][]ruling{"receipts": rulings}, nil
 }
 
-func (q *query) hasExpired(release wire.Release) bool {
-	statuses, err := q.console.ledger.Releases(q.Context(), []wire.Release{release})
-	return err == nil && statuses[0].State == ledger.Expired
+// proveUnlessExpired returns the ruling on a release that was sealed a moment ago. Its window may end at any time, and each
+// replica forgets its record at a moment of its own.
+func (q *query) proveUnlessExpired(release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (ruling, error) {
+	for tries := 1; ; tries++ {
+		proof, err := q.prove(release, epoch, seals)
+		if err == nil {
+			return ruling{ledger.Sealed.String(), epoch, proof}, nil
+		}
+		now, lookErr := q.console.ledger.Releases(q.Context(), []wire.Release{*release})
+		if lookErr == nil && now[0].State == ledger.Expired {
+			return ruling{Status: ledger.Expired.String()}, nil
+		}
+		if lookErr != nil || tries == 2*len(q.console.ledger.Replicas) || !sleep.For(q.Context(), refresh/10) {
+			return ruling{}, err
+		}
+		q.console.ledger.AskAnother()
+	}
 }
 
 // readLookups reads the body of a lookup. It charges for the work before it checks any signature.

@@ -24,23 +24,29 @@ type signedOut struct {
 
 func cookieHash(cookie string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(cookie))) }
 
-func (s *signedOut) load(folder disk.Disk) error {
+// load reads the file. If that cannot be done, every earlier session ends.
+func (s *signedOut) load(folder disk.Disk) {
 	data, err := disk.ReadFile(folder, signedOutFile)
-	if err != nil && disk.Classify(err) != disk.Absent {
-		return err
-	}
+	sound := err == nil || disk.Classify(err) == disk.Absent
 	for line := range strings.Lines(string(data)) {
 		expiry, hash, _ := strings.Cut(strings.TrimSpace(line), " ")
-		s.expires[hash], _ = strconv.ParseInt(expiry, 10, 64)
+		s.expires[hash], err = strconv.ParseInt(expiry, 10, 64)
+		sound = sound && err == nil && (len(hash) == 2*sha256.Size || hash == everySession)
 	}
-	return nil
+	if !sound {
+		clear(s.expires)
+		s.expires[everySession] = time.Now().Add(sessionLength).Unix() - 1
+	}
 }
 
-func (s *signedOut) has(cookie string) bool {
+// everySession takes the place of a hash, for all the sessions that expire by then.
+const everySession = "all"
+
+func (s *signedOut) has(cookie string, expiry int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, has := s.expires[cookieHash(cookie)]
-	return has
+	return has || expiry <= s.expires[everySession]
 }
 
 // add ends a session. If it fails, the session has ended only until the office restarts.

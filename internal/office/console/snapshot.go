@@ -125,6 +125,9 @@ func pauseAfter(took time.Duration) time.Duration {
 	return max(refresh, min(3*took, slowRefresh, spare))
 }
 
+// isPartial reports whether some of the ledger has never been read, so that what the snapshot lacks may exist.
+func (s *snapshot) isPartial() bool { return s.Complete.IsZero() || s.Range.Skip > 0 }
+
 // failed counts the mismatches and missed reveals, for a gauge. It returns NaN until every epoch
 // has been read. A lower count would make every restart look like new failures.
 func (s *snapshot) failed() (n float64) {

@@ -80,7 +80,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		if c.Coverage.State == standing.Unconfirmed {
 			sum.Known = sum.Cards[1].Answer + ". " + s.Reason
 		}
-		sum.Sure = "No violation has been found, and this is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
+		sum.Sure = "No violation has been found in what the office has read, and this is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
 		sum.Advice, sum.Page, sum.Link = "Look again after the next epoch. If nothing has changed, ask the office's engineer.", "/technical", "See the details"
 		advise("See the details", warning)
 	case sum.Blind != "":

@@ -3,11 +3,13 @@ package console
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,9 +98,7 @@ func TestSigningOutEndsEveryCopyOfThatSessionAndNoOther(t *testing.T) {
 	ended, other := signIn(), signIn()
 	c.do("POST", "/logout", "", ended)
 	restarted := newConsole(c.self, c.Options, c.alarm)
-	if err := restarted.signedOut.load(nodedisk.Of(c.self)); err != nil {
-		t.Fatal(err)
-	}
+	restarted.signedOut.load(nodedisk.Of(c.self))
 	for _, c := range []*console{c, restarted} {
 		if copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code; copied != http.StatusUnauthorized || kept != http.StatusOK {
 			t.Errorf("the ended session got %d, and the other %d", copied, kept)
@@ -208,5 +208,86 @@ func TestTheWebhookHearsOfEveryChangeOfStandingThroughItsOutageAndARestart(t *te
 	}
 	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant" || len(ids) != 1 {
 		t.Errorf("the receiver got %s, and the change that it refused had the ids %v", got, ids)
+	}
+}
+
+// An addressed connection comes from a given caller, and notes that it was closed.
+type addressed struct {
+	net.Conn
+	caller int
+	closed bool
+}
+
+func (a *addressed) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(192, 0, byte(a.caller>>8), byte(a.caller))}
+}
+func (a *addressed) Close() error {
+	a.closed = true
+	return nil
+}
+
+func TestStrangersAtManyAddressesDoNotCostAnInspectorItsConnections(t *testing.T) {
+	open := &connections{most: maxConnections, held: map[net.Conn]connection{}}
+	for i := range maxConnections {
+		open.follow(&addressed{caller: 1 + i}, http.StateNew)
+	}
+	browser := make([]addressed, 6)
+	for i := range browser {
+		open.follow(&browser[i], http.StateNew)
+	}
+	if slices.ContainsFunc(browser, func(a addressed) bool { return a.closed }) || len(open.held) != maxConnections {
+		t.Errorf("%d connections are open, and the inspector's are %v", len(open.held), browser)
+	}
+}
+
+func TestKnowingTheTokenIsNotEnoughToMakeACookie(t *testing.T) {
+	c := newWorld(1).console(t, Options{Token: testToken})
+	cookie := &http.Cookie{Name: sessionCookie, Value: c.session(1 << 40)}
+	c.self.Secrets.Signing[0]++
+	if w := c.do("GET", "/guide", "", func(r *http.Request) { r.AddCookie(cookie) }); w.Code != http.StatusUnauthorized {
+		t.Errorf("a cookie that was made with another key got %d", w.Code)
+	}
+}
+
+func TestADamagedListOfEndedSessionsEndsThemAll(t *testing.T) {
+	c := newWorld(1).console(t, Options{Token: testToken})
+	folder := nodedisk.Of(c.self)
+	if err := errors.Join(folder.Mkdir(), folder.Write(signedOutFile, 0, make([]byte, 80))); err != nil {
+		t.Fatal(err)
+	}
+	c.signedOut.load(folder)
+	if end := time.Now().Add(sessionLength).Unix(); !c.signedOut.has("earlier", end-60) || c.signedOut.has("new", end) {
+		t.Error("an earlier session is still open, or a new one is not")
+	}
+}
+
+func TestAFindingOfAnEpochThatIsNotReadYetIsNotDenied(t *testing.T) {
+	c := newWorld(3).console(t, Options{})
+	newest := *c.snapshot.Load().Reading
+	newest.Range.Skip, newest.Epochs, newest.Archived = 2, newest.Epochs[2:], 1
+	c.snapshot.Store(newSnapshot(c.self.Accord(), &newest))
+	if w := c.do("GET", apiPrefix+"/findings/mismatch/operator/1", ""); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("got %d", w.Code)
+	}
+}
+
+func TestAPostThatTheWebhookRefusesForGoodHoldsUpNoLaterStanding(t *testing.T) {
+	accepted := make(chan string, 10)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); string(body) == "1" {
+			w.WriteHeader(http.StatusConflict)
+		} else {
+			accepted <- string(body)
+		}
+	}))
+	defer receiver.Close()
+	hook, err := newWebhook(newWorld(1).console(t, Options{Webhook: receiver.URL}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	hook.changes.waiting = []change{{"a", []byte("1")}, {"b", []byte("2")}, {"c", []byte("3")}}
+	hook.announce(t.Context())
+	if len(accepted) != 2 || hook.changes.len() != 0 {
+		t.Errorf("%d were accepted, and %d wait", len(accepted), hook.changes.len())
 	}
 }

@@ -51,8 +51,11 @@ func newWebhook(c *console) (*webhook, error) {
 			h.changes.latest = line
 		}
 	}
-	c.self.Gauge("console_webhook_waiting", "Findings that the webhook has not taken yet.", func() float64 { return float64(h.waiting.Load()) })
-	return h, errors.Join(os.MkdirAll(c.self.Dir, 0o700), h.loadChanges())
+	c.self.Gauge("console_webhook_waiting", "Findings and changes of the standing that the webhook has not taken yet.", func() float64 {
+		return float64(h.waiting.Load()) + float64(h.changes.len())
+	})
+	h.loadChanges()
+	return h, os.MkdirAll(c.self.Dir, 0o700)
 }
 
 // run posts what is new every second, with exponential backoff after a failure, until ctx ends.
