@@ -74,10 +74,14 @@ func (c *Client) FinalBundle(ctx context.Context, epoch uint64) (*evidence.Bundl
 	if err != nil {
 		return nil, err
 	}
-	// Until then each replica signs its own. So two answers that are the same bytes are the archived bundle, unless a liar has
-	// copied an honest replica's, which is then as good as any.
+	return c.finalBundle(epoch, answers)
+}
+
+// finalBundle is like fullestBundle, but prefers the archived one. Until there is one, each replica signs its own. So two answers that
+// are the same bytes are the archived bundle, unless a liar has copied an honest replica's, which is then as good as any.
+func (c *Client) finalBundle(epoch uint64, answers [][]byte) (*evidence.Bundle, error) {
 	for i, data := range answers {
-		if slices.ContainsFunc(answers[:i], func(other []byte) bool { return bytes.Equal(data, other) }) {
+		if len(data) > 0 && slices.ContainsFunc(answers[:i], func(other []byte) bool { return bytes.Equal(data, other) }) {
 			return c.fullestBundle(epoch, answers[i:i+1])
 		}
 	}
@@ -128,7 +132,7 @@ func hasTheAmendmentsOf(a *wire.Accord, b *evidence.Bundle) bool {
 	return err == nil && a.Includes(own.Version()) && own.Includes(b.Published.Seal.Version)
 }
 
-// SavedBundle is like [Client.Bundle], but needs only one replica, which need not have caught up.
+// SavedBundle is like [Client.FinalBundle], but needs only one replica, which need not have caught up.
 func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
 	answers, errs := make([][]byte, len(c.Replicas)), make([]error, len(c.Replicas))
 	var asking sync.WaitGroup
@@ -136,14 +140,14 @@ func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundl
 		asking.Go(func() {
 			answers[i], errs[i] = call(ctx, c.Pinned(name), func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
 				return c.ReadEpoch(ctx, func(ctx context.Context, req *replicapb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error) {
-					req.Alone = true
+					req.Alone, req.AsArchived = true, true
 					return r.Bundle(ctx, req)
 				}, epoch)
 			})
 		})
 	}
 	asking.Wait()
-	bundle, err := c.fullestBundle(epoch, answers)
+	bundle, err := c.finalBundle(epoch, answers)
 	if err != nil {
 		return nil, errors.Join(append(errs, err)...)
 	}

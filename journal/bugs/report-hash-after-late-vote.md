@@ -6,7 +6,7 @@
 
 **Cause.** Each replica added the late vote to the archived bundle, and signed it anew.
 
-**Fix.** Whatever is handed over or kept is the archived bundle, byte for byte. Counts and pages still include late votes.
+**Fix.** Whatever is handed over or kept is the archived bundle, byte for byte. A test of this fix found that `export --saved` had been left out, and it now does the same. Counts and pages still include late votes.
 
 **Cost.** An exported bundle lacks a third vote that came too late. The request for a bundle has a new field.
 

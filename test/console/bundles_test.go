@@ -55,6 +55,9 @@ func wantTheReportsHash(t *testing.T, c *bubble.Cluster, e *evidence.Summary) {
 	if exported, err := c.Ledger().FinalBundle(t.Context(), e.Epoch); err != nil || sha256.Sum256(wire.Marshal(exported)) != e.Bundle {
 		t.Errorf("the exported bundle lacks the report's SHA-256 (%v)", err)
 	}
+	if saved, err := c.Ledger().SavedBundle(t.Context(), e.Epoch); err != nil || sha256.Sum256(wire.Marshal(saved)) != e.Bundle {
+		t.Errorf("the saved bundle lacks the report's SHA-256 (%v)", err)
+	}
 }
 
 func TestAVoteThatComesTooLateForTheArchiveChangesNoBundle(t *testing.T) {

@@ -2,11 +2,12 @@ package console
 
 import (
 	"errors"
+	"context"
 	"fmt"
+	"time"
 	"net/http"
 
 	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -24,6 +25,9 @@ const (
 	maxLookups = 256
 	maxProofs  = 16
 )
+
+// proofAttempts is how often the office tries to get one proof, each time for a second longer.
+const proofAttempts = 8
 
 // A complaint is the body that a user posts to report a receipt.
 type complaint struct {
@@ -103,7 +107,10 @@ func (q *query) lookUpReceipts() (any, error) {
 // replica forgets its record at a moment of its own.
 func (q *query) proveUnlessExpired(release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (ruling, error) {
 	for tries := 1; ; tries++ {
-		proof, err := q.prove(release, epoch, seals)
+		// A call goes round the replicas until one has the record, which may be never. So it is cut short, to look again.
+		ctx, cancel := context.WithTimeout(q.Context(), time.Duration(tries)*refresh)
+		proof, err := q.prove(ctx, release, epoch, seals)
+		cancel()
 		if err == nil {
 			return ruling{ledger.Sealed.String(), epoch, proof}, nil
 		}
@@ -111,10 +118,9 @@ func (q *query) proveUnlessExpired(release *wire.Release, epoch uint64, seals ma
 		if lookErr == nil && now[0].State == ledger.Expired {
 			return ruling{Status: ledger.Expired.String()}, nil
 		}
-		if lookErr != nil || tries == 2*len(q.console.ledger.Replicas) || !sleep.For(q.Context(), refresh/10) {
+		if lookErr != nil || tries == proofAttempts {
 			return ruling{}, err
 		}
-		q.console.ledger.AskAnother()
 	}
 }
 
@@ -147,15 +153,15 @@ func (q *query) readLookups() (releases []wire.Release, prove bool, err error) {
 
 // prove returns the encoded proof of inclusion of a release that two replicas have placed in the given epoch. seals
 // caches the epochs that it has fetched.
-func (q *query) prove(release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (_ []byte, err error) {
+func (q *query) prove(ctx context.Context, release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (_ []byte, err error) {
 	proof := &evidence.Inclusion{Release: *release, Epoch: epoch}
 	if !release.Masked() {
 		if seals[epoch] == nil {
-			if seals[epoch], err = q.console.ledger.Seal(q.Context(), epoch); err != nil {
+			if seals[epoch], err = q.console.ledger.Seal(ctx, epoch); err != nil {
 				return nil, err
 			}
 		}
-		if proof.Path, err = q.console.ledger.InclusionPath(q.Context(), seals[epoch], release); err != nil {
+		if proof.Path, err = q.console.ledger.InclusionPath(ctx, seals[epoch], release); err != nil {
 			return nil, err
 		}
 	}
