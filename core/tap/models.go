@@ -42,7 +42,7 @@ const (
 	// changeLag is for how long a tap serves a model that an amendment changes, after it last saw that the change had not begun.
 	// It allows for two checks of the seals.
 	changeLag = 5 * sealCheckInterval / 2
-	// longestRound is more than two checks of the seals can take. After a longer time, the tap's process has been paused.
+	// longestRound is twice the time from the end of one check of the seals to that of the next. After a longer time, the tap's process has been paused.
 	longestRound = 6 * sealCheckInterval
 )
 
@@ -54,13 +54,13 @@ type sighting struct {
 
 // sightings is what the checks of the seals have seen of the epochs' pace.
 type sightings struct {
-	tried            time.Time // when the latest check that has ended began
+	tried            time.Time // when the latest check ended, or should have
 	latest, previous sighting  // the last sighting of each of the last two epochs
 }
 
-// with returns the sightings after a check that began at s.at. seen is false if it got no answer.
-func (all sightings) with(s sighting, seen bool) sightings {
-	all.tried = s.at
+// with returns the sightings after a check that began at s.at, and took so long. seen is false if it got no answer.
+func (all sightings) with(s sighting, took time.Duration, seen bool) sightings {
+	all.tried = s.at.Add(min(took, sealCheckTimeout)) // If it took longer, the pause came during the check.
 	if seen && s.sealed != all.latest.sealed {
 		all.previous = all.latest
 	}

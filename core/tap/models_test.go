@@ -90,7 +90,7 @@ func TestATapServesAModelOnlyWhileItKnowsThatNoChangeHasBegun(t *testing.T) {
 	// A check each second has seen epoch 7 sealed for the last half minute.
 	var all sightings
 	for second := -60; second <= 0; second++ {
-		all = all.with(sighting{uint64(7 + second/30), start.Add(time.Duration(second) * time.Second)}, true)
+		all = all.with(sighting{uint64(7 + second/30), start.Add(time.Duration(second) * time.Second)}, 0, true)
 	}
 	for name, c := range map[string]struct {
 		changes       uint64
@@ -105,7 +105,7 @@ func TestATapServesAModelOnlyWhileItKnowsThatNoChangeHasBegun(t *testing.T) {
 		"a whole epoch lies between":          {10, 0, 59 * time.Second, true},
 		"the change is sealed, not published": {8, 0, 0, false},
 	} {
-		seen := all.with(sighting{at: start.Add(c.blind)}, false)
+		seen := all.with(sighting{at: start.Add(c.blind)}, 0, false)
 		if got := seen.vouchFor(a, c.changes, start.Add(c.blind+c.paused)); got != c.serves {
 			t.Errorf("%s: got %v", name, got)
 		}

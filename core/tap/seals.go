@@ -20,6 +20,9 @@ import (
 // sealCheckInterval is the pause between two checks.
 const sealCheckInterval = time.Second
 
+// sealCheckTimeout is the most that one check may take.
+const sealCheckTimeout = 2 * sealCheckInterval
+
 // A sealCheck follows the published seals. Its fields belong to the goroutine that calls round, except as noted.
 type sealCheck struct {
 	stop atomic.Pointer[error] // why the tap must refuse requests; nil if there is no reason
@@ -75,7 +78,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 	client := quorum.New(t.self)
 	for sleep.For(ctx, sealCheckInterval) {
 		policy := t.self.Accord().At(t.self.Epoch()).Policy
-		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
+		round, cancel := context.WithTimeout(ctx, sealCheckTimeout)
 		published, inTouch := t.relay.Published()
 		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
@@ -114,7 +117,7 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 	}
 	began := time.Now()
 	status, err := source.Status(ctx)
-	c.seen = c.seen.with(sighting{status.Sealed, began}, err == nil)
+	c.seen = c.seen.with(sighting{status.Sealed, began}, time.Since(began), err == nil)
 	if err == nil {
 		if c.next == 0 {
 			c.next = max(status.Published, 1)
