@@ -160,7 +160,8 @@ func remove(t *wire.Terms, name string) {
 	t.Nodes = slices.DeleteFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
 }
 
-func TestARetiredVaultStaysUntilItsLongestAnswerIsSettled(t *testing.T) {
+// The replicas' rules say when that is, and have their own test.
+func TestARetiredVaultStaysUntilItIsReleased(t *testing.T) {
 	p := evidencetest.New(t)
 	const from = 10
 	amend(p, from-1, func(t *wire.Terms) {
@@ -170,11 +171,10 @@ func TestARetiredVaultStaysUntilItsLongestAnswerIsSettled(t *testing.T) {
 		*entryOf(t, "vault-0") = wire.Node{Name: "vault-new", Role: wire.Vault, Key: wire.Key{1}, Addr: "new:1"}
 	})
 	r, _ := p.Accord.Retirement("vault-0")
-	last := from + uint64((p.Accord.Policy.MaxAge.Duration+wire.CancelTime)/p.Accord.Policy.Epoch.Duration)
-	if unsettled := (wire.Progress{Sealed: 10 * last, Settled: last - 1}); r.Done(unsettled) || !r.Admitted(unsettled) {
+	if unsettled := (wire.Progress{Sealed: 1 << 20, Released: from - 1}); r.Done(unsettled) || !r.Admitted(unsettled) {
 		t.Error("the vault leaves while a draw may need its shards")
 	}
-	if settled := (wire.Progress{Sealed: 2 * last, Settled: 2 * last}); !r.Done(settled) || r.Admitted(settled) {
+	if settled := (wire.Progress{Sealed: 1 << 20, Released: from}); !r.Done(settled) || r.Admitted(settled) {
 		t.Error("the vault never leaves")
 	}
 }

@@ -159,12 +159,6 @@ func LeastLength(a *wire.Accord, epoch uint64, closes int) time.Duration {
 	if closes < wire.CrowdedLanes {
 		return usual
 	}
-	// A retired vault stays for some epochs, which give the answers that it holds time to end.
-	for _, r := range a.Retirements() {
-		if r.Role == wire.Vault && r.From <= epoch && epoch <= r.LastHeld {
-			return usual
-		}
-	}
 	return min(usual, wire.ShortestEpoch)
 }
 

@@ -26,13 +26,16 @@ func (s *Self) Admitted(role wire.Role) []string {
 	return slices.DeleteFunc(s.Accord().NamesSince(role, 0), func(name string) bool { return !s.Admits(name) })
 }
 
+// Progress returns what [Self.Advance] has recorded, or nil if it has not been called.
+func (s *Self) Progress() *wire.Progress { return s.progress.Load() }
+
 // Awaits reports whether p is news that could end a retirement, so that it is worth confirming and passing to Advance.
 func (s *Self) Awaits(p wire.Progress) bool {
 	known := s.progress.Load()
 	if known == nil {
 		return true
 	}
-	later := p.Sealed > known.Sealed || p.Settled > known.Settled
+	later := p.Sealed > known.Sealed || p.Released > known.Released
 	return later && slices.ContainsFunc(s.Accord().Retirements(), func(r wire.Retirement) bool { return r.Admitted(*known) })
 }
 
@@ -41,7 +44,7 @@ func (s *Self) Awaits(p wire.Progress) bool {
 func (s *Self) Advance(p wire.Progress) {
 	s.adopting.Lock()
 	if known := s.progress.Load(); known != nil {
-		p = wire.Progress{Sealed: max(p.Sealed, known.Sealed), Settled: max(p.Settled, known.Settled)}
+		p = wire.Progress{Sealed: max(p.Sealed, known.Sealed), Released: max(p.Released, known.Released)}
 	}
 	s.progress.Store(&p)
 	s.adopting.Unlock()

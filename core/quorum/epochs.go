@@ -29,6 +29,12 @@ type Status struct {
 	Frozen    uint64 // no more votes are taken
 
 	Amendments uint64 // the number of amendments
+	Released   uint64 // see [wire.Progress]
+}
+
+// Progress returns the part of the status on which retirements depend.
+func (s Status) Progress() wire.Progress {
+	return wire.Progress{Sealed: s.Sealed, Released: s.Released}
 }
 
 // Status returns the ledger's status.
@@ -69,7 +75,7 @@ func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*repl
 func (s Status) Message() *replicapb.Progress {
 	return &replicapb.Progress{
 		Time: int64(s.Time), Sealed: s.Sealed, Published: s.Published, Drawn: s.Drawn,
-		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments,
+		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments, Released: s.Released,
 	}
 }
 
@@ -77,7 +83,7 @@ func statusOf(p *replicapb.Progress) Status {
 	if p == nil {
 		return Status{}
 	}
-	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments}
+	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Released}
 }
 
 // Seal returns an epoch's published seal, however old, or ErrNotYet.

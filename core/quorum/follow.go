@@ -62,6 +62,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 
 	var saving sync.Mutex
 	saved := self.Accord()
+	var savedProgress *wire.Progress
 	save := func() {
 		saving.Lock()
 		defer saving.Unlock()
@@ -71,6 +72,11 @@ func Follow(ctx context.Context, self *node.Self) error {
 			if err := saveAmended(a, self.Dir); err != nil {
 				self.Log.Warn("cannot save the amended accord", "error", err)
 			}
+		}
+		if p := self.Progress(); p != savedProgress && self.Node().Role.Inside() && len(saved.Retirements()) > 0 {
+			savedProgress = p
+			_ = os.MkdirAll(self.Dir, 0o700) // Errors are ignored, since the file is only a fallback.
+			_ = config.Replace(filepath.Join(self.Dir, progressFile), progressOf{saved.ID(), *p}, 0o600)
 		}
 	}
 	defer save()
@@ -98,6 +104,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 						self.Log.Warn("no tap answers; if one is running, it will stop serving until a vault reaches it")
 					})
 				}
+				recallProgress(self)
 				reached := self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 				if !reached && self.RPC.KeyReplaced(ctx) {
 					replaced.Do(func() { self.Log.Error("the other nodes refuse this node's key", "reason", KeyReplacedAdvice) })
@@ -126,7 +133,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 // retirement. One replica's word is not enough to make a tap exit, or a checker count its probes in the wrong epoch, so it
 // takes what two of a majority say. A tap's answer is already a majority's. After a failure, the next status brings another attempt.
 func (c *Client) followProgress(ctx context.Context, status Status) {
-	progress := wire.Progress{Sealed: status.Sealed, Settled: status.Settled}
+	progress := status.Progress()
 	awaited := c.Self.Awaits(progress)
 	if !awaited && progress.Sealed+1 == c.Self.Epoch() {
 		return
@@ -138,17 +145,34 @@ func (c *Client) followProgress(ctx context.Context, status Status) {
 		if err != nil {
 			return
 		}
-		var sealed, settled []uint64
+		var sealed, released []uint64
 		for _, s := range answers {
-			sealed, settled = append(sealed, s.Sealed), append(settled, s.Settled)
+			sealed, released = append(sealed, s.Sealed), append(released, s.Released)
 		}
 		slices.Sort(sealed)
-		slices.Sort(settled)
-		progress = wire.Progress{Sealed: sealed[len(answers)-2], Settled: settled[len(answers)-2]}
+		slices.Sort(released)
+		progress = wire.Progress{Sealed: sealed[len(answers)-2], Released: released[len(answers)-2]}
 	}
 	c.Self.SetSealed(progress.Sealed)
 	if awaited {
 		c.Self.Advance(progress)
+	}
+}
+
+// progressFile is where a gateway or a vault saves the audit's progress, once the accord has retirements.
+const progressFile = "progress.toml"
+
+type progressOf struct {
+	Accord   wire.Hash     `toml:"accord"`
+	Progress wire.Progress `toml:"progress"`
+}
+
+// recallProgress gives a node that has heard of no progress what its last run saved. Until then it admits no retiring tap,
+// and that may be the only one running.
+func recallProgress(self *node.Self) {
+	var saved progressOf
+	if self.Progress() == nil && config.Read(filepath.Join(self.Dir, progressFile), &saved) == nil && saved.Accord == self.Accord().ID() {
+		self.Advance(saved.Progress)
 	}
 }
 

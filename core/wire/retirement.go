@@ -16,17 +16,25 @@ const Retired Role = "retired"
 type Retirement struct {
 	Node        // as the last terms that had it listed it
 	From uint64 // the first epoch whose terms lack it
-
-	LastHeld uint64 // for a vault, the last epoch in which an exchange that it stored can end
 }
 
-// Progress is how far the audit has got: the last epoch that is sealed, and the last whose samples all have their reveals.
-type Progress struct{ Sealed, Settled uint64 }
+// Progress is how far the audit has got.
+type Progress struct {
+	Sealed uint64 // the last epoch that is sealed
+	// Released says that the vaults which were retired from this epoch, or an earlier one, hold nothing that a draw may need:
+	// the settled epochs since their retirement add up to [Policy.LongestExchange].
+	Released uint64
+}
+
+// LongestExchange returns the most time from an exchange's admission to its record.
+func (p *Policy) LongestExchange() time.Duration {
+	return p.MaxAge.Duration + CancelTime + p.Silence.Duration
+}
 
 // Done reports whether the node should take no more work, and exit.
 func (r Retirement) Done(p Progress) bool {
 	if r.Role == Vault {
-		return p.Settled >= r.LastHeld
+		return p.Released >= r.From
 	}
 	return p.Sealed+1 >= r.From
 }
@@ -38,19 +46,9 @@ func (r Retirement) Admitted(p Progress) bool { return !r.Done(p) || p.Sealed < 
 // retire fills in the retirements of an accord that has just been amended: the earlier ones, and those of the amendment.
 // A node that the amendment lists again is no longer retired.
 func (a *Accord) retire() {
-	from, p := a.amendment.From, &a.Policy
-	longest := uint64((p.MaxAge.Duration + CancelTime + p.Silence.Duration) / p.Epoch.Duration)
 	all := slices.Clone(a.previous.retirements)
-	// A stay is counted in epochs, but must last for a time. So it takes more of them if they become shorter.
-	was := a.previous.Policy.Epoch.Duration
-	for i, r := range all {
-		if r.LastHeld >= from && p.Epoch.Duration < was {
-			left := time.Duration(r.LastHeld-from+1) * was
-			all[i].LastHeld = max(r.LastHeld, from+min(uint64(left/p.Epoch.Duration), longest))
-		}
-	}
 	for _, n := range a.previous.Nodes {
-		all = append(all, Retirement{Node: n, From: from, LastHeld: from + longest})
+		all = append(all, Retirement{Node: n, From: a.amendment.From})
 	}
 	for _, r := range all {
 		_, listed := a.byName[r.Name]

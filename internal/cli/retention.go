@@ -55,7 +55,7 @@ func (f retentionFlags) rotate(ctx context.Context, inTurn func(config.Secrets) 
 	if err != nil {
 		return fmt.Errorf("cannot learn from the taps which nodes the accord has now: %w", err)
 	}
-	self.Advance(wire.Progress{Sealed: status.Sealed, Settled: status.Settled})
+	self.Advance(status.Progress())
 	after := operator
 	step(&after)
 	if err = inTurn(operator); err == nil {

@@ -115,7 +115,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", quorum.KeyReplacedAdvice}}
 	}
 	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
-	nodes, reached := slices.Clone(self.Accord().Nodes), wire.Progress{Sealed: progress.Sealed, Settled: progress.Settled}
+	nodes, reached := slices.Clone(self.Accord().Nodes), progress.Status.Progress()
 	for _, r := range self.Accord().Retirements() {
 		if err == nil && r.Role != wire.Vault && !r.Done(reached) {
 			nodes = append(nodes, r.Node)

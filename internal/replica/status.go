@@ -19,7 +19,7 @@ func (r *replica) progress(state rules.State) progress {
 	if revision := state.View.Revision(); revision != p.revision {
 		p = progress{revision: revision, revealed: state.Revealed(), Status: quorum.Status{
 			Sealed: state.LastSealed(), Published: state.LastSealed(), Drawn: state.LastDrawn(),
-			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(),
+			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(), Released: state.Released(),
 		}}
 		r.latest.Store(new(p))
 	}

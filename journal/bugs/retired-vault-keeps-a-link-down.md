@@ -1,13 +1,13 @@
-# While a retired vault stays, a link that restarts often waits for the epoch's end
+# While a retired vault stayed, links that restarted often were down until the epoch ended
 
-**Found by** an independent check of recorded histories.
+**Found by** an independent test of recorded histories.
 
-**How it showed.** After a vault's retirement, six taps restarted until 384 lanes were open. They got no more until the epoch ended.
+**How it showed.** With epochs of ten minutes and a vault retiring, three taps restarted until 384 lanes were open. No early seal came, and they got no new lane.
 
-**Cause.** Only a seal closes lanes. A vault's stay is counted in epochs, so no seal may come early during it, or the vault could leave with shards that a draw needs.
+**Cause.** The stay was counted in epochs, so early seals were forbidden during it.
 
-**Fix.** None yet. Counting the stay in the shortest possible epochs would keep a vault for weeks. Allowing every other seal to come early would only halve the wait. Every node would have to learn how long the sealed epochs really lasted, as it now learns how many there are, and that was not built.
+**Fix.** The stay is now [measured by the seals' lengths](retired-vaults-leave-too-soon.md), and early seals are always allowed.
 
-**Cost.** None.
+**Cost.** An earlier build would call such a seal premature.
 
-**Test.** `TestALinkThatFlapsGetsALaneWhileARetiredVaultStays`, in `internal/replica/rules`, is expected to fail.
+**Test.** `TestLinksThatFlapGetAnEarlySealWhileARetiredVaultStays`, in `internal/replica/rules`.

@@ -6,8 +6,8 @@
 
 **Cause.** A retired vault stays until every answer that it stored has ended and been audited. That time was turned into a number of epochs once, at the retirement.
 
-**Fix.** An amendment that shortens the epoch lengthens every stay in proportion. Early seals were already forbidden during a stay.
+**Fix.** The replicas add up the lengths in the seals of the settled epochs since the retirement. Their status says which retirements have lasted long enough, and every node goes by that.
 
-**Cost.** None. Nothing that is signed changes, but a stay that an earlier build computed for such an accord becomes longer.
+**Cost.** A field in the replicas' status. During a stay, replicas keep records beyond the receipt window, for up to `max_age`.
 
-**Test.** `TestARetiredVaultOutstaysItsAnswersHoweverEpochsChange`, in `core/wire`.
+**Test.** `TestARetiredVaultIsReleasedOnceItsLongestAnswerIsSettledAndNoSooner`, in `internal/replica/rules`.

@@ -106,3 +106,14 @@ func TestVaultsThatAreRetiredInQuickSuccessionHandOverTheirShards(t *testing.T) 
 		})
 	}
 }
+
+func TestTheOnlyTapGoesOnServingWhileItRetiresThoughTheOperatorsNodesRestart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10m", "--policy=probe=1000h")
+		c.Amend(c.Add("tap-1"), c.Retire("tap-0"))
+		c.Kill("tap-1")
+		time.Sleep(3 * time.Second)
+		c.Restart("gateway", "vault")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 10, true))
+	})
+}

@@ -275,7 +275,7 @@ func (c *Cluster) RotateRetentionKey(step string) error {
 	if err != nil {
 		return err
 	}
-	vault.Advance(wire.Progress{Sealed: status.Sealed, Settled: status.Settled})
+	vault.Advance(status.Progress())
 	if err := retention.CheckRotation(ctx, vault, operator, step == "drop"); err != nil {
 		return err
 	}

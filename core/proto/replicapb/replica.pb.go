@@ -518,6 +518,7 @@ type Progress struct {
 	Settled       uint64                 `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	Frozen        uint64                 `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	Amendments    uint64                 `protobuf:"varint,7,opt,name=amendments,proto3" json:"amendments,omitempty"`
+	Released      uint64                 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"` // see wire.Progress
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +598,13 @@ func (x *Progress) GetFrozen() uint64 {
 func (x *Progress) GetAmendments() uint64 {
 	if x != nil {
 		return x.Amendments
+	}
+	return 0
+}
+
+func (x *Progress) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
 	}
 	return 0
 }
@@ -1233,7 +1241,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"amendments\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06halted\x18\x14 \x01(\bR\x06halted\"\xbc\x01\n" +
+	"\x06halted\x18\x14 \x01(\bR\x06halted\"\xd8\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -1243,7 +1251,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06frozen\x18\x06 \x01(\x04R\x06frozen\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\a \x01(\x04R\n" +
-	"amendments\"@\n" +
+	"amendments\x12\x1a\n" +
+	"\breleased\x18\b \x01(\x04R\breleased\"@\n" +
 	"\rStatusRequest\x12/\n" +
 	"\x05known\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\x05known\"X\n" +
 	"\x04Link\x12\x10\n" +

@@ -190,7 +190,7 @@ func (r *Relay) learn(replica string, latest reply) {
 	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
 	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
 	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
-	s.Frozen = agreed(s.Frozen, (*pb.Progress).GetFrozen)
+	s.Frozen, s.Released = agreed(s.Frozen, (*pb.Progress).GetFrozen), agreed(s.Released, (*pb.Progress).GetReleased)
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
 	for epoch, d := range r.draws {

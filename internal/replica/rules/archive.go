@@ -200,7 +200,8 @@ func (s State) LastExpired() (expired uint64) {
 			expired = epoch
 		}
 	}
-	return max(expired, forgotten)
+	_, staying := s.stays() // The stay of a retired vault is measured by the seals from that epoch on.
+	return max(min(expired, staying-1), forgotten)
 }
 
 // Forget returns the change that gives up the seals up to an expired epoch, once their lanes are closed and pruned.

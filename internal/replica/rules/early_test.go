@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -158,23 +155,6 @@ func TestALiarCannotSealEarlyUnlessEndedLanesCrowdTheEpoch(t *testing.T) {
 	}
 }
 
-func TestNoEarlySealSendsARetiredVaultAwayWhileItsAnswersMayRun(t *testing.T) {
-	nodes := nodetest.New(t, nodetest.Counts{wire.Vault: 10}, hourly)
-	m := &wire.Amendment{Number: 1, From: 2, Terms: nodes.Accord.Terms}
-	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n wire.Node) bool { return n.Name == "vault-9" })
-	m.Agree(nodes.Accord, nodes.Secrets[accord.OperatorName].SigningKey())
-	nodes.Sign(m, "office-0")
-	amended, err := nodes.Accord.Amend(m)
-	must(t, err)
-	var least time.Duration
-	for settled := m.From - 1; !amended.Retirements()[0].Done(wire.Progress{Sealed: settled, Settled: settled}); settled++ {
-		least += evidence.LeastLength(amended, settled+1, wire.CrowdedLanes)
-	}
-	if least < amended.Policy.MaxAge.Duration {
-		t.Errorf("the vault can be gone after %v", least)
-	}
-}
-
 func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
 	const exchanges = wire.CrowdedLanes + 1
 	for name, c := range map[string]struct {
@@ -199,17 +179,14 @@ func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
 	}
 }
 
-// No seal may come early while a retired vault stays, so then a link that has used up the lanes waits for the epoch's end.
 func TestALinkThatFlapsGetsALaneWhileARetiredVaultStays(t *testing.T) {
 	nodes := nodetest.New(t, nodetest.Counts{wire.Vault: 10}, hourly)
 	amended := nodes.Amend(func(terms *wire.Terms) {
 		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "vault-9" })
 	})
-	var broken error
 	if least := evidence.LeastLength(amended, amended.Retirements()[0].From, wire.CrowdedLanes); least > wire.ShortestEpoch {
-		broken = fmt.Errorf("a crowded epoch must last %v", least)
+		t.Errorf("a crowded epoch must last %v", least)
 	}
-	knownbug.Shows(t, broken, "must last 1h")
 }
 
 func TestATapThatIsListedAgainGetsALaneAtOnce(t *testing.T) {
