@@ -349,8 +349,8 @@ type Shards struct {
 	Key uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Only in the answer to a Read: the vault has a file that it cannot read at present, which may hold more.
 	Unsure bool `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	// From a gateway, once the vault has answered: each shard.Extent that it remembers.
-	Extents       []byte `protobuf:"bytes,4,opt,name=extents,proto3" json:"extents,omitempty"`
+	// From a gateway, in reply to the first Ack: each shard.Extent that it remembers.
+	Extents       []byte `protobuf:"bytes,4,opt,name=extents,proto3,oneof" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,12 +1181,14 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05cases\x18\x01 \x03(\v2\x13.vault.DrawnRequestR\x05cases\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"d\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"u\n" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x18\n" +
-	"\aextents\x18\x04 \x01(\fR\aextents\"\xc7\x01\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x1d\n" +
+	"\aextents\x18\x04 \x01(\fH\x00R\aextents\x88\x01\x01B\n" +
+	"\n" +
+	"\b_extents\"\xc7\x01\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
@@ -1325,6 +1327,7 @@ func file_proto_vaultpb_vault_proto_init() {
 	if File_proto_vaultpb_vault_proto != nil {
 		return
 	}
+	file_proto_vaultpb_vault_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

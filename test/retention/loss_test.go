@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
@@ -82,6 +83,9 @@ func TestALossIsReportedThoughNoEndMarkProvesIt(t *testing.T) {
 			c.Restart("tap-0", "gateway-0", "vault")
 		},
 		"every vault goes back to an old copy, and the connection goes on before they reach the tap": func(c *bubble.Cluster) {
+			for _, name := range c.Names("vault") { // so that they confirm writes without waiting for the tap's word
+				_ = c.Disk(name).Remove("shards/provisional")
+			}
 			restore := backUp(c, c.Names("vault")...)
 			c.Chat(5)
 			time.Sleep(3 * time.Second)
@@ -245,7 +249,10 @@ func TestVaultsWhoseDisksAreGoneConfirmWritesAgain(t *testing.T) {
 func TestAnAnswerWhoseBeginningIsLostIsCut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t, "--pace=10")
-		c.Chat(1) // so that the copies are not of empty folders, on which the vaults would confirm nothing
+		for _, name := range c.Names("vault") { // On copies of new folders, the vaults would confirm nothing afterwards.
+			check(t, c.Disk(name).Remove("shards/provisional"))
+		}
+		c.Chat(1)
 		time.Sleep(3 * time.Second)
 		restore := backUp(c, vaults(0, 4)...)
 		answer := make(chan bubble.Answer, 1)
@@ -351,4 +358,61 @@ func TestVaultsThatHaveNotHeardOfARetirementDoNotVouchForTheNext(t *testing.T) {
 		_, err := c.TryAmend(c.Retire(vault(10)))
 		wantRefusal(t, err, "cannot spare")
 	})
+}
+
+// The gateway alone remembers the earlier data, and starts last.
+func TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t)
+		c.Chat(5)
+		time.Sleep(3 * time.Second)
+		c.Crash("tap-0", "gateway-0")
+		c.Wipe("vault")
+		c.Restart("tap-0", "vault")
+		c.WaitReady("vault")
+		stop := c.StartLoad(bubble.Load{Rate: 50})
+		c.Restart("gateway-0")
+		time.Sleep(12 * time.Second)
+		if whole := stop().Whole(); len(whole) > 0 {
+			t.Errorf("%d answers were confirmed on the stand-ins", len(whole))
+		}
+	})
+}
+
+func TestStorageThatIsAwayForAWhileUnderRunningVaultsCostsNoReveal(t *testing.T) {
+	for name, fault := range map[string]func(d *disktest.Disk, file string, content []byte) (end func() error, err error){
+		"the files are not there": func(d *disktest.Disk, file string, _ []byte) (func() error, error) {
+			return func() error { return d.Rename("away", file) }, d.Rename(file, "away")
+		},
+		"most of each reads as zeros": func(d *disktest.Disk, file string, content []byte) (func() error, error) {
+			const kept = 200
+			return func() error { return d.Write(file, 0, content) }, d.Write(file, kept, make([]byte, len(content)-kept))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startQuiet(t, "--epoch=5s", "--deadline=4s", "--vaults=5")
+				answers := c.Chat(10)
+				c.Stop("gateway-0")
+				time.Sleep(3 * time.Second)
+				var ends []func() error
+				for _, v := range c.Names("vault") {
+					for file, content := range c.Files(v) {
+						if strings.HasSuffix(file, ".shards") {
+							end, err := fault(c.Disk(v), file, content)
+							check(t, err)
+							ends = append(ends, end)
+						}
+					}
+				}
+				c.Restart("office-0")
+				time.Sleep(25 * time.Second)
+				for _, end := range ends {
+					check(t, end())
+				}
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
 }

@@ -1,11 +1,11 @@
 package console
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"fmt"
-	"time"
 	"net/http"
+	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"

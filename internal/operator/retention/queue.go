@@ -213,7 +213,7 @@ func (v *vaultQueue) runStream() error {
 		if first := ack.Key != 0; first && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key) {
 			return errOtherKey
 		} else if first {
-			stream.Post(&vaultpb.Shards{Extents: v.client.remembered()})
+			stream.Post(&vaultpb.Shards{Extents: append([]byte{}, v.client.remembered()...)}) // never nil, so that the vault sees it
 		}
 		switch {
 		case ack.Withholding && storing:

@@ -65,19 +65,23 @@ func (c *committed) init() {
 	}
 }
 
-// add keeps an extent, unless a longer one of its segment is known. The caller holds mu.
-func (c *committed) add(e shard.Extent) {
+// add keeps an extent, unless one as long of its segment is known, and reports whether it did. The caller holds mu.
+func (c *committed) add(e shard.Extent) bool {
 	lane := e.Header.Segment.Stream.Conn.Lane
 	known := c.extents[lane]
 	if i := slices.IndexFunc(known, func(k shard.Extent) bool { return k.Header.Segment == e.Header.Segment }); i < 0 {
 		c.extents[lane] = append(known, e)
 	} else if known[i].Header.Block < e.Header.Block {
 		known[i] = e
+	} else {
+		return false
 	}
+	return true
 }
 
 // recall adds the unexpired extents of a peer, a gateway or an earlier run, for the lanes that no tap speaks for.
-func (c *committed) recall(encoded []byte, w *watermarks) {
+// It reports whether any was news.
+func (c *committed) recall(encoded []byte, w *watermarks) (news bool) {
 	extents, _ := shard.ParseExtents(encoded) // Damaged ones say nothing.
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,9 +89,10 @@ func (c *committed) recall(encoded []byte, w *watermarks) {
 	for _, e := range extents {
 		lane := e.Header.Segment.Stream.Conn.Lane
 		if _, spoken := c.spoken[lane]; !spoken && e.Needed > w.oldest(lane) {
-			c.add(e)
+			news = c.add(e) || news
 		}
 	}
+	return news
 }
 
 // encode returns the extents of the lanes that no tap speaks for, or with all those of every lane.
@@ -140,17 +145,30 @@ func (v *Vault) followTaps(ctx context.Context) {
 	}
 }
 
-// recallOnceInformed adds the extents that a gateway remembers. Most have long expired, so it waits until the vault knows which.
-func (v *Vault) recallOnceInformed(ctx context.Context, encoded []byte) {
-	if v.askedTaps == nil {
+// hearGateway adds the extents that a gateway remembers. Most have long expired, so it first waits until the vault knows which.
+// If any is news, it then waits until repair has looked for its blocks. It returns after repair.MaxLag at the latest,
+// and does the rest in the background.
+func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
+	if v.askedTaps == nil || len(encoded) == 0 {
 		return
 	}
-	for v.uninformed.Load() {
-		if !sleep.For(ctx, eagerPause) {
-			return
+	heard := make(chan struct{})
+	go func() {
+		defer close(heard)
+		await := func(done func() bool) bool {
+			for !done() && sleep.For(ctx, eagerPause/2) {
+			}
+			return ctx.Err() == nil
 		}
+		if await(func() bool { return !v.uninformed.Load() }) && v.committed.recall(encoded, &v.watermarks) {
+			recalled := time.Now()
+			await(func() bool { return v.repairState.Load().Began.After(recalled) })
+		}
+	}()
+	select {
+	case <-heard:
+	case <-time.After(repair.MaxLag):
 	}
-	v.committed.recall(encoded, &v.watermarks)
 }
 
 // A committedSaver writes the vault's committedFile. Only maintain uses it.

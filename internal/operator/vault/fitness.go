@@ -47,7 +47,10 @@ func (v *Vault) checkKeys(extents []shard.Extent) {
 // An empty folder may only mean that the disk is not mounted. If the vault can rebuild its shards, that does no harm. If it
 // cannot, the remedy is to put the old disks back, and whatever had been confirmed on their stand-ins would be lost
 // instead. So it waits until it can, or the lost data has been audited, or somebody removes [provisionalMarker].
+//
+// Having caught up once proves little, since whoever knows of the earlier data may start later. So a vault stays provisional until
+// all that came before its start has been audited.
 func (v *Vault) withholding() bool {
 	state := v.repairState.Load()
-	return v.provisional.Load() && (!state.Tried || state.Stuck)
+	return v.provisional.Load() && (state.Missing || v.Refilling() && (!state.Tried || state.Stuck))
 }

@@ -18,7 +18,7 @@ type localStore struct {
 	store       *store.Store
 	folder      disk.Disk   // where the store keeps its files
 	refilling   atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
-	provisional atomic.Bool // the vault began with an empty disk, has not caught up since, and nobody has said that the disk is to stay
+	provisional atomic.Bool // the vault began with an empty disk, which may stand in for one that a draw still needs
 	marked      bool        // the provisionalMarker was on the disk when the store had been opened
 	runID       uint64      // tells inventory cursors of this run from those of earlier runs
 	losses      uint64      // the store's count of losses, as noteRound last saw it
@@ -76,9 +76,12 @@ func (l *localStore) noteRound(c repair.Conditions, report repair.Report) {
 	} else if report.Behind == nil && l.refilling.Swap(false) {
 		_ = disk.WriteUnsynced(l.folder, filledMarker, nil)
 	}
-	// While the store is empty, the vault may only seem to have caught up, for want of word from a tap or a gateway.
-	if l.provisional.Load() && report.Behind == nil && !l.refilling.Load() && l.store.Stats().Files > 0 {
-		l.provisional.Store(false)
+}
+
+// outliveEarlier notes that no draw can need anything from before the vault's start.
+func (l *localStore) outliveEarlier() {
+	l.store.ExpireEarlier()
+	if l.provisional.Swap(false) {
 		_ = l.folder.Remove(provisionalMarker)
 	}
 }

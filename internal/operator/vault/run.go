@@ -95,7 +95,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 			afterStart = &published.Seal
 		}
 		if afterStart != nil && v.watermarks.passed(afterStart) {
-			v.store.ExpireEarlier()
+			v.outliveEarlier()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -51,6 +52,9 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
 	var lost []shard.Stream // as the gateway was last told
+	// Only this gateway may know that the vault's empty folder lacks something, so a provisional vault hears it out first.
+	var unheard atomic.Bool
+	unheard.Store(s.askedTaps != nil && s.provisional.Load())
 	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. An Ack's count means that
 	// the call's first that many shards are all synced, so no Ack may be sent after a write has failed.
 	acknowledge := func(shards int) {
@@ -67,7 +71,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		if last == nil {
 			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
-		ack.Withholding = s.withholding()
+		ack.Withholding = s.withholding() || unheard.Load()
 		if now := s.repairState.Load().LostStreams; !slices.Equal(now, lost) {
 			lost = now
 			for _, stream := range lost {
@@ -98,8 +102,12 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			if m.GetKey() != 0 && !slices.Contains(s.keys, m.Key) {
 				s.keyOffer.Store(&keyOffer{rpc.Caller(ctx).Name, time.Now()})
 			}
-			if len(m.GetExtents()) > 0 {
-				go s.recallOnceInformed(ctx, m.Extents)
+			if m.GetExtents() != nil {
+				go func() {
+					s.hearGateway(ctx, m.Extents)
+					unheard.Store(false)
+					acknowledge(0)
+				}()
 			}
 			if len(m.GetShards()) > 0 {
 				err = s.store.Append(m.Shards, func(err error) { stored(len(m.Shards), err) })

@@ -153,7 +153,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 			return errors.New("out of space, or the disk refuses writes")
 		}
 		err := v.report().Ready()
-		if err != nil && v.withholding() && v.repairState.Load().Stuck {
+		if err != nil && v.withholding() && v.repairState.Load().Tried {
 			return fmt.Errorf("%w; it began with an empty folder, so it confirms no writes meanwhile, unless you remove %s",
 				err, filepath.Join(Folder(v.self.Dir), provisionalMarker))
 		}

@@ -53,6 +53,11 @@ type repairItem struct {
 // torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
 func (item *repairItem) torn() bool { return !item.waiting && item.missing == 0 }
 
+// certain reports whether some block that the item lacks is known to have been confirmed.
+func (item *repairItem) certain() bool {
+	return len(item.blocks) > 0 && (item.end != 0 || item.header.Segment.Start+uint64(slices.Min(item.blocks)) < item.confirmed)
+}
+
 // stuck reports whether the last attempt fell short although most peers answered.
 func (item *repairItem) stuck() bool {
 	most := min(max(1, item.header.Shape.Data-1), item.header.Shape.Width()-1)

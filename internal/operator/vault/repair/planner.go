@@ -259,7 +259,7 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(item.blocks)
 			p.state.Tried = p.state.Tried || len(item.blocks) > 0
 			item.record(b.outcomes[i], b.answered)
-			p.state.Stuck = p.state.Stuck || item.stuck()
+			p.state.Stuck, p.state.Missing = p.state.Stuck || item.stuck(), p.state.Missing || item.missing > 0 && item.certain()
 		} else {
 			item.waiting = true
 		}
@@ -295,16 +295,16 @@ func (p *Planner) End() (thorough bool) {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[wire.LaneID]bool{}
-	s.Unconfirmed, s.Tried, s.Stuck = 0, true, false
+	s.Unconfirmed, s.Tried, s.Stuck, s.Missing, s.Began = 0, true, false, false, p.began
 	lostStreams := map[shard.Segment]bool{}
 	for segment, item := range p.incomplete {
 		if item.torn() {
 			s.Unconfirmed++
 		}
-		s.Stuck = s.Stuck || item.stuck()
+		s.Stuck, s.Missing = s.Stuck || item.stuck(), s.Missing || item.missing > 0 && item.certain()
 		lost := min(item.lost, len(item.blocks))
 		s.lost += lost
-		if lost > 0 && (item.end != 0 || segment.Start+uint64(slices.Min(item.blocks)) < item.confirmed) {
+		if lost > 0 && item.certain() {
 			lostStreams[shard.Segment{Stream: segment.Stream}] = true
 		}
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true

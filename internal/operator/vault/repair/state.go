@@ -41,8 +41,10 @@ type State struct {
 	LostStreams     []shard.Stream       // those that have lost blocks which were confirmed for certain, in order
 
 	// Tried means that repair has attempted to rebuild some block since the start, or has found none to rebuild. Stuck means
-	// that some block which may be needed has too few shards, although most peers answer.
-	Tried, Stuck bool
+	// that some block which may be needed has too few shards, although most peers answer. Missing means that one which was
+	// confirmed for certain has too few, whatever the others hold.
+	Tried, Stuck, Missing bool
+	Began                 time.Time // of the last round that ended
 
 	self         string
 	conditions   Conditions // of the last round that ended

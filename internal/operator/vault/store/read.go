@@ -124,8 +124,8 @@ func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
 	}
 }
 
-// Read yields, for each of the blocks, the encoded shards that the store has of that block's segment. It does not
-// verify their checksums: the caller must. If the store has nothing of that segment, it may yield the shards of an
+// Read yields, for each of the blocks, the encoded shards that the store has of that block's segment. It yields
+// damaged ones too, so the caller must verify their checksums. If the store has nothing of that segment, it may yield the shards of an
 // earlier one.
 //
 // When a read from the disk fails, Read yields the error and goes on with the other shards. After an error,
@@ -146,20 +146,22 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, er
 	}
 }
 
-// blankRereads is how many calls of [Store.Reread] must find a file blank before its shards count as gone. A vault makes
+// patientRereads is how many calls of [Store.Reread] must find a file the same before its lost shards count as gone. A vault makes
 // those in a minute.
-const blankRereads = 30
+const patientRereads = 30
 
 // MayHide reports whether the store has a file that it cannot read at present, and that may hold shards of a stream. Read knows
 // nothing of those shards, and gives no error for them.
 //
-// A file that has bytes and no shard at all counts for a while, since storage that has just come back may return zeros.
+// A file counts for a while if it has bytes and no shard at all, or has lost shards or its name since the store was opened. Storage
+// that is away for a moment can look just like that.
 func (s *Store) MayHide(stream shard.Stream) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.files, func(f *file) bool {
-		blank := f.size > 0 && f.index.shards == 0 && f.rereads < blankRereads
-		if !f.unreadable && !blank || f.absent {
+		fresh := f.rereads < patientRereads
+		blank := f.size > 0 && f.index.shards == 0 && fresh
+		if failing := f.unreadable && !f.absent; !failing && !f.suspect && !blank && !(f.shrunk && fresh) {
 			return false
 		}
 		_, has := f.spans[stream]
@@ -186,14 +188,27 @@ func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry, er
 	return found, err
 }
 
-// readShards yields an entry's shards. It returns false if yield did.
-func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, error) bool) bool {
+// readShards yields an entry's shards. It returns false if yield did. If any is damaged or gone, the next Reread scans the file.
+func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, error) bool) (more bool) {
+	intact := 0
+	defer func() {
+		if more && intact < len(h.Blocks) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			h.file.suspect = true
+		}
+	}()
 	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
 	if err != nil {
 		return unlessGone(err) == nil || yield(nil, err)
 	}
 	defer handle.Close()
-	return h.read(handle, stream, yield)
+	return h.read(handle, stream, func(b []byte, err error) bool {
+		if _, _, damaged := shard.Parse(b); damaged == nil {
+			intact++
+		}
+		return yield(b, err)
+	})
 }
 
 // read is readShards on an open file. In place of a shard that the disk fails to return, it yields the error.

@@ -77,7 +77,15 @@ func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err 
 // Reread retries the files that were missing or unreadable, or that have a gap. It reads a few bytes where each failed, and
 // scans the file again if the result is new. Call it often: until then the file's shards are not
 // served, and Scrub may take many minutes to reach it.
+// It also scans the files in which a read has missed a shard.
 func (s *Store) Reread() (err error) {
+	for _, f := range s.selectFiles(func(f *file) bool { return f.suspect }) {
+		scanErr := s.rescan(f)
+		err = errors.Join(err, scanErr)
+		s.mu.Lock()
+		f.suspect = disk.Classify(scanErr) == disk.Unknown
+		s.mu.Unlock()
+	}
 	for _, f := range s.selectFiles(func(f *file) bool { return f.unreadable || f.index.gap != nil }) {
 		s.mu.Lock()
 		unreadable, was, failed, buffer := f.unreadable, f.index.gap, f.index.size, make([]byte, 1)

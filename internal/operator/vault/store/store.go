@@ -82,6 +82,9 @@ type file struct {
 	doubtful bool
 	// unverified means that only the saved index has been read since the store was opened, and not the shards.
 	unverified bool
+	// suspect means that a read has just failed to find an indexed shard, and that no scan has followed yet. shrunk means that
+	// a scan found fewer shards than the index had.
+	suspect, shrunk bool
 	// rereads counts the calls of [Store.Reread] for which its gap has stayed as it is.
 	rereads int
 }
@@ -225,6 +228,7 @@ func (s *Store) reindex(f *file, x *index, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f.shrunk = x.shards < f.index.shards || f.shrunk && (err != nil || x.gap != nil)
 	if x.shards < f.index.shards {
 		s.losses++
 	} else if x.shards > f.index.shards {
