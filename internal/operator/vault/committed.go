@@ -3,10 +3,11 @@ package vault
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"hash/crc32"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,9 +26,10 @@ import (
 const (
 	// askTapsEvery is how often a vault asks each tap, and saves what it knows.
 	askTapsEvery = time.Second
-	// committedFile has, as varints, the last settled epoch that the vault has applied, then the extents, and last a CRC-32.
-	// It is not synced: one that is old or damaged only knows less.
+	// committedFile has the extents, each with its checksum. It is not synced: one that is old or damaged only knows less.
 	committedFile = "committed"
+	// An empty file is named settledPrefix and the last settled epoch that the vault has applied.
+	settledPrefix = "settled-"
 )
 
 // committed holds the extents of unsettled data. The zero value is ready to use, and it is safe for concurrent use.
@@ -171,7 +173,7 @@ func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
 	}
 }
 
-// A committedSaver writes the vault's committedFile. Only maintain uses it.
+// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it.
 type committedSaver struct {
 	folder disk.Disk
 	last   []byte
@@ -179,27 +181,31 @@ type committedSaver struct {
 	at     time.Time
 }
 
-// save writes the file if it is due. A new epoch is saved at once, so that the next run knows what this one may have pruned.
+// save writes what is due. A new epoch is noted at once, so that the next run knows what this one may have pruned.
 func (s *committedSaver) save(epoch uint64, c *committed) {
-	if epoch <= s.epoch && time.Since(s.at) < askTapsEvery {
+	if epoch > s.epoch && disk.WriteUnsynced(s.folder, fmt.Sprint(settledPrefix, epoch), nil) == nil {
+		_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
+		s.epoch = epoch
+	}
+	if time.Since(s.at) < askTapsEvery {
 		return
 	}
-	s.epoch, s.at = max(s.epoch, epoch), time.Now()
-	b := append(binary.AppendUvarint(nil, s.epoch), c.encode(true)...)
-	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
-	if !bytes.Equal(b, s.last) && disk.WriteUnsynced(s.folder, committedFile, b) == nil {
+	s.at = time.Now()
+	if b := c.encode(true); !bytes.Equal(b, s.last) && disk.WriteUnsynced(s.folder, committedFile, b) == nil {
 		s.last = b
 	}
 }
 
 // load reads what an earlier run saved, if it can.
 func (s *committedSaver) load(c *committed) {
-	b, err := disk.ReadFile(s.folder, committedFile)
-	end := len(b) - crc32.Size
-	if err != nil || end < 0 || binary.BigEndian.Uint32(b[end:]) != crc32.ChecksumIEEE(b[:end]) {
-		return
+	names, _ := s.folder.List()
+	for _, name := range names {
+		digits, ok := strings.CutPrefix(name, settledPrefix)
+		if epoch, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
+			_ = s.folder.Remove(fmt.Sprint(settledPrefix, min(epoch, s.epoch)))
+			s.epoch = max(epoch, s.epoch)
+		}
 	}
-	content := shard.Cursor{Rest: b[:end]}
-	s.epoch, s.last = content.Number(), b
-	c.recall(content.Rest, new(watermarks))
+	s.last, _ = disk.ReadFile(s.folder, committedFile)
+	c.recall(s.last, new(watermarks))
 }
