@@ -131,6 +131,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	s := newServer(backend, o)
 	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop() // l may fail just as ctx ends, and Serve return before the drain has begun
 	defer context.AfterFunc(ctx, func() { s.drain(); stop() })()
 	context.AfterFunc(serving, func() { l.Close() })
 	var running sync.WaitGroup

@@ -254,6 +254,9 @@ func (c lossResumeCmd) Run() error {
 	if err = evidence.CheckSuccessor(a, successor, loss); err == nil {
 		successor, err = successor.WithLoss(loss)
 	}
+	if err == nil { // first, since the office's folder is then the successor's
+		err = site.Dir(c.Dir).CheckNotLeft(a)
+	}
 	if err == nil {
 		err = c.checkCurrent(a, loss)
 	}

@@ -25,11 +25,11 @@ import (
 // genesis, the replica's first state, and a second genesis could start a second history. Its errors then
 // say how to finish by hand.
 func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
-	suffix := "." + ended.ID().String()[:12]
-	kept := d.Accord() + suffix
-	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s", kept, d.Accord()))
+	if err := d.CheckNotLeft(ended); err != nil {
+		return err
 	}
+	suffix := endedSuffix(ended)
+	kept := d.Accord() + suffix
 	names := d.KeyNames()
 	for _, name := range names {
 		if _, isNode := successor.Node(name); isNode {
@@ -55,6 +55,17 @@ func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 		if err != nil {
 			return fmt.Errorf(`%w; the successor is in place, so run "tapseal genesis" for %s and any other replica here that lacks one`, err, name)
 		}
+	}
+	return nil
+}
+
+func endedSuffix(ended *wire.Accord) string { return "." + ended.ID().String()[:12] }
+
+// CheckNotLeft returns an error if [Dir.Succeed] has already moved this host on from an accord.
+func (d Dir) CheckNotLeft(ended *wire.Accord) error {
+	kept := d.Accord() + endedSuffix(ended)
+	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s", kept, d.Accord()))
 	}
 	return nil
 }
