@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -25,9 +26,6 @@ const (
 	maxLookups = 256
 	maxProofs  = 16
 )
-
-// proofAttempts is how often the office tries to get one proof, each time for a second longer.
-const proofAttempts = 8
 
 // A complaint is the body that a user posts to report a receipt.
 type complaint struct {
@@ -103,25 +101,26 @@ func (q *query) lookUpReceipts() (any, error) {
 	return map[string][]ruling{"receipts": rulings}, nil
 }
 
-// proveUnlessExpired returns the ruling on a release that was sealed a moment ago. Its window may end at any time, and each
-// replica forgets its record at a moment of its own.
+var errExpired = errors.New("the receipt has expired")
+
+// proveUnlessExpired returns the ruling on a release that was sealed a moment ago. Its window may end at any time, and the call
+// for its proof would then go round the replicas until it timed out. So while that waits, the release is looked up again.
 func (q *query) proveUnlessExpired(release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (ruling, error) {
-	for tries := 1; ; tries++ {
-		// A call goes round the replicas until one has the record, which may be never. So it is cut short, to look again.
-		ctx, cancel := context.WithTimeout(q.Context(), time.Duration(tries)*refresh)
-		proof, err := q.prove(ctx, release, epoch, seals)
-		cancel()
-		if err == nil {
-			return ruling{ledger.Sealed.String(), epoch, proof}, nil
+	ctx, stop := context.WithCancelCause(q.Context())
+	defer stop(nil)
+	go func() {
+		for sleep.For(ctx, refresh) {
+			now, err := q.console.ledger.Releases(ctx, []wire.Release{*release})
+			if err == nil && now[0].State == ledger.Expired {
+				stop(errExpired)
+			}
 		}
-		now, lookErr := q.console.ledger.Releases(q.Context(), []wire.Release{*release})
-		if lookErr == nil && now[0].State == ledger.Expired {
-			return ruling{Status: ledger.Expired.String()}, nil
-		}
-		if lookErr != nil || tries == proofAttempts {
-			return ruling{}, err
-		}
+	}()
+	proof, err := q.prove(ctx, release, epoch, seals)
+	if err != nil && context.Cause(ctx) == errExpired {
+		return ruling{Status: ledger.Expired.String()}, nil
 	}
+	return ruling{ledger.Sealed.String(), epoch, proof}, err
 }
 
 // readLookups reads the body of a lookup. It charges for the work before it checks any signature.
