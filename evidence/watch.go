@@ -96,7 +96,7 @@ type LinkDoubt struct {
 	Tap      string
 	Bypassed uint16 // probes with the outcome [ProbeBypass]
 	Odd      uint16 // with [ProbeUnproven] or [ProbeOdd]
-	Broken   uint16 // the times that answers in the tap's form broke off before their receipt, although its lane went on
+	Broken   uint16 // whose answers had the tap's form, and broke off before their receipt although its lane went on
 
 	// Quiet is the longest time without a receipt, in full even if it began in an earlier epoch. The link's gaps are left
 	// out of it. It is 0 unless that was over [MostUnprobed].

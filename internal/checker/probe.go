@@ -34,6 +34,11 @@ import (
 const (
 	watchEvery = 500 * time.Millisecond // how often the replicas are asked about the links
 
+	redrawEvery = 5 * time.Second // the longest pause in probing
+
+	// lookUpFor is how long replicas that answer other calls may fail to look up a receipt, before that is put down to the receipt.
+	lookUpFor = time.Minute
+
 	// breakWait is long enough for the replicas to notice that a tap has stopped.
 	breakWait = 3 * time.Second
 
@@ -114,11 +119,20 @@ func (p *prober) run(ctx context.Context) {
 		// which leaves those at the policy's rate.
 		a, epoch := p.self.Accord(), p.self.Epoch()
 		mean := float64(a.At(epoch).Policy.Probe.Duration) / standing.ProbeSpeedup / float64(len(a.NamesSince(wire.Tap, epoch)))
-		sleep.For(ctx, time.Duration(rand.ExpFloat64()*mean))
-		if links := p.links.Load().links; len(links) > 0 {
-			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(standing.ProbeSpeedup) == 0 {
-				wg.Go(func() { p.probe(ctx, link) })
-			}
+		// An amendment may change the rate, so a long pause is drawn again. That changes nothing for a Poisson process.
+		pause := time.Duration(min(rand.ExpFloat64()*mean, float64(redrawEvery)))
+		sleep.For(ctx, pause)
+		links := p.links.Load().links
+		if pause == redrawEvery || len(links) == 0 {
+			continue
+		}
+		link := links[rand.N(len(links))]
+		if !p.urgent(link) && rand.N(standing.ProbeSpeedup) > 0 {
+			continue
+		}
+		wg.Go(func() { p.probe(ctx, link) })
+		if !link.Gap && p.counters.record(link.Tap).missed { // That probe repeats a form that failed, so try the others too.
+			wg.Go(func() { p.probeWith(ctx, link, randomForm(), false) })
 		}
 	}
 }
@@ -143,6 +157,7 @@ func (p *prober) watch(ctx context.Context) {
 		p.heard.Store(err == nil)
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
+			p.counters.noteGaps(links, asked, time.Now())
 		}
 		p.counters.pass(links, time.Now())
 		sleep.For(ctx, watchEvery)
@@ -164,6 +179,17 @@ func (p *prober) retired(ctx context.Context, tap string) bool {
 
 // probe sends one request to a link, counts the result, and gives the ledger any evidence.
 func (p *prober) probe(ctx context.Context, link quorum.Link) {
+	// After a failure, try the same form of request again. Otherwise a link that failed only streams, say, would be excused by
+	// its other receipts, though a bypass of streams could not be seen.
+	form := randomForm()
+	if last := p.counters.record(link.Tap); last.missed && !link.Gap {
+		form = last.form
+	}
+	p.probeWith(ctx, link, form, true)
+}
+
+// probeWith is like probe, for a request of the given form. Unless counts is true, it only looks for a bypass.
+func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm, counts bool) {
 	a := p.self.Accord()
 	tap, ok := a.LastListed(link.Tap)
 	if !ok {
@@ -171,12 +197,6 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	}
 	wasLive := p.links.Load().live(link.Tap)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
-	// After a failure, try the same form of request again. Otherwise a link that failed only streams, say, would be excused by
-	// its other receipts, though a bypass of streams could not be seen.
-	form := randomForm()
-	if last := p.counters.record(link.Tap); last.missed {
-		form = last.form
-	}
 	template := pickTemplate(p.templates, form, a, p.models(a))
 	sent, report := time.Now(), p.counters.current()
 
@@ -186,7 +206,7 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 		counted.Do(func() {
 			// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 			liveThroughout := wasLive && p.links.Load().live(link.Tap)
-			if ctx.Err() != nil || found == rerouted || found != receipted && !liveThroughout {
+			if !counts || ctx.Err() != nil || found == rerouted || found != receipted && !liveThroughout {
 				return
 			}
 			log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
@@ -210,22 +230,22 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	count(found, x.failure())
 	if found == broken {
 		found = p.explainBreak(ctx, link)
+		switch {
+		case p.counters.wasDown(link.Tap, x.firstBytes):
+			found = odd
+		case found == interrupted && ended.Sub(sent) > probeTimeout: // A bypass could hold its streams until the tap's next restart.
+			found = broken
+		}
 	}
 	if release != nil {
-		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
-		// that its record is in the lane.
-		var status ledger.ReleaseStatus
-		p.retry(ctx, keptReceipts, func() (err error) {
-			status, err = p.ledger.Complain(ctx, *release)
-			return err
-		})
-		switch {
-		case status.State == ledger.Missing: // The complaint makes a finding, but only one for each lane.
+		switch state, refused := p.lookUp(ctx, release); {
+		case state == ledger.Missing || refused: // A complaint makes a finding, but only one for each lane.
+			p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", link.Tap, "lane", release.Lane)
 			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
 			return
-		case status.State == ledger.Expired && p.isRecent(sent): // No record of this probe can have expired yet.
+		case state == ledger.Expired && p.isRecent(sent): // No record of this probe can have expired yet.
 			found = unreceipted
-		case status.State == ledger.Expired && p.isRecent(ended):
+		case state == ledger.Expired && p.isRecent(ended):
 			found = odd
 		}
 	}
@@ -249,11 +269,35 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 		p.retry(ctx, keptBypasses, save)
 	case found == broken:
 		p.self.Log.Warn("a probe's answer broke off before its receipt", "tap", link.Tap, "error", x.failure())
-		p.counters.broke(link.Tap, sent, ended, time.Now())
+		p.counters.broke(link.Tap, time.Now())
 	case found == dark && link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = evidence.ProbeDark
 		save() // dark probes are only counted, so this one is not worth retrying
 	}
+}
+
+// lookUp has the replicas check that a release's record is in its lane, since someone with a copy of the tap's key could sign
+// a receipt too. The state is 0 if they do not say. refused is true if the release itself seems to be the reason for that.
+func (p *prober) lookUp(ctx context.Context, release *wire.Release) (state ledger.State, refused bool) {
+	failingSince := time.Now()
+	p.retry(ctx, keptReceipts, func() error {
+		status, err := p.ledger.Complain(ctx, *release)
+		if err != nil { // A forger can choose a release that the replicas can find, but make no exhibit of.
+			var statuses []ledger.ReleaseStatus
+			if statuses, err = p.ledger.Releases(ctx, []wire.Release{*release}); err == nil {
+				status = statuses[0]
+			}
+		}
+		if !p.heard.Load() {
+			failingSince = time.Now()
+		}
+		state, refused = status.State, errors.Is(err, quorum.ErrRejected) || err != nil && time.Since(failingSince) > lookUpFor
+		if refused {
+			return nil
+		}
+		return err
+	})
+	return state, refused && ctx.Err() == nil
 }
 
 // explainBreak asks the replicas what became of a link's tap, after a probe's answer broke off. link is what they said

@@ -31,6 +31,9 @@ const (
 	// sooner.
 	firstProbes = 2 * failingLead
 
+	gapMargin = 1500 * time.Millisecond // see noteGaps
+	keptGaps  = 64
+
 	logEvery = time.Minute // for each link's failed probes
 )
 
@@ -48,8 +51,11 @@ type linkHistory struct {
 
 	answered time.Time     // when a probe last got a receipt
 	quiet    time.Duration // since the last receipt, not counting the link's gaps
-	broke    time.Time     // when an answer last broke off
+	gaps     []period      // the latest, oldest first
 }
+
+// A period is a stretch of time.
+type period struct{ from, to time.Time }
 
 // A report is a probe report, with what is needed to add to it.
 type report struct {
@@ -210,15 +216,40 @@ func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenS
 	}
 }
 
-// broke counts a probe whose answer broke off, unless it was under way when the last one did. One fault breaks all of those.
-func (c *probeCounters) broke(tap string, sent, ended, now time.Time) {
+// broke counts a probe whose answer broke off.
+func (c *probeCounters) broke(tap string, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l := c.link(tap); c.open != nil && !sent.Before(l.broke) {
-		l.broke = ended
+	if c.open != nil {
 		c.open.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
 		c.changed(now)
 	}
+}
+
+// noteGaps remembers when taps were certainly not running, by what the replicas said between asked and now.
+func (c *probeCounters) noteGaps(links []quorum.Link, asked, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, link := range links {
+		// A tap's last bytes may be slow to arrive, and the replicas slow to hear that it is back.
+		gap := period{now.Add(gapMargin - link.Silence), asked.Add(-gapMargin)}
+		if !link.Gap || !gap.from.Before(gap.to) {
+			continue
+		}
+		l := c.link(link.Tap)
+		if last := len(l.gaps) - 1; last >= 0 && gap.from.Before(l.gaps[last].to) {
+			l.gaps[last].to = gap.to
+		} else {
+			l.gaps = append(l.gaps[max(0, last+1-keptGaps):], gap)
+		}
+	}
+}
+
+// wasDown reports whether a link's tap is known not to have been running at the given time.
+func (c *probeCounters) wasDown(tap string, t time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.link(tap).gaps, func(gap period) bool { return gap.from.Before(t) && t.Before(gap.to) })
 }
 
 // delivered counts a probe that has connected to a link, and so may become an exchange in its lane.

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/openai"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -29,6 +32,7 @@ type registry struct {
 	amendments []wire.Amendment
 	state      pb.ReleaseStatus_State
 	complained *atomic.Bool
+	noExhibit  bool // complaints fail
 }
 
 func (r registry) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
@@ -42,6 +46,9 @@ func (r registry) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
 func (r registry) Releases(_ context.Context, q *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
 	if q.Complain {
 		r.complained.Store(true)
+		if r.noExhibit {
+			return nil, status.Error(codes.Unavailable, "no exhibit can be made")
+		}
 	}
 	return &pb.ReleaseStatuses{Statuses: []*pb.ReleaseStatus{{State: r.state}}}, nil
 }
@@ -91,6 +98,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 		known, missed edits  // the amendments that the checker has, and those that follow
 		signer        string // of the receipt, with its first key; "" for no receipt
 		otherRequest  bool
+		noExhibit     bool
 		state         pb.ReleaseStatus_State
 		want          string
 	}{
@@ -106,6 +114,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 		"a replaced key, outside its lane":       {known: edits{rekey}, signer: "tap-0", state: missing, want: bypass},
 		"a replaced key, for a forgotten record": {known: edits{rekey}, signer: "tap-0", state: expired, want: bypass},
 		"the tap's key, for a forgotten record":  {signer: "tap-0", state: expired, want: bypass},
+		"a receipt that no complaint can prove":  {signer: "tap-1", state: missing, noExhibit: true, want: noTest},
 		"a swap that was undone":                 {missed: edits{swap, swap}, signer: "tap-1", state: committed, want: noTest},
 		"no receipt, while the link had moved":   {missed: edits{swap, swap}, want: ignored},
 		"no receipt, after the link came back":   {known: edits{swap, swap}, want: bypass},
@@ -116,7 +125,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 			b := bench{nodetest.New(t, nodetest.Counts{wire.Tap: 2, wire.Replica: 4}), t}
 			b.Secrets["tap-2"] = newcomer
 			known := b.amend(b.Accord, c.known...)
-			r := registry{witness{probes: make(chan evidence.Probe, 16)}, b.amend(known, c.missed...).Amendments(), c.state, new(atomic.Bool)}
+			r := registry{witness{probes: make(chan evidence.Probe, 16)}, b.amend(known, c.missed...).Amendments(), c.state, new(atomic.Bool), c.noExhibit}
 			for _, name := range b.Accord.Names(wire.Replica) {
 				replica, own := b.Self(name), r
 				if name == "replica-0" {

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -49,6 +51,9 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 	}
 	output, ended, streamed := readLeniently(x.response)
 	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
+	if err == nil && receipt.Release.Lane.Number == 0 {
+		err = errors.New("lanes are numbered from 1")
+	}
 	switch {
 	case err == nil && !ended:
 		return dark, &receipt.Release
@@ -78,11 +83,15 @@ func (x probeResult) brokeOff() bool {
 	if x.status != 200 || len(x.response) == 0 {
 		return false
 	}
-	if x.receipt != "" { // It is not streamed.
-		return x.err != nil
+	q, _, _ := openaiclient.ParseRequest(x.request, openai.MaxTokens)
+	if !q.Stream {
+		_, err := evidence.ParseReceipt(x.receipt)
+		return err == nil && x.err != nil && x.response[0] == '{'
 	}
-	if !bytes.Contains(x.response, []byte("\n\n")) {
-		return x.err != nil && x.response[0] != '{'
+	rest := string(x.response[x.wholeEventsEnd():])
+	begins := func(start string) bool { return strings.HasPrefix(rest, start) || strings.HasPrefix(start, rest) }
+	if strings.Contains(rest, "\r") || strings.Count(rest, "\n") > 2 || !slices.ContainsFunc(eventStarts, begins) {
+		return false
 	}
 	answer, err := x.wholeEvents()
 	if err != nil || answer.Finish != wire.Open && answer.Receipt == "" { // A tap writes the last chunk and the receipt together.
@@ -91,10 +100,22 @@ func (x probeResult) brokeOff() bool {
 	return x.err != nil || answer.ErrorCode != ""
 }
 
+// eventStarts has the ways in which a tap begins the events of a stream.
+var eventStarts = []string{`data: {"id":"chatcmpl-`, `data: {"error":`, "data: [DONE]", "event: ", openai.ReceiptComment}
+
+func (x probeResult) wholeEventsEnd() int {
+	if i := bytes.LastIndex(x.response, []byte("\n\n")); i >= 0 {
+		return i + 2
+	}
+	return 0
+}
+
 // wholeEvents reads a stream as strictly as a tap writes it, up to the end of its last whole event.
 func (x probeResult) wholeEvents() (*openaiclient.Answer, error) {
-	end := bytes.LastIndex(x.response, []byte("\n\n"))
-	return openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:min(end+2, len(x.response))])
+	if x.wholeEventsEnd() == 0 {
+		return new(openaiclient.Answer), nil
+	}
+	return openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:x.wholeEventsEnd()])
 }
 
 // answerSize returns how much of an answer in the tap's form has come. Padding does not count.
@@ -116,8 +137,8 @@ func readLeniently(response []byte) (output, ended bool, receipt string) {
 		return hasOutput(object), true, ""
 	}
 	var last bool
-	for line := range bytes.Lines(response) {
-		line = bytes.TrimSpace(line)
+	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(response))) {
+		line := bytes.TrimSpace([]byte(line))
 		ended = ended || last && len(line) == 0 // an event ends with a blank line
 		if text, ok := bytes.CutPrefix(line, []byte(openai.ReceiptComment)); ok {
 			receipt = string(text)

@@ -47,10 +47,11 @@ var (
 // A probeResult is a request to a link, and as much of a response as came.
 type probeResult struct {
 	request, response []byte
-	receipt           string // from the header
-	status            int    // of the response, or 0
-	begun             bool   // the link sent something
-	err               error  // why the response is missing or incomplete
+	receipt           string    // from the header
+	status            int       // of the response, or 0
+	begun             bool      // the link sent something
+	firstBytes        time.Time // when the body began
+	err               error     // why the response is missing or incomplete
 }
 
 // garbled reports whether the link sent something that Go does not take for HTTP. Other clients may.
@@ -143,24 +144,27 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
 	go endIfStalled(ctx, cancel, x, &received)
-	x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
+	x.firstBytes, x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
 	x.response = *received.Load()
 	return x
 }
 
-// read appends all of a body to received, and adds its length to s.held.
-func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) error {
+// read appends all of a body to received, and adds its length to s.held. It returns when the first bytes came.
+func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first time.Time, _ error) {
 	for part := make([]byte, 16<<10); ; {
 		n, err := body.Read(part)
+		if n > 0 && first.IsZero() {
+			first = time.Now()
+		}
 		received.Store(new(append(*received.Load(), part[:n]...)))
 		full := s.held.Add(int64(n)) > sendingBytes
 		switch {
 		case err == io.EOF:
-			return nil
+			return first, nil
 		case err != nil:
-			return err
+			return first, err
 		case full:
-			return errNoRoom
+			return first, errNoRoom
 		}
 	}
 }

@@ -1,10 +1,13 @@
 package coverage
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,7 +33,8 @@ func serveAround(t *testing.T, c *bubble.Cluster, length time.Duration, respond 
 		t.Fatal(err)
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		io.Copy(io.Discard, r.Body)
+		body, _ := io.ReadAll(r.Body) // so that the server notices if the client hangs up
+		r.Body = io.NopCloser(bytes.NewReader(body))
 		respond(w, r)
 	})}
 	t.Cleanup(func() { server.Close() })
@@ -41,7 +45,8 @@ func serveAround(t *testing.T, c *bubble.Cluster, length time.Duration, respond 
 }
 
 func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
-	var probes atomic.Int64
+	var probes, requests atomic.Int64
+	var held atomic.Bool
 	for name, c := range map[string]struct {
 		want    standing.ClaimState
 		outage  bool // the gap may be called one, since nothing had been seen when it ended
@@ -58,6 +63,15 @@ func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
 			io.WriteString(w, bareChunk+"data: [DONE]\n\n")
 			for http.NewResponseController(w).Flush() == nil && sleep.For(r.Context(), time.Second) {
 				io.WriteString(w, ": wait\n\n")
+			}
+		}},
+		"one stream that is held until the tap is back": {standing.Unconfirmed, true, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if requests.Add(1) > 100 && strings.Contains(string(body), `"stream":true`) && !held.Swap(true) { // in the middle of the gap
+				io.WriteString(w, `data: {"id":"chatcmpl-`)
+				http.NewResponseController(w).Flush()
+				time.Sleep(6 * time.Second)
+				panic(http.ErrAbortHandler)
 			}
 		}},
 		"slow answers": {standing.Violated, true, func(w http.ResponseWriter, _ *http.Request) {
@@ -144,6 +158,49 @@ func TestAProbeWaitsForAnHonestAnswerThatKeepsGrowing(t *testing.T) {
 		}
 		if c.Metric("checker-0", `checker_probes_total{found="receipt"}`) == 0 {
 			t.Error("no probe got a receipt")
+		}
+	})
+}
+
+// A link that refuses one form of request must not thereby keep probes from the others.
+func TestProbesOfAFailingLinkStillTakeEveryForm(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=5", "--policy=probe=250ms")
+		var mu sync.Mutex
+		forms := map[string]bool{}
+		listener, err := c.Machine("front").Listen("127.0.0.1:9999")
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			mu.Lock()
+			defer mu.Unlock()
+			if time.Since(began) > 2*time.Second {
+				forms[fmt.Sprint(r.URL.Path, bytes.Contains(body, []byte(`"stream":true`)))] = true
+			}
+			w.WriteHeader(http.StatusServiceUnavailable)
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		c.Redirect(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), "127.0.0.1:9999")
+		time.Sleep(12 * time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(forms) < 4 { // Three checkers that each kept to one could have only three.
+			t.Errorf("probes took only the forms %v", forms)
+		}
+	})
+}
+
+func TestProbesSpeedUpAsSoonAsAnAmendmentSaysSo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=2", "--policy=probe=1000h")
+		c.WaitSealed(c.Amend(c.SetPolicy("probe=200ms")))
+		time.Sleep(10 * time.Second)
+		if c.Metric("checker-0", `checker_probes_total{found="receipt"}`) == 0 {
+			t.Error("no probe has been sent")
 		}
 	})
 }
