@@ -291,11 +291,12 @@ func (p *prober) lookUp(ctx context.Context, release *wire.Release) (state ledge
 		if !p.heard.Load() {
 			failingSince = time.Now()
 		}
-		state, refused = status.State, errors.Is(err, quorum.ErrRejected) || err != nil && time.Since(failingSince) > lookUpFor
-		if refused {
+		state, refused = status.State, err != nil && time.Since(failingSince) > lookUpFor
+		if err == nil || refused {
 			return nil
 		}
-		return err
+		p.ledger.AskAnother() // Even a rejection may be one liar's.
+		return quorum.ErrUnavailable
 	})
 	return state, refused && ctx.Err() == nil
 }

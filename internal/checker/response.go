@@ -120,7 +120,10 @@ func (x probeResult) wholeEvents() (*openaiclient.Answer, error) {
 
 // answerSize returns how much of an answer in the tap's form has come. Padding does not count.
 func (x probeResult) answerSize() int {
-	if x.receipt != "" {
+	if q, _, err := openaiclient.ParseRequest(x.request, openai.MaxTokens); err == nil && !q.Stream && x.receipt != "" {
+		if json.Valid(x.response) {
+			return 0
+		}
 		return len(bytes.TrimSpace(x.response))
 	}
 	if answer, err := x.wholeEvents(); err == nil {

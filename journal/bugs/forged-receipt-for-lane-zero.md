@@ -6,7 +6,7 @@
 
 **Cause.** The prober ignored a complaint that failed.
 
-**Fix.** It then looks the receipt up without complaining. One that is missing, rejected, or that working replicas fail to look up for a minute leaves coverage unconfirmed. A receipt for lane 0 is a bypass.
+**Fix.** It then looks the receipt up without complaining. One that is missing, or that working replicas fail to look up for a minute leaves coverage unconfirmed. A receipt for lane 0 is a bypass.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Too much passed for the start of a tap's answer. Breaks that overlapped counted as one, though the operator chooses when they end. And the prober asked whether a tap ran when the probe ended, and not when its text came.
 
-**Fix.** CR ends a line, and a broken answer must have the tap's form to its last byte. Every broken probe counts. One whose first bytes came in a gap is odd, and a restart excuses only probes that were under ten seconds old.
+**Fix.** CR ends a line, a receipt's header counts for nothing on a stream, and a broken answer must have the tap's form to its last byte. Every broken probe counts. One whose first bytes came in a gap is odd, and a restart excuses only probes that were under ten seconds old.
 
 **Cost.** A fault that breaks several slow probes at once uses up more of the allowance.
 

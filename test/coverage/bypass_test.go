@@ -60,6 +60,10 @@ func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}},
 		"answers that are padded for ever": {standing.Violated, true, func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); !bytes.Contains(body, []byte(`"stream":true`)) {
+				return
+			}
+			w.Header().Set("Tapseal-Receipt", "junk")
 			io.WriteString(w, bareChunk+"data: [DONE]\n\n")
 			for http.NewResponseController(w).Flush() == nil && sleep.For(r.Context(), time.Second) {
 				io.WriteString(w, ": wait\n\n")
