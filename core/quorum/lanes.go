@@ -105,6 +105,6 @@ func (l *LaneSize) Code(c *canon.Coder) {
 // their disks are old copies. They then stop for good, and the error wraps [ErrHistoryLost].
 func (c *Client) RemindOfLane(ctx context.Context, l LaneSize) (*replicapb.Empty, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
-		return r.Remind(ctx, &replicapb.Data{Data: canon.Encode(l.Code)})
+		return r.Remind(ctx, &replicapb.Reminder{Data: canon.Encode(l.Code)})
 	})
 }

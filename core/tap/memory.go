@@ -112,6 +112,9 @@ func (m *memory) remindWhileStalled(ctx context.Context, replica *quorum.Client)
 		if latest := m.latest.Load(); !taken || time.Since(latest.at) > stalledAfter {
 			_, err := replica.RemindOfLane(ctx, latest.LaneSize)
 			taken = err == nil
+			if taken {
+				sleep.For(ctx, 2*remindEvery) // The replicas may be stalled because they are overloaded.
+			}
 		}
 	}
 }

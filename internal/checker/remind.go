@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -15,71 +17,98 @@ import (
 )
 
 // Replicas that were all restored from old copies of their disks cannot tell so themselves, and the office may be down or have lost its
-// own disk too. So each checker also keeps the last published seal, and reminds the replicas of it. It works without the file.
+// own disk too. So each checker also keeps how far the ledger has come, and reminds the replicas of that. It works without the file.
 
 const (
-	sealFile    = "seal" // a header that names the accord, the seal with its cosignatures, and a checksum
+	sealFile    = "seal" // a header that names the accord, the settled epoch, the seal with its cosignatures, and a checksum
 	remindEvery = 500 * time.Millisecond
 )
 
-// remind keeps reminding each replica of the last seal that this checker has seen, until ctx ends.
+// A reminder is how far the ledger has come. It is never changed.
+type reminder struct {
+	seal    *wire.Published // the last, or nil
+	settled uint64
+}
+
+// remind keeps reminding each replica, until ctx ends.
 func (c *checker) remind(ctx context.Context) {
-	var last atomic.Pointer[wire.Published]
-	last.Store(c.loadSeal())
-	replicas := c.self.Accord().Names(wire.Replica)
-	var took sync.Map // from a replica's name to the last *wire.Published that it found to be in its history
+	var last atomic.Pointer[reminder]
+	last.Store(c.loadReminder())
+	var took sync.Map // from a replica's name to the last *reminder that it found to be in its history
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, name := range replicas {
+	for _, name := range c.self.Accord().Names(wire.Replica) {
 		wg.Go(func() {
 			for client := c.ledger.Pinned(name); ctx.Err() == nil; sleep.For(ctx, remindEvery) {
-				if seal := last.Load(); client.Remind(ctx, seal) == nil {
-					took.Store(name, seal)
+				if r := last.Load(); client.RemindOfAudit(ctx, r.seal, r.settled) == nil {
+					took.Store(name, r)
 				}
 			}
 		})
 	}
 	for sleep.For(ctx, remindEvery) {
 		held, agreeing := last.Load(), 0
-		for _, seal := range took.Range {
-			if seal == held {
+		for _, r := range took.Range {
+			if r == held {
 				agreeing++
 			}
 		}
 		// Until a majority has the old seal, a new one may be from another history, and must not replace it.
-		if epoch := c.self.Epoch() - 1; agreeing >= c.self.Accord().Majority() && epoch > 0 && (held == nil || epoch > held.Seal.Epoch) {
-			if seal, err := c.ledger.Seal(ctx, epoch); err == nil {
-				last.Store(seal)
-				c.saveSeal(seal)
-			}
+		if agreeing < c.self.Accord().Majority() {
+			continue
+		}
+		if next := c.advance(ctx, *held); next != *held {
+			last.Store(&next)
+			c.saveReminder(&next)
 		}
 	}
 }
 
-func (c *checker) encodeSeal(body []byte) []byte {
-	data := append(c.self.Accord().Domain("last-seal"), body...)
+// advance brings a reminder up to date, as far as the replicas answer.
+func (c *checker) advance(ctx context.Context, r reminder) reminder {
+	if epoch := c.self.Epoch() - 1; epoch > 0 && (r.seal == nil || epoch > r.seal.Seal.Epoch) {
+		if seal, err := c.ledger.Seal(ctx, epoch); err == nil {
+			r.seal = seal
+		}
+	}
+	if r.seal == nil || r.settled >= r.seal.Seal.Epoch {
+		return r
+	}
+	said, err := quorum.FromMajority(ctx, quorum.New(c.self), func(ctx context.Context, replica *quorum.Client) (uint64, error) {
+		status, err := replica.Status(ctx)
+		return status.Settled, err
+	})
+	if err == nil {
+		slices.Sort(said)
+		r.settled = max(r.settled, said[len(said)-2]) // which no liar can raise
+	}
+	return r
+}
+
+func (c *checker) frame(body []byte) []byte {
+	data := append(c.self.Accord().Domain("reminder"), body...)
 	return binary.BigEndian.AppendUint32(data, disk.Checksum(0, data))
 }
 
-// loadSeal returns nil unless the file is sound, and of this accord.
-func (c *checker) loadSeal() *wire.Published {
+// loadReminder returns an empty one unless the file is sound, and of this accord.
+func (c *checker) loadReminder() *reminder {
 	data, _ := disk.ReadFile(nodedisk.Of(c.self), sealFile)
-	frame := len(c.encodeSeal(nil))
-	if len(data) < frame {
-		return nil
+	frame := len(c.frame(nil))
+	if len(data) < frame+8 {
+		return new(reminder)
 	}
 	body, seal := data[frame-4:len(data)-4], new(wire.Published)
-	if !bytes.Equal(data, c.encodeSeal(body)) || wire.Unmarshal(body, seal) != nil {
-		return nil
+	if !bytes.Equal(data, c.frame(body)) || wire.Unmarshal(body[8:], seal) != nil {
+		return new(reminder)
 	}
-	return seal
+	return &reminder{seal, binary.BigEndian.Uint64(body)}
 }
 
-func (c *checker) saveSeal(seal *wire.Published) {
+func (c *checker) saveReminder(r *reminder) {
 	folder := nodedisk.Of(c.self)
 	err := folder.Mkdir()
 	if err == nil {
-		err = disk.Replace(folder, sealFile, c.encodeSeal(wire.Marshal(seal)))
+		err = disk.Replace(folder, sealFile, c.frame(append(binary.BigEndian.AppendUint64(nil, r.settled), wire.Marshal(r.seal)...)))
 	}
 	if err != nil {
 		c.self.Log.Warn("cannot save the last seal", "err", err)

@@ -11,7 +11,12 @@ import (
 // call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
 // which they cannot notice by themselves. They then stop permanently, and the error wraps [quorum.ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
-	req := new(replicapb.Data)
+	return c.RemindOfAudit(ctx, accepted, 0)
+}
+
+// RemindOfAudit is like [Client.Remind], for a checker, which also says up to which epoch the challenges had all been revealed.
+func (c *Client) RemindOfAudit(ctx context.Context, accepted *wire.Published, settled uint64) error {
+	req := &replicapb.Reminder{Settled: settled}
 	if accepted != nil {
 		req.Data = wire.Marshal(accepted)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -227,6 +228,9 @@ func (r *replica) runIfReady() uint64 {
 
 // Saved is answered also while this replica is starting, since the caller may be too.
 func (s service) Saved(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	if req.ColdNotes {
+		return &pb.Facts{ColdNotes: canon.Encode(s.local().ColdNotes().Code)}, nil
+	}
 	caller, run := rpc.Caller(ctx).Name, s.runIfReady() // before the facts are listed, in case it catches up in between
 	if req.Take != 0 && run != 0 {
 		var err error
@@ -272,7 +276,7 @@ func (c companion) Copy(ctx context.Context, sources []string) error {
 			return fmt.Errorf("copying the facts of %s: %v", name, err)
 		}
 	}
-	return nil
+	return c.inheritColdNotes(ctx, sources)
 }
 
 func (c companion) MarkWhole() error {

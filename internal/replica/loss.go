@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ import (
 // replicas must then never publish again under this accord, or an epoch could get a second root.
 //
 // Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were restored from old copies,
-// so other nodes remind them: the office and the checkers of the last seal, and each tap of how far its lane was committed. A
+// so other nodes remind them: the office and the checkers of the last seal and its audit, and each tap of how far its lane was committed. A
 // replica which finds that a majority knows nothing of that marks its own store, and stops for good.
 //
 // That can only follow a cold start, in which too few replicas kept running to vouch for the disks. After one, a replica
@@ -36,7 +37,7 @@ const lossRemedy = `if the accord is new, stop each replica, empty its data fold
 
 // A reminderWait is what a replica has heard since its cold start, or since the process began.
 type reminderWait struct {
-	heard sync.Map                  // its keys name the nodes that have found nothing missing
+	heard sync.Map                  // from each node that has found nothing missing, to whether it remembered anything
 	since atomic.Pointer[time.Time] // when the replica could first take reminders, or nil
 }
 
@@ -75,6 +76,39 @@ func (r *replica) noteColdStart(sizes map[wire.LaneID]uint64) error {
 	return r.store.Sync()
 }
 
+// inheritColdNotes takes over, with its sources' history, what they have noted about that history. Otherwise replacing the disks one
+// at a time would make the replicas forget that it is in doubt.
+func (r *replica) inheritColdNotes(ctx context.Context, sources []string) error {
+	notes := make([]rules.ColdNotes, len(sources))
+	for i, name := range sources {
+		var err error
+		if notes[i], err = askColdNotes(ctx, pb.NewReplicaClient(r.self.RPC.Dial(name))); err != nil {
+			return fmt.Errorf("copying the notes of %s: %v", name, err)
+		}
+	}
+	r.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+	return nil
+}
+
+// learnColdNotes is like inheritColdNotes, for a replica that is running. It may have been cut off while the others had a cold start.
+func (r *replica) learnColdNotes(ctx context.Context) error {
+	notes, err := quorum.FromMajority(ctx, quorum.New(r.self), func(ctx context.Context, replica *quorum.Client) (rules.ColdNotes, error) {
+		return quorum.Call(ctx, replica, askColdNotes)
+	})
+	if err == nil {
+		r.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+	}
+	return err
+}
+
+func askColdNotes(ctx context.Context, replica pb.ReplicaClient) (notes rules.ColdNotes, _ error) {
+	reply, err := replica.Saved(ctx, &pb.Cursor{ColdNotes: true})
+	if err != nil || canon.Decode(reply.ColdNotes, notes.Code) != nil {
+		return rules.ColdNotes{}, err
+	}
+	return notes, nil
+}
+
 // laneSize returns how many records of a lane this replica has, or 0 if it cannot tell.
 func (r *replica) laneSize(id wire.LaneID) uint64 {
 	size, _ := r.lanes.Size(id)
@@ -86,7 +120,10 @@ func (r *replica) awaited(state rules.State) []string {
 	if since := wait.since.Load(); since != nil {
 		waited = time.Since(*since)
 	}
-	return state.Awaited(waited, func(name string) bool { _, ok := wait.heard.Load(name); return ok }, r.laneSize)
+	return state.Awaited(waited, func(name string) (heard, remembers bool) {
+		stored, heard := wait.heard.Load(name)
+		return heard, stored == true
+	}, r.laneSize)
 }
 
 func (r *replica) endWaitIfOver() {
@@ -110,7 +147,7 @@ func (r *replica) timeWait(ctx context.Context, state rules.State) error {
 }
 
 // Remind compares the store with what the caller remembers, if anything.
-func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
+func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error) {
 	caller, wait := rpc.Caller(ctx), s.reminders.Load()
 	if caller.Role == wire.Office {
 		s.observer.Called(caller.Name, time.Since(s.started))
@@ -123,10 +160,14 @@ func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
 	default:
 		err = s.checkAccepted(ctx, req.Data)
 	}
+	if err == nil && caller.Role == wire.Checker {
+		err = s.checkSettled(ctx, caller.Name, req.Settled)
+	}
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	if _, again := wait.heard.LoadOrStore(caller.Name, nil); !again {
+	remembers := slices.ContainsFunc(req.Data, func(b byte) bool { return b != 0 }) // A tap that remembers nothing sends zeros.
+	if _, again := wait.heard.Swap(caller.Name, remembers); !again {
 		s.change(func(state rules.State) kv.Txn { return state.NoteReminder(caller.Name) })
 		s.endWaitIfOver()
 	}
@@ -159,6 +200,28 @@ func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
 		return nil
 	}
 	return r.recordRollback(why)
+}
+
+// checkSettled is like checkAccepted, for the last epoch that a checker knows to be settled. The vaults have pruned that, so they would
+// miss its reveals if it were audited again. Nothing proves what a checker says, so it takes two.
+func (r *replica) checkSettled(ctx context.Context, checker string, settled uint64) error {
+	r.settledAt.Store(checker, settled)
+	if settled <= r.progress(r.local()).Settled {
+		return nil
+	}
+	var claims []uint64 // They are read first, so that the state below has whatever made them true.
+	for _, claim := range r.settledAt.Range {
+		claims = append(claims, claim.(uint64))
+	}
+	state, err := r.freshWhileHalted(ctx)
+	if err != nil || settled <= state.LastSettled() {
+		return err
+	}
+	claims = slices.DeleteFunc(claims, func(claim uint64) bool { return claim <= state.LastSettled() })
+	if len(claims) < 2 {
+		return fmt.Errorf("%s alone says that epoch %d is settled", checker, settled)
+	}
+	return r.recordRollback(fmt.Sprintf("epoch %d was settled, and the replicas have now settled only %d", slices.Min(claims), state.LastSettled()))
 }
 
 // checkLane is like checkAccepted, for what a tap remembers of its lane.

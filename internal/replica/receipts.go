@@ -154,8 +154,11 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if err := known.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
+	if err := r.learnColdNotes(ctx); err != nil {
+		return err
+	}
 	cause := known.Cause(state.Accord)
-	if lookup.keyReplaced || state.MayHaveLost(known) {
+	if lookup.keyReplaced || r.local().MayHaveLost(known) {
 		cause = evidence.ReceiptUnproven
 	}
 	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}, NonInclusion: known})

@@ -111,6 +111,7 @@ type replica struct {
 	forks      sync.Map // from wire.LaneID to an *wire.Fork that is not yet saved
 
 	reminders      atomic.Pointer[reminderWait]
+	settledAt      sync.Map      // from a checker's name to the settled epoch in its last reminder
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
 
@@ -185,6 +186,7 @@ func newReplica(self *node.Self) *replica {
 		Admit:  r.admitAppend,
 		Fork:   func(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r}, ColdStart: r.noteColdStart,
+		Halted:       func() bool { return r.halted() != nil },
 		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
 		ByLanesKey:   func(h *wire.Head) bool { return r.local().ByLanesKey(h.Lane, h) },
 		MayGiveUp:    r.mayGiveUp,

@@ -128,6 +128,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 				c.Kill("tap-0")
 				if away {
 					c.Kill("office-0")
+					c.Wipe("checker") // or they would stop the replicas before the office can
 				}
 				published := c.status().Published
 				c.Wipe(replicas...)
@@ -135,6 +136,9 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 					c.Wrap(name, afterGenesis)
 				}
 				c.Restart(replicas...)
+				if away {
+					c.Restart("checker")
+				}
 				wantAlarm := func() {
 					bubble.Eventually(t, "the console's alarm", func() bool {
 						page := c.Page("/")

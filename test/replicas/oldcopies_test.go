@@ -147,6 +147,11 @@ func TestARecordThatNobodyRemembersIsNoConcealment(t *testing.T) {
 		restore()
 		c.Restart(c.Names()...)
 		c.WaitReady(c.Names()...)
+		for _, name := range c.Names("replica") { // The doubt must outlast the disks that first noted it.
+			c.Wipe(name)
+			c.Restart(name)
+			c.WaitReady(name)
+		}
 		_, err = c.Ledger().Complain(t.Context(), lost.Release)
 		c.must(err)
 		bubble.Eventually(t, "a finding about the receipt", func() (found bool) {
@@ -156,5 +161,89 @@ func TestARecordThatNobodyRemembersIsNoConcealment(t *testing.T) {
 			return found
 		})
 		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
+
+func TestEmptyingStoppedReplicasInTurnDoesNotStartThemAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
+		c.AllowHalt()
+		restore := c.backUpAll("replica")
+		c.Chat(3)
+		restore()
+		c.Restart("replica")
+		c.wantSilentUntilStopped()
+		c.Wipe("tap")
+		c.Restart("tap")
+		for _, name := range c.Names("replica") {
+			c.Wipe(name)
+			c.Restart(name)
+			time.Sleep(3 * time.Second)
+		}
+		c.wantSilentUntilStopped()
+	})
+}
+
+// replica-3 keeps running, but has missed the last records. Two others start only once replica-0 has caught up.
+func TestAReplicaThatAwaitsRemindersVouchesForNoOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
+		c.AllowHalt()
+		time.Sleep(time.Second)
+		c.Isolate("replica-3")
+		restore := c.backUpAll("replica-0", "replica-1", "replica-2")
+		c.Chat(3)
+		time.Sleep(2 * time.Second)
+		c.Crash("tap", "replica-0", "replica-1", "replica-2") // so that nothing is still on its way to replica-3
+		restore()
+		c.Heal()
+		late := []string{"replica-1", "replica-2"}
+		for _, name := range late {
+			c.CutPort(c.Node("replica-3").Addr, name) // They answer, but cannot catch up.
+		}
+		c.Restart("replica-0", "replica-1", "replica-2")
+		c.waitReason("replica-0", "waiting to hear from")
+		c.Kill(late...)
+		c.Heal()
+		c.Restart(late...)
+		c.Restart("tap")
+		for _, name := range late {
+			c.waitReason(name, "went back in time")
+		}
+	})
+}
+
+// The copies have the last seal, but not its audit, after which the vaults have pruned it.
+func TestCheckersStopReplicasThatHaveForgottenAnAudit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=10s")
+		c.AllowHalt()
+		c.Chat(3)
+		c.Kill("office")
+		c.WaitSealed(1)
+		restore := c.backUpAll("replica")
+		c.Restart("office")
+		c.WaitClosed(1)
+		time.Sleep(2 * time.Second)
+		c.Wipe("tap")
+		restore()
+		c.Restart("replica", "tap", "checker")
+		c.wantSilentUntilStopped()
+	})
+}
+
+func TestATapWhoseOnlyLaneIsLostStopsTheReplicas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := &testCluster{bubble.New(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=6s"), &rootWatch{t: t}}
+		c.AllowHalt()
+		c.Restart("replica", "vault", "gateway", "office", "checker", "replayer", "tap-1")
+		c.WaitClosed(1)
+		restore := c.backUpAll("replica")
+		c.Restart("tap-0")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.Wipe("tap-1")
+		restore()
+		c.Restart("replica")
+		c.wantSilentUntilStopped()
 	})
 }

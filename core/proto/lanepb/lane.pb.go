@@ -1126,6 +1126,7 @@ type Answer struct {
 	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
 	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
 	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"` // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1283,13 @@ func (x *Answer) GetToken() uint64 {
 func (x *Answer) GetRedeemed() bool {
 	if x != nil {
 		return x.Redeemed
+	}
+	return false
+}
+
+func (x *Answer) GetHalted() bool {
+	if x != nil {
+		return x.Halted
 	}
 	return false
 }
@@ -1801,7 +1809,7 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\xde\x04\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\xf6\x04\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1821,7 +1829,8 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06report\x18\x0f \x01(\fR\x06report\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
-	"\bredeemed\x18\x1f \x01(\bR\bredeemedJ\x04\b\x10\x10\x11\"2\n" +
+	"\bredeemed\x18\x1f \x01(\bR\bredeemed\x12\x16\n" +
+	"\x06halted\x18  \x01(\bR\x06haltedJ\x04\b\x10\x10\x11\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"y\n" +

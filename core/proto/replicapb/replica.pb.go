@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Empty struct {
@@ -347,6 +347,58 @@ func (x *StandByReply) GetUnfetched() bool {
 	return false
 }
 
+type Reminder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"` // from a checker: the last epoch that a majority has called settled
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reminder) Reset() {
+	*x = Reminder{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reminder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reminder) ProtoMessage() {}
+
+func (x *Reminder) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reminder.ProtoReflect.Descriptor instead.
+func (*Reminder) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reminder) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Reminder) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
@@ -354,14 +406,15 @@ type Cursor struct {
 	// Observations leaves out those of the first `skip` epochs, and those of epochs after `through` unless that is 0.
 	Skip          uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
 	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
-	Take          uint64 `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"` // for Saved: the caller's own cursor, up to which the replica is to copy its facts, or 0
+	Take          uint64 `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"`                             // for Saved: the caller's own cursor, up to which the replica is to copy its facts, or 0
+	ColdNotes     bool   `protobuf:"varint,21,opt,name=cold_notes,json=coldNotes,proto3" json:"cold_notes,omitempty"` // for Saved: answer with those, and no facts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +426,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +439,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -424,21 +477,29 @@ func (x *Cursor) GetTake() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetColdNotes() bool {
+	if x != nil {
+		return x.ColdNotes
+	}
+	return false
+}
+
 type Facts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`         // what to send as Cursor.after for the next page
-	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many amendments the ledger holds, so that a reader knows if its accord is behind
-	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`             // ledger time, in nanoseconds; only Observations sets it
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`              // names the replica's process, or is 0 until that has caught up; only calls between replicas set it
-	Halted        bool                   `protobuf:"varint,20,opt,name=halted,proto3" json:"halted,omitempty"`        // the replica awaits reminders or has stopped for good, and so counts in no majority; only Saved sets it
+	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // what to send as Cursor.after for the next page
+	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"`                // how many amendments the ledger holds, so that a reader knows if its accord is behind
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                            // ledger time, in nanoseconds; only Observations sets it
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`                             // names the replica's process, or is 0 until that has caught up; only calls between replicas set it
+	Halted        bool                   `protobuf:"varint,20,opt,name=halted,proto3" json:"halted,omitempty"`                       // the replica awaits reminders or has stopped for good, and so counts in no majority; only Saved sets it
+	ColdNotes     []byte                 `protobuf:"bytes,21,opt,name=cold_notes,json=coldNotes,proto3" json:"cold_notes,omitempty"` // what the replica has noted of cold starts, if Saved is asked for that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +511,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +524,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -508,6 +569,13 @@ func (x *Facts) GetHalted() bool {
 	return false
 }
 
+func (x *Facts) GetColdNotes() []byte {
+	if x != nil {
+		return x.ColdNotes
+	}
+	return nil
+}
+
 // Progress gives the last epoch to have passed each stage, and the number of amendments.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +593,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +605,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +618,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -618,7 +686,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +698,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +711,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -665,7 +733,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +745,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +758,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetTap() string {
@@ -730,7 +798,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +810,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +823,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -775,7 +843,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +855,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +868,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -827,7 +895,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +907,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +920,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -879,7 +947,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +959,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +972,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -933,7 +1001,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1013,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1026,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -999,7 +1067,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1079,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1092,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1052,7 +1120,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1132,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1145,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1112,7 +1180,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1192,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1205,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1170,7 +1238,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1250,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1263,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1226,13 +1294,18 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"8\n" +
+	"\bReminder\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\"\x95\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x12\n" +
-	"\x04take\x18\x05 \x01(\x04R\x04take\"\x93\x01\n" +
+	"\x04take\x18\x05 \x01(\x04R\x04take\x12\x1d\n" +
+	"\n" +
+	"cold_notes\x18\x15 \x01(\bR\tcoldNotes\"\xb2\x01\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
@@ -1241,7 +1314,9 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"amendments\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06halted\x18\x14 \x01(\bR\x06halted\"\xd8\x01\n" +
+	"\x06halted\x18\x14 \x01(\bR\x06halted\x12\x1d\n" +
+	"\n" +
+	"cold_notes\x18\x15 \x01(\fR\tcoldNotes\"\xd8\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -1304,7 +1379,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\x97\f\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\x9b\f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1312,8 +1387,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"Amendments\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\x06Submit\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x12=\n" +
 	"\x04Save\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x125\n" +
-	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
-	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
+	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x12;\n" +
+	"\x06Remind\x12\x19.tapseal.replica.Reminder\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
 	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x129\n" +
@@ -1346,7 +1421,7 @@ func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
@@ -1354,81 +1429,82 @@ var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(*Data)(nil),             // 3: tapseal.replica.Data
 	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
 	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
-	(*Cursor)(nil),           // 6: tapseal.replica.Cursor
-	(*Facts)(nil),            // 7: tapseal.replica.Facts
-	(*Progress)(nil),         // 8: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 9: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 10: tapseal.replica.Link
-	(*LinkList)(nil),         // 11: tapseal.replica.LinkList
-	(*Submission)(nil),       // 12: tapseal.replica.Submission
-	(*Result)(nil),           // 13: tapseal.replica.Result
-	(*Results)(nil),          // 14: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 15: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 16: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 17: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 18: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 19: tapseal.replica.ReleaseStatuses
-	nil,                      // 20: tapseal.replica.StandByReply.RevealedEntry
+	(*Reminder)(nil),         // 6: tapseal.replica.Reminder
+	(*Cursor)(nil),           // 7: tapseal.replica.Cursor
+	(*Facts)(nil),            // 8: tapseal.replica.Facts
+	(*Progress)(nil),         // 9: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 10: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 11: tapseal.replica.Link
+	(*LinkList)(nil),         // 12: tapseal.replica.LinkList
+	(*Submission)(nil),       // 13: tapseal.replica.Submission
+	(*Result)(nil),           // 14: tapseal.replica.Result
+	(*Results)(nil),          // 15: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 16: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 17: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 18: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 19: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 20: tapseal.replica.ReleaseStatuses
+	nil,                      // 21: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
-	8,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	20, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	8,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	10, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	9,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	21, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	9,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	11, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
 	0,  // 4: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	13, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	14, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
 	1,  // 6: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	18, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	9,  // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	19, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	10, // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 9: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 10: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	12, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	12, // 12: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	13, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	13, // 12: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
 	3,  // 13: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	3,  // 14: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
+	6,  // 14: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
 	4,  // 15: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
 	4,  // 16: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
 	3,  // 17: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
 	4,  // 18: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	6,  // 19: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	15, // 20: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	6,  // 21: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	7,  // 19: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	16, // 20: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	7,  // 21: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
 	4,  // 22: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	6,  // 23: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	7,  // 23: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
 	2,  // 24: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
-	6,  // 25: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	7,  // 25: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
 	2,  // 26: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	6,  // 27: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	17, // 28: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	6,  // 29: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	6,  // 30: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	7,  // 27: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	18, // 28: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	7,  // 29: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	7,  // 30: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
 	3,  // 31: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
 	3,  // 32: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	8,  // 33: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	11, // 34: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	7,  // 35: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	14, // 36: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	14, // 37: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	7,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	9,  // 33: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	12, // 34: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	8,  // 35: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	15, // 36: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	15, // 37: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	8,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
 	2,  // 39: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	7,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	8,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
 	3,  // 41: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
 	5,  // 42: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
 	3,  // 43: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	7,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	16, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	7,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	8,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	17, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	8,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
 	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	7,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	7,  // 49: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	7,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	7,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	7,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	19, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	7,  // 54: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	7,  // 55: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	7,  // 56: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	7,  // 57: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	8,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	8,  // 49: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	8,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	8,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	8,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	20, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	8,  // 54: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	8,  // 55: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	8,  // 56: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	8,  // 57: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
 	33, // [33:58] is the sub-list for method output_type
 	8,  // [8:33] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1447,7 +1523,7 @@ func file_core_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -71,7 +71,7 @@ type ReplicaClient interface {
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
 	// Remind takes what the caller remembers of the ledger, if anything: from the office or a checker a wire.Published, and from a tap
 	// a quorum.LaneSize. Replicas that know nothing of it stop for good.
-	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
+	Remind(ctx context.Context, in *Reminder, opts ...grpc.CallOption) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Proofs returns the wire.Proof of each sample, each with its length in front.
@@ -183,7 +183,7 @@ func (c *replicaClient) Draw(ctx context.Context, in *Data, opts ...grpc.CallOpt
 	return out, nil
 }
 
-func (c *replicaClient) Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error) {
+func (c *replicaClient) Remind(ctx context.Context, in *Reminder, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Replica_Remind_FullMethodName, in, out, cOpts...)
@@ -416,7 +416,7 @@ type ReplicaServer interface {
 	Draw(context.Context, *Data) (*Facts, error)
 	// Remind takes what the caller remembers of the ledger, if anything: from the office or a checker a wire.Published, and from a tap
 	// a quorum.LaneSize. Replicas that know nothing of it stop for good.
-	Remind(context.Context, *Data) (*Empty, error)
+	Remind(context.Context, *Reminder) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(context.Context, *Epoch) (*Facts, error)
 	// Proofs returns the wire.Proof of each sample, each with its length in front.
@@ -486,7 +486,7 @@ func (UnimplementedReplicaServer) Save(context.Context, *Submission) (*Results, 
 func (UnimplementedReplicaServer) Draw(context.Context, *Data) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Draw not implemented")
 }
-func (UnimplementedReplicaServer) Remind(context.Context, *Data) (*Empty, error) {
+func (UnimplementedReplicaServer) Remind(context.Context, *Reminder) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Remind not implemented")
 }
 func (UnimplementedReplicaServer) Seal(context.Context, *Epoch) (*Facts, error) {
@@ -673,7 +673,7 @@ func _Replica_Draw_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Replica_Remind_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Data)
+	in := new(Reminder)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -685,7 +685,7 @@ func _Replica_Remind_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Replica_Remind_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Remind(ctx, req.(*Data))
+		return srv.(ReplicaServer).Remind(ctx, req.(*Reminder))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -62,7 +62,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 		return fmt.Errorf("incarnation number %d is taken", number)
 	}
 
-	cold := !inc.meetEveryQuorum(countCaughtUp(sources))
+	cold := !inc.meetEveryQuorum(countVouching(sources))
 	if sources, err = inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{Cold: cold}}}); err != nil {
 		return err
 	}
@@ -93,9 +93,10 @@ func (inc *incarnation) join(ctx context.Context) error {
 // meetEveryQuorum reports whether n replicas are so many that every majority includes one of them.
 func (inc *incarnation) meetEveryQuorum(n int) bool { return !inc.isMajority(inc.replicas - n) }
 
-func countCaughtUp(replies []reply) (n int) {
+// countVouching counts the replies to a Hello from replicas that are sure to have lost nothing.
+func countVouching(replies []reply) (n int) {
 	for _, r := range replies {
-		if r.CaughtUp {
+		if r.CaughtUp && !r.Halted {
 			n++
 		}
 	}

@@ -76,6 +76,8 @@ type Hooks struct {
 	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
 	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
 	ColdStart func(sizes map[wire.LaneID]uint64) error
+	// Halted reports whether the doubt from a cold start still stands. This replica then does not count as having kept running.
+	Halted func() bool
 
 	// Facts is the replica's other store, which catches up and resumes together with this one.
 	Facts Companion

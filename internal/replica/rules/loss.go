@@ -2,8 +2,11 @@ package rules
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -57,7 +60,9 @@ const (
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
 	for _, tap := range s.Accord.Names(wire.Tap) {
-		lanes = append(lanes, wire.LaneID{Tap: tap, Number: s.LatestLane(tap)})
+		if latest := s.LatestLane(tap); latest > 0 {
+			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
+		}
 	}
 	for _, id := range lanes {
 		closed, _ := s.Closed(id)
@@ -81,41 +86,44 @@ func (s State) NoteReminder(name string) kv.Txn {
 }
 
 // Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
-// cold start, and heard says who has found nothing missing. size gives the size of a lane.
+// cold start. reminded says whether a node has found nothing missing, and whether it remembered anything. size gives the size of a lane.
 //
-// It waits briefly for all who have ever reminded it. It then needs half of the office and the checkers, however long that takes.
-func (s State) Awaited(waited time.Duration, heard func(name string) bool, size func(wire.LaneID) uint64) []string {
+// It waits briefly for all who have ever reminded it. However long it takes, it then needs half of the office and the checkers, or one
+// of those and one tap that both remember something.
+func (s State) Awaited(waited time.Duration, reminded func(name string) (heard, remembers bool), size func(wire.LaneID) uint64) []string {
 	var taps, inspectors []string
-	tapsHeard, inspectorsHeard := 0, 0
+	var inspectorsHeard int
+	var tapHeard, tapRemembers, inspectorRemembers bool
 	for _, n := range s.Accord.Nodes {
+		heard, remembers := reminded(n.Name)
 		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
 		case !reminders.named(n.Name).exists(s):
-		case n.Role != wire.Tap && heard(n.Name):
-			inspectorsHeard++
+		case n.Role != wire.Tap && heard:
+			inspectorsHeard, inspectorRemembers = inspectorsHeard+1, inspectorRemembers || remembers
 		case n.Role != wire.Tap:
 			inspectors = append(inspectors, n.Name)
-		case heard(n.Name) || !s.UnheardSinceColdStart(n.Name, size):
-			tapsHeard++
+		case heard || !s.UnheardSinceColdStart(n.Name, size):
+			tapHeard, tapRemembers = true, tapRemembers || remembers
 		case s.IsOpen(id) && !s.HasGap(id):
 			taps = append(taps, n.Name)
 		}
 	}
-	if waited >= ReminderWait && len(inspectors) <= inspectorsHeard {
+	if waited >= ReminderWait && (len(inspectors) <= inspectorsHeard || inspectorRemembers && tapRemembers) {
 		inspectors = nil
 	}
-	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
+	if waited >= tapWait || waited >= ReminderWait && tapHeard {
 		taps = nil
 	}
 	return append(inspectors, taps...)
 }
 
-// UnheardSinceColdStart reports whether a tap has neither opened a lane nor added a record since this replica's last cold start. Only
+// UnheardSinceColdStart reports whether a tap has no lane, or has neither opened one nor added a record since the last cold start. Only
 // then may its word show that the disks are old copies. Otherwise a tap's key could end the accord whenever it liked.
 func (s State) UnheardSinceColdStart(tap string, size func(wire.LaneID) uint64) bool {
 	id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 	was, noted := coldSizes.at(id).lookup(s)
 	if id.Number == 0 {
-		return noted && s.LastSealed() == 0
+		return true // It may have been added since the copies were made.
 	}
 	if closed, ok := s.Closed(id); ok {
 		return noted && closed.Size <= was
@@ -140,8 +148,73 @@ func (s State) MayHaveLost(p *evidence.NonInclusionProof) bool {
 // ClearGrown deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it.
 func (s State) ClearGrown(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
-		if id.Number == 0 && s.LastSealed() > 0 || id.Number > 0 && s.IsOpen(id) && size(id) > coldSizes.at(id).get(s) {
+		if s.IsOpen(id) && size(id) > coldSizes.at(id).get(s) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name)
+		}
+	}
+	return change
+}
+
+// ColdNotes are what a replica has noted about cold starts.
+type ColdNotes struct {
+	rolledBack bool
+	reminders  []string
+	lanes      []ClosedLane // each with its size at a cold start, and no epoch
+}
+
+func (n *ColdNotes) Code(c *canon.Coder) {
+	c.Bool(&n.rolledBack)
+	canon.List(c, &n.reminders, func(name *string, c *canon.Coder) { c.Name(name) })
+	canon.List(c, &n.lanes, (*ClosedLane).code)
+}
+
+// ColdNotes returns this replica's.
+func (s State) ColdNotes() *ColdNotes {
+	n := &ColdNotes{rolledBack: lostKey.exists(s)}
+	for _, node := range s.Accord.Nodes {
+		if reminders.named(node.Name).exists(s) {
+			n.reminders = append(n.reminders, node.Name)
+		}
+	}
+	for _, id := range coldSizes.lanes(s) {
+		n.lanes = append(n.lanes, ClosedLane{Lane: id, Size: coldSizes.at(id).get(s)})
+	}
+	return n
+}
+
+// Inherit returns the change that adds what other replicas have noted. It takes the word of as many as two majorities share, so
+// that one of four or six cannot put a history in doubt. A sound disk is not marked as rolled back, since it may be the one that is not.
+func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
+	enough, rolledBack, sizes := s.Accord.Overlap(), 0, map[wire.LaneID][]uint64{}
+	for _, n := range sources {
+		if n.rolledBack {
+			rolledBack++
+		}
+		own := map[wire.LaneID]uint64{}
+		for _, l := range n.lanes {
+			own[l.Lane] = l.Size
+		}
+		for id, size := range own {
+			sizes[id] = append(sizes[id], size)
+		}
+	}
+	if rolledBack >= enough && !s.IsWhole() {
+		change = RecordRollback("the replicas from which this one was filled had found so")
+	}
+	for _, node := range s.Accord.Nodes {
+		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
+		if len(others) >= enough {
+			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(sizes), wire.LaneID.Compare) {
+		if n, _ := s.Accord.LastListed(id.Tap); len(sizes[id]) < enough || n.Role != wire.Tap || id.Number > s.LatestLane(id.Tap) {
+			continue
+		}
+		slices.Sort(sizes[id])
+		size := sizes[id][len(sizes[id])-enough]
+		if was, noted := coldSizes.at(id).lookup(s); !noted || size > was {
+			change.Put = append(change.Put, coldSizes.at(id).entry(size))
 		}
 	}
 	return change
