@@ -67,6 +67,7 @@ func TestWhatIsRenewedNeedsNothingOlder(t *testing.T) {
 				t.Fatal(err)
 			}
 			entry.Head.Counters.Oldest, written = latest, ring.Bytes()
+			time.Sleep(2 * time.Second) // for the end marks
 			ring.Stop(0) // so that the next frames are in a file of their own
 			ring.Restart(0)
 			ring.Settled(entry)
