@@ -174,12 +174,19 @@ func (c *Cluster) HangDisk(who ...string) {
 	c.each("hang the disk of", who, func(h *host) { h.SetHung(true) })
 }
 
-// MendDisk undoes FillDisk and HangDisk.
+// SlowDisk makes every sync on nodes' disks take some time, until MendDisk.
+func (c *Cluster) SlowDisk(each time.Duration, who ...string) {
+	c.t.Helper()
+	c.each("slow the disk of", who, func(h *host) { h.SetSyncTime(each) })
+}
+
+// MendDisk undoes FillDisk, HangDisk and SlowDisk.
 func (c *Cluster) MendDisk(who ...string) {
 	c.t.Helper()
 	c.each("mend the disk of", who, func(h *host) {
 		h.Drive.SetFree(1 << 30)
 		h.SetHung(false)
+		h.SetSyncTime(0)
 	})
 }
 

@@ -46,3 +46,21 @@ func TestTwoLaggingReplicasDoNotCallTheOfficeLate(t *testing.T) {
 		}
 	})
 }
+
+// One write to Raft's file then takes as long as a follower usually waits for its leader.
+func TestTheAuditMovesAndLinksServeOnSlowDisks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=10")
+		c.SlowDisk(300*time.Millisecond, "replica")
+		stop := c.StartLoad(bubble.Load{Rate: 1})
+		time.Sleep(70 * time.Second)
+		if failed := stop().Failed(); len(failed) > 0 {
+			t.Errorf("%d requests failed, such as %+v", len(failed), failed[0])
+		}
+		if p := c.Progress(); p.Settled < 1 {
+			t.Errorf("the audit has got only to %+v", p)
+		}
+		c.MendDisk("replica")
+		c.WantClean()
+	})
+}

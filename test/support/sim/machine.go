@@ -19,10 +19,11 @@ import (
 
 // A Machine is the hardware of one node, which outlives its processes.
 type Machine struct {
-	net  *Network
-	Name string
-	ip   net.IP
-	skew atomic.Int64 // of its wall clock, in nanoseconds
+	net      *Network
+	Name     string
+	ip       net.IP
+	skew     atomic.Int64 // of its wall clock, in nanoseconds
+	syncTime atomic.Int64 // likewise
 
 	// The data folder is on Drive, except for a few caches that nodes write with package os. Those are in Dir, which is real.
 	// A dead process may still write there, so a new disk needs a new Dir, which only later processes use.
@@ -64,6 +65,9 @@ func (m *Machine) SetOff(off bool) { m.net.change(func() { m.off = off }) }
 
 // SetHung makes every sync on the machine's drive wait, or lets them go on.
 func (m *Machine) SetHung(hung bool) { m.net.change(func() { m.hung = hung }) }
+
+// SetSyncTime sets how long each sync on the machine's drive takes.
+func (m *Machine) SetSyncTime(d time.Duration) { m.syncTime.Store(int64(d)) }
 
 // SetSkew sets how far ahead the machine's wall clock is.
 func (m *Machine) SetSkew(ahead time.Duration) { m.skew.Store(int64(ahead)) }
@@ -145,6 +149,7 @@ func (p *Process) Use(op func() error) error {
 
 // sync is like Use, but first waits while the disk hangs or the process is paused.
 func (p *Process) sync(op func() error) error {
+	time.Sleep(time.Duration(p.syncTime.Load()))
 	p.net.mu.Lock()
 	_ = p.net.await(context.Background(), func() bool { return p.dead || !p.hung && !p.paused })
 	p.net.mu.Unlock()
