@@ -3,14 +3,19 @@ package retention
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	vaultrole "github.com/tapseal/tapseal/internal/operator/vault"
@@ -199,5 +204,52 @@ func TestAnOperatorThatNeitherOpensNorGivesUpIsStoppedAndNotCompliant(t *testing
 		if !slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.RevealsOverdue && f.Subject == "vaults" }) {
 			t.Errorf("the vaults are not called late: %v", c.Findings())
 		}
+	})
+}
+
+// The retired vault is dead, and stays admitted until the epoch is settled. It can have nothing that was written after it left.
+func TestADeadVaultThatWasReplacedDoesNotHoldUpALaterMiss(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=5", "--samples=4", "--deadline="+deadline.String(), "--policy=probe=1000h")
+		c.Kill("vault-0", "office")
+		_, err := c.ForceAmend(c.Retire("vault-0"), c.Add("vault-5"))
+		check(t, err)
+		time.Sleep(3 * time.Second)
+		c.Chat(4)
+		time.Sleep(2 * time.Second)
+		c.Restart("gateway")
+		c.Wipe("vault-1", "vault-2", "vault-3", "vault-4") // One shard is left, of the two that are needed.
+		c.Restart("vault-1", "vault-2", "vault-3", "vault-4", "office")
+		published := c.Progress().Published
+		if !bubble.Within(10*deadline, func() bool { return c.Progress().Settled >= published }) {
+			t.Fatal("the lost samples are not given up")
+		}
+		if sum := c.Settle(); sum.RevealMissed == 0 {
+			t.Errorf("lost samples ended as %+v", sum)
+		}
+	})
+}
+
+// The vaults' small calls get through, and their openings do not, as on a path that loses large packets.
+func TestVaultsWhoseOpeningsReachNoTapMissNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, answers := startWithAnswers(t, "--vaults=3")
+		var losing atomic.Bool
+		losing.Store(true)
+		lose := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if m, ok := request.(*replicapb.Openings); ok && len(m.Openings) > 0 && losing.Load() {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return call(ctx, method, request, reply, conn, options...)
+		}
+		for _, name := range c.Names("vault") {
+			c.SetHooks(name, rpc.Hooks{Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(lose)}})
+		}
+		c.Restart("vault", "office")
+		time.Sleep(4 * deadline)
+		losing.Store(false)
+		c.WantClean()
+		c.WantSealed(answers...)
 	})
 }

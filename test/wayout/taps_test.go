@@ -125,6 +125,12 @@ func TestAFloodNeitherEscapesAMissNorStarvesTheClients(t *testing.T) {
 		answers = append(answers, c.Chat(8)...)
 		peak = max(peak, c.Metric("tap-0", "process_resident_memory_bytes"))
 	}
+	// The first draw came when the flood began, 10 s ago. Its misses may be late by the policy's Overdue, after which service stops.
+	waiting := time.Now()
+	c.WaitClosed(1)
+	if late := time.Since(waiting); late > 10*time.Second {
+		t.Errorf("the first misses took a further %v", late)
+	}
 	sum := c.Settle()
 	t.Logf("%d answers; the tap peaked at %.0f MiB; %+v", len(answers), peak/(1<<20), sum)
 	if sum.Challenges == 0 || sum.RevealMissed != sum.Challenges {

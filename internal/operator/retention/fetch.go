@@ -102,8 +102,8 @@ func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block u
 // fetchSide is like fetch, but reads only the given stream, and returns no block after atMost.
 func (r *reader) fetchSide(ctx context.Context, stream shard.Stream, block, atMost uint64) blockRun {
 	search := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }, sources: &r.Cache.sources}
-	narrowest := shard.ShapeFor(len(r.self.Accord().At(0).Names(wire.Vault))) // No amendment makes the stripes narrower.
-	search.gone = func(s Stripes, more int) bool { return s.gone(block, more, narrowest.Data) }
+	rings := r.Cache.ringsOf(r.self.Accord())
+	search.gone = func(s Stripes, more []string) bool { return s.gone(rings, block, more) }
 	stripes, gone := search.gather(ctx, r.self)
 	if gone {
 		return blockRun{err: errGone}

@@ -30,8 +30,8 @@ type Search struct {
 	// Enough reports whether the shards found so far suffice, so that the search can stop.
 	Enough func(Stripes) bool
 
-	// gone, if set, reports whether the shards found so far would not suffice even if so many more vaults each had theirs.
-	gone func(found Stripes, more int) bool
+	// gone, if set, reports whether the shards found so far would not suffice even if some more vaults each had theirs.
+	gone func(found Stripes, more []string) bool
 	// sources, if set, remembers the vaults that supplied the last search that had enough. Neighbouring segments
 	// usually lie on the same vaults, and those that were quickest are likely to be well, so they are asked first.
 	sources *atomic.Pointer[[]string]
@@ -101,7 +101,7 @@ func (s Search) gather(ctx context.Context, self *node.Self) (_ Stripes, gone bo
 			} else {
 				short = true
 			}
-			if s.gone != nil && s.gone(stripes, len(names)-len(inFull)) {
+			if s.gone != nil && s.gone(stripes, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return inFull[name] })) {
 				return stripes, true
 			}
 		}
@@ -167,19 +167,24 @@ func (s Stripes) readable(block uint64) bool {
 	return true
 }
 
-// gone reports whether a block could not be read even if so many more vaults each had a shard of every block of its segment.
-// leastData is the fewest shards that rebuild any block.
-func (s Stripes) gone(block uint64, more, leastData int) bool {
-	if len(s[block]) == 0 {
-		return more < leastData
+// gone reports whether a block could not be read even if some more vaults each had their shards of its segment.
+func (s Stripes) gone(rings *shard.Rings, block uint64, more []string) bool {
+	if len(s[block]) == 0 { // Nothing says where it was stored. No amendment makes the stripes narrower than they first were.
+		return len(more) < rings.Shape(shard.Placement{}).Data
 	}
 	known := s[block][0]
+	var possible uint // the indexes of the shards that those vaults may have
+	for index := range known.Shape.Width() {
+		if slices.ContainsFunc(more, func(vault string) bool { return rings.EverHome(vault, known.Placement, known.Shape, index) }) {
+			possible |= 1 << index
+		}
+	}
 	for b := known.Segment.Start; b <= block; b++ {
-		var indexes uint
+		indexes := possible
 		for _, found := range s[b] {
 			indexes |= 1 << found.Index
 		}
-		if bits.OnesCount(indexes)+more < known.Shape.Data {
+		if bits.OnesCount(indexes) < known.Shape.Data {
 			return true
 		}
 	}

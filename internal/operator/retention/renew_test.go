@@ -68,7 +68,7 @@ func TestWhatIsRenewedNeedsNothingOlder(t *testing.T) {
 			}
 			entry.Head.Counters.Oldest, written = latest, ring.Bytes()
 			time.Sleep(2 * time.Second) // for the end marks
-			ring.Stop(0) // so that the next frames are in a file of their own
+			ring.Stop(0)                // so that the next frames are in a file of their own
 			ring.Restart(0)
 			ring.Settled(entry)
 			time.Sleep(3 * time.Second)

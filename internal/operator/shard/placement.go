@@ -23,6 +23,7 @@ type Placement struct{ Ring, First uint32 }
 type Rings struct {
 	vaults []string     // of the current ring
 	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
+	before *Rings       // the history without its latest ring, or nil
 }
 
 // RingsOf returns the history of an accord's vaults.
@@ -46,7 +47,7 @@ func (r *Rings) Next(vaults []string) *Rings {
 	if slices.Equal(vaults, r.vaults) {
 		return r
 	}
-	next := &Rings{vaults: slices.Clone(vaults)}
+	next := &Rings{vaults: slices.Clone(vaults), before: r}
 	added := slices.DeleteFunc(slices.Clone(vaults), func(name string) bool { return slices.Contains(r.vaults, name) })
 	for _, ring := range r.homes {
 		moved := make([][]string, len(ring))
@@ -106,6 +107,19 @@ func (r *Rings) Homes(p Placement, s Shape) []string {
 		return nil
 	}
 	return homes[:s.Width():s.Width()]
+}
+
+// EverHome reports whether a vault is, or once was, the home of one shard of a stripe. It is true of any vault if r does not know the placement.
+func (r *Rings) EverHome(vault string, p Placement, s Shape, index int) bool {
+	if r.Homes(p, s) == nil {
+		return true
+	}
+	for ; r != nil && r.Homes(p, s) != nil; r = r.before {
+		if r.Homes(p, s)[index] == vault {
+			return true
+		}
+	}
+	return false
 }
 
 // Peers returns, in order of name, the other vaults that can share a stripe of any ring with the named one.
