@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -16,11 +17,13 @@ import (
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	vaultrole "github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests are about when a reveal is missed: only once its sample is known to be gone (P7).
@@ -251,5 +254,31 @@ func TestVaultsWhoseOpeningsReachNoTapMissNothing(t *testing.T) {
 		losing.Store(false)
 		c.WantClean()
 		c.WantSealed(answers...)
+	})
+}
+
+// The accord asks for more samples than the vaults can open in time. Their openings keep coming, one a second.
+func TestLinksServeWhileAnOverloadedAuditMoves(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := startWithAnswers(t, "--vaults=3", "--samples=12")
+		slowly := func(ctx context.Context, ch vaultrole.Challenge, o *link.Opening) *link.Opening {
+			sleep.For(ctx, time.Duration(ch.Index)*time.Second)
+			return o
+		}
+		for _, name := range c.Names("vault") {
+			c.Wrap(name, func(daemon.Role) daemon.Role {
+				return func(ctx context.Context, self *node.Self) error {
+					return vaultrole.Run(ctx, self, vaultrole.Options{Reveal: slowly})
+				}
+			})
+		}
+		c.Restart("vault", "office")
+		time.Sleep(9 * time.Second)
+		var stopped error
+		if !c.Post("tap-0", greeting).Whole() {
+			stopped = errors.New("the link refuses requests")
+		}
+		c.WantClean()
+		knownbug.Shows(t, stopped, "the link refuses requests")
 	})
 }
