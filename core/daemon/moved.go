@@ -13,9 +13,10 @@ import (
 // be a twin of the node on the new host: two taps would end each other's lanes, and two replicas would vote as one.
 var errMoved = errors.New("an amendment has moved this node to another host")
 
-// checkHost returns errMoved if the named node seems to be on a host that it has left. given is the accord that it was started
-// with, and a also has the amendments that it has saved. forwarded says that it was told where to listen.
-func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(host string) bool) error {
+// checkHost returns an error if the named node may be on a host that it has left. That is errMoved only if it is sure, since a
+// supervisor then gives up for good. given is the accord that the node was started with, and a also has the amendments that it has
+// saved. forwarded says that it was told where to listen.
+func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(host string) (bool, error)) error {
 	hostIn := func(terms *wire.Accord) string {
 		n, _ := terms.LastListed(name)
 		host, _, _ := net.SplitHostPort(n.Addr)
@@ -28,21 +29,30 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 			left = append(left, old)
 		}
 	}
-	if len(left) == 0 || isLocal(host) {
+	// Behind a forwarder neither address is this host's. Then only the new host is given the amended accord.
+	stale := slices.Contains(left, hostIn(given))
+	if len(left) == 0 || forwarded && !stale {
 		return nil
 	}
-	// Behind a forwarder neither address is this host's. Then only the new host is given the amended accord.
-	if slices.Contains(left, hostIn(given)) || !forwarded && slices.ContainsFunc(left, isLocal) {
-		return fmt.Errorf("%w: %s is now at %s, so disable it here; if that address is forwarded to this host, give it --listen and the amended accord", errMoved, name, host)
+	here, err := isLocal(host)
+	wasHere := slices.ContainsFunc(left, func(old string) bool { local, _ := isLocal(old); return local })
+	const remedy = "disable it here; if that address is forwarded to this host, give it --listen and the amended accord"
+	switch {
+	case here || !wasHere && !stale:
+		return nil
+	case err != nil:
+		return fmt.Errorf("cannot tell whether the new address of %s is this host's: %w", name, err)
+	case wasHere:
+		return fmt.Errorf("%w: %s is now at %s, so %s", errMoved, name, host, remedy)
 	}
-	return nil
+	return fmt.Errorf("%s has been moved to %s, which is not this host's address at present: %s", name, host, remedy)
 }
 
 // isLocal reports whether a name or an address is one of this machine's.
-func isLocal(host string) bool {
-	addresses, _ := net.LookupHost(host)
+func isLocal(host string) (bool, error) {
+	addresses, err := net.LookupHost(host)
 	return slices.ContainsFunc(addresses, func(address string) bool {
 		l, err := net.Listen("tcp", net.JoinHostPort(address, "0"))
 		return err == nil && l.Close() == nil
-	})
+	}), err
 }

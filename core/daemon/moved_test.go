@@ -32,12 +32,23 @@ func TestAMovedNodeStartsOnlyOnItsNewHost(t *testing.T) {
 		"the new host, behind a forwarder":      {moved, nil, true, true},
 		"the same host, now behind a forwarder": {moved, []string{old}, true, true},
 	} {
-		err := checkHost(c.given, moved, "tap-0", c.forwarded, func(host string) bool { return slices.Contains(c.local, host) })
-		if c.starts && err != nil || !c.starts && !errors.Is(err, errMoved) {
+		err := checkHost(c.given, moved, "tap-0", c.forwarded, func(host string) (bool, error) { return slices.Contains(c.local, host), nil })
+		if forGood := !c.starts && c.local != nil; (err == nil) != c.starts || errors.Is(err, errMoved) != forGood {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if !isLocal("127.0.0.1") || isLocal("192.0.2.1") {
-		t.Error("isLocal does not tell this machine's addresses from others")
+	noDNS := func(host string) (bool, error) {
+		if host == old {
+			return true, nil
+		}
+		return false, errors.New("no such host")
+	}
+	if err := checkHost(first, moved, "tap-0", false, noDNS); err == nil || errors.Is(err, errMoved) {
+		t.Errorf("while the new name does not resolve, got %v, and it should be tried again", err)
+	}
+	for host, want := range map[string]bool{"127.0.0.1": true, "192.0.2.1": false} {
+		if got, _ := isLocal(host); got != want {
+			t.Errorf("%s is local: %v", host, got)
+		}
 	}
 }

@@ -286,9 +286,13 @@ func (accordEnactCmd) submit(ctx context.Context, self *node.Self, m *wire.Amend
 	}
 	// The amendment itself may have cost the ledger its majority. The replicas that are left still hand it out.
 	self.RPC.LearnAmendments(ctx)
+	own, _ := amended.Node(self.Name)
+	ownKeyReplaced := own.Key != self.Secrets.Public()
 	switch {
 	case self.Accord().Includes(amended.Version()):
 		fmt.Fprintln(os.Stderr, "The replicas have the amendment, but now have no majority: start any node that it has moved or given a new key.")
+		return nil
+	case ownKeyReplaced && self.RPC.KeyReplaced(ctx): // The replicas refused this key before their reply had left.
 		return nil
 	case errors.Is(err, quorum.ErrRejected):
 		return fmt.Errorf("the amendment was refused: %w", err)

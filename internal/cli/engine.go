@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	reportedTemplate := m.Template
 	m.Build, m.Flags, m.Hardware = engine.DescribeBuild(m.Build, c.Build), c.Flags, c.Hardware
 	for hash, path := range map[*wire.Hash]string{&m.Weights: c.Weights, &m.Tokenizer: c.Tokenizer, &m.Template: c.Template} {
 		if path == "" {
@@ -93,6 +95,7 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	m.Template = cmp.Or(reportedTemplate, m.Template) // The file has passed, but its hash may differ by a line break.
 	if err := c.save(m); err != nil {
 		return err
 	}

@@ -121,7 +121,8 @@ func (a *answer) add(c *chunk) error {
 		ok = a.write(link.Content, a.stops.release()) && a.write(link.Reasoning, reasoning)
 	}
 	if !a.stops.found {
-		ok = ok && a.write(link.Content, a.stops.pass(delta.Content))
+		echo, content := a.stops.cutEcho(delta.Content, choice.Logprobs.Content)
+		ok = ok && a.write(link.Content, echo+a.stops.pass(content))
 	}
 	for _, call := range delta.ToolCalls {
 		ok = ok && (a.stops.found || a.write(link.Content, a.stops.release()) && a.writeCall(call))

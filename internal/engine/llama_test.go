@@ -211,3 +211,17 @@ func TestStopStringsEndAnAnswerWhereTheyOccurAndLoseNothingOtherwise(t *testing.
 		}
 	}
 }
+
+func TestAStopStringInTheContinuedMessageEndsNothing(t *testing.T) {
+	t.Parallel()
+	s, x := startLlama(t, enginetest.Config{}), exchange(true)
+	m := describe(t, s)
+	earlier := *m
+	earlier.Engine, x.Temperature = firstLlamaCpp, 0
+	for _, stop := range []string{`\n`, " ", "a", "."} {
+		x.Prompt = []byte(`{"stop":["` + stop + `"],"messages":[` + question + `,{"role":"assistant","content":"Answer.\nA lake is"}]}`)
+		if got, want := replay(t, s, m, x), replay(t, s, &earlier, x); !bytes.Equal(got.Text, want.Text) || got.Usage != want.Usage {
+			t.Errorf("with %q, got %q, and the server alone gives %q", stop, got.Text, want.Text)
+		}
+	}
+}

@@ -168,7 +168,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		d = d.forGateway()
 	}
 	if d.dropsHeldText {
-		a.stops.words = stopsOf(x.Prompt)
+		a.stops = stops{words: stopsOf(x.Prompt), echo: continues(x.Prompt)}
 	}
 	likeliest := 1
 	if earns(x, &t.model.Profile) {

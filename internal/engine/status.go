@@ -114,7 +114,7 @@ func isTemplate(declared wire.Hash, reported string) bool {
 
 // DescribeBuild returns a profile's build, given the version that its server reports and what a person says about it.
 func DescribeBuild(reported, said string) string {
-	if said == "" || namesBuild(said, reported) {
+	if said == "" || reported == "" || said == reported || strings.HasPrefix(said, reported+",") {
 		return cmp.Or(said, reported)
 	}
 	return reported + ", " + said
@@ -150,11 +150,14 @@ func confusable(p, q *wire.Profile) bool {
 	}
 	version := func(build string) string { v, _, _ := strings.Cut(build, ","); return v }
 	builds := differ(p.Build, q.Build) && !namesBuild(p.Build, version(q.Build)) && !namesBuild(q.Build, version(p.Build))
-	if builds || dialects[p.Engine].owner == dialects[LlamaCpp].owner && differ(p.Template, q.Template) {
+	// A profile of the first dialect may have the hash of the template's file, and so two hashes may stand for one template.
+	unsure := p.Engine == firstLlamaCpp || q.Engine == firstLlamaCpp
+	if builds || p.Engine == LlamaCpp && !unsure && differ(p.Template, q.Template) {
 		return false
 	}
-	return differ(p.Weights, q.Weights) || differ(p.Tokenizer, q.Tokenizer) || differ(p.Template, q.Template) ||
-		differ(p.Flags, q.Flags) || differ(p.Hardware, q.Hardware) || differ(p.Build, q.Build) && p.Build != version(q.Build) && q.Build != version(p.Build)
+	// What only one of them states may differ too.
+	templates := p.Template != q.Template && (!unsure || !differ(p.Template, q.Template))
+	return templates || p.Weights != q.Weights || p.Tokenizer != q.Tokenizer || p.Flags != q.Flags || p.Hardware != q.Hardware || p.Build != q.Build
 }
 
 // differ reports whether two profiles both state something, and state it differently.

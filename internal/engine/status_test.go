@@ -81,15 +81,17 @@ func TestProfilesThatNoCheckTellsApartAreConfusable(t *testing.T) {
 		change     func(*wire.Profile)
 		confusable bool
 	}{
-		"other weights":                 {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++ }, true},
-		"other flags":                   {LlamaCpp, func(p *wire.Profile) { p.Flags = "-b" }, true},
-		"compiled otherwise":            {LlamaCpp, func(p *wire.Profile) { p.Build = "b1, AVX-512" }, true},
-		"a template that is not told":   {VLLM, func(p *wire.Profile) { p.Template[0]++ }, true},
-		"a template that is told":       {LlamaCpp, func(p *wire.Profile) { p.Template[0]++ }, false},
-		"another version":               {LlamaCpp, func(p *wire.Profile) { p.Build = "b2, AVX2" }, false},
-		"weights that show":             {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++; p.KnownAnswers = []wire.KnownAnswer{{Answer: wire.Hash{2}}} }, false},
-		"the same server, less offered": {LlamaCpp, func(p *wire.Profile) { p.Accepts = nil }, false},
-		"the same server, later rules":  {firstLlamaCpp, func(p *wire.Profile) { p.Engine = LlamaCpp }, false},
+		"other weights":                   {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++ }, true},
+		"other flags":                     {LlamaCpp, func(p *wire.Profile) { p.Flags = "-b" }, true},
+		"compiled otherwise":              {LlamaCpp, func(p *wire.Profile) { p.Build = "b1, AVX-512" }, true},
+		"a template that is not told":     {VLLM, func(p *wire.Profile) { p.Template[0]++ }, true},
+		"a template that is told":         {LlamaCpp, func(p *wire.Profile) { p.Template[0]++ }, false},
+		"a template that one leaves out":  {VLLM, func(p *wire.Profile) { p.Template = wire.Hash{} }, true},
+		"flags, and perhaps one template": {firstLlamaCpp, func(p *wire.Profile) { p.Engine, p.Flags, p.Template = LlamaCpp, "-b", wire.Hash{2} }, true},
+		"another version":                 {LlamaCpp, func(p *wire.Profile) { p.Build = "b2, AVX2" }, false},
+		"weights that show":               {LlamaCpp, func(p *wire.Profile) { p.Weights[0]++; p.KnownAnswers = []wire.KnownAnswer{{Answer: wire.Hash{2}}} }, false},
+		"the same server, less offered":   {LlamaCpp, func(p *wire.Profile) { p.Accepts = nil }, false},
+		"the same server, later rules":    {firstLlamaCpp, func(p *wire.Profile) { p.Engine = LlamaCpp }, false},
 	} {
 		p := wire.Profile{
 			Engine: c.engine, Weights: wire.Hash{1}, Template: wire.Hash{1}, Build: "b1, AVX2", Flags: "-a", Accepts: wire.Features,

@@ -55,6 +55,28 @@ type stops struct {
 	words []string
 	held  string // the end of the content so far, which may be the start of one
 	found bool
+	echo  bool // the server has yet to repeat the message that it continues, which is not searched
+}
+
+// continues reports whether a prompt's last message is the assistant's. Within a string, the quotes would be escaped.
+func continues(prompt []byte) bool {
+	last := bytes.LastIndex(prompt, []byte(`{"role":"`))
+	return last >= 0 && bytes.HasPrefix(prompt[last:], []byte(`{"role":"assistant"`))
+}
+
+// cutEcho divides an event's content into what repeats the continued message, and what is new. The server repeats the message
+// along with its first token.
+func (s *stops) cutEcho(content string, tokens []token) (echo, rest string) {
+	if !s.echo {
+		return "", content
+	}
+	if len(tokens) > 0 {
+		s.echo = false
+		if before, ok := strings.CutSuffix(content, tokens[0].Text); ok {
+			return before, tokens[0].Text
+		}
+	}
+	return content, ""
 }
 
 // pass takes in more content, and returns what is now known to come before any stop string.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -41,6 +43,9 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) erro
 		displaced[0], strings.Join(behind, ", "))
 }
 
+// sparingTime is for how long the replicas may try to show that they work without one of them.
+const sparingTime = 15 * time.Second
+
 // CheckReplicasToSpare returns an error if the terms t take a replica out of service that the ledger needs for a majority. The
 // ledger could then take no further amendment, even to replace a replica whose host is gone.
 func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) error {
@@ -50,15 +55,25 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 		return nil
 	}
 	// Readiness can be some seconds old, and may rest on the very replica that is to go. So each also tries without that one.
-	working, _ := pollWithin(ctx, timeout, self, wire.Replica, ledger.AskWorksWithout+displaced[0])
-	ready, _ := pollWithin(ctx, timeout, self, wire.Replica, "")
+	// A busy replica gets several tries.
 	others := slices.DeleteFunc(a.Names(wire.Replica), func(name string) bool { return name == displaced[0] })
-	unready := slices.DeleteFunc(slices.Clone(others), func(name string) bool { return slices.Contains(ready, name) })
-	if len(others)-len(unready) >= a.Majority() { // Otherwise those explain why the rest have no majority either.
-		unready = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(ready, name) && slices.Contains(working, name) })
+	var ready, working []string
+	lacking := func(passed []string) []string {
+		return slices.DeleteFunc(slices.Clone(others), func(name string) bool { return slices.Contains(passed, name) })
 	}
-	if len(a.Names(wire.Replica))-1-len(unready) >= a.Majority() {
-		return nil
+	enough := func(passed []string) bool { return len(others)-len(lacking(passed)) >= a.Majority() }
+	for began := time.Now(); time.Since(began) < sparingTime && ctx.Err() == nil; sleep.For(ctx, time.Second/2) {
+		yes, _ := pollWithin(ctx, timeout, self, wire.Replica, "")
+		ready = append(ready, yes...)
+		works, _ := pollWithin(ctx, ledger.WorksWithin+timeout, self, wire.Replica, ledger.AskWorksWithout+displaced[0])
+		working = append(working, slices.DeleteFunc(works, func(name string) bool { return !slices.Contains(ready, name) })...)
+		if enough(working) {
+			return nil
+		}
+	}
+	unready := lacking(ready)
+	if enough(ready) { // Otherwise those explain why the rest have no majority either.
+		unready = lacking(working)
 	}
 	return fmt.Errorf("the ledger cannot spare %s while other replicas are down, catching up, or unable to sync or to reach each other (%s): mend or replace those first, and wait until they are ready",
 		displaced[0], strings.Join(unready, ", "))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
@@ -37,3 +38,6 @@ const (
 	// AskWorksWithout, followed by another replica's name, has the replica try whether it could be in a majority without that one.
 	AskWorksWithout = "works-without "
 )
+
+// WorksWithin is how long a replica tries, when it is asked [AskWorksWithout].
+const WorksWithin = 5 * time.Second

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -80,7 +79,7 @@ func (r *replica) answer(question string) bool {
 
 // worksWithout tries whether this replica can sync its disk now, and copy from a majority that lacks the named one.
 func (r *replica) worksWithout(other string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), ledgertime.Stall)
+	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
 	a, ticked := r.self.Accord(), r.clock.Changed()
 	replicas := a.Names(wire.Replica)

@@ -8,6 +8,6 @@
 
 **Fix.** `enact` has each remaining replica try, then and there, to sync its disk and to copy from a majority that lacks that replica. If the submission fails, it asks the replicas one by one whether they have the amendment. Every error says whether it may have taken effect.
 
-**Cost.** Up to two seconds for an amendment that takes a replica out.
+**Cost.** An amendment that takes a replica out waits for those tries, and a refusal takes about 20 seconds.
 
 **Test.** `TestNoReplicaIsTakenOutUnlessTheOthersWorkWithoutIt`.
