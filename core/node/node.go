@@ -107,7 +107,7 @@ type Details struct {
 	// Note, if set, returns a line for /readyz to print while the node is ready.
 	Note func() string
 	// Answer answers a yes-or-no question from another node. The role defines the questions, and only
-	// taps, replicas and the operator's nodes have any. The question arrives as the service name in a gRPC health check, and any node
+	// taps, replicas, checkers and the operator's nodes have any. The question arrives as the service name in a gRPC health check, and any node
 	// of the accord may ask it.
 	Answer func(question string) bool
 }

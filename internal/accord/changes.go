@@ -73,7 +73,7 @@ func Describe(before *wire.Accord, m *wire.Amendment) []string {
 	}{
 		{"The operator's key", was.Operator, is.Operator, "Later proposals need the new one."},
 		{"The office's draw key", was.DrawKey, is.DrawKey, "Draws wait until the office is restarted with it."},
-		{"The opening key", was.OpeningKey, is.OpeningKey, "Verdicts wait until two checkers are restarted with it, so have them compare it with their opening.pub first."},
+		{"The opening key", was.OpeningKey, is.OpeningKey, "Verdicts wait until two checkers are restarted with it."},
 		{"The checkers' draw key", was.CheckersDrawKey, is.CheckersDrawKey, "Draws wait until a checker is restarted with it."},
 	} {
 		if key.was != key.is {

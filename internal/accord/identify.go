@@ -190,3 +190,15 @@ func CheckHeld(a *wire.Accord, t *wire.Terms, name, keys, newFile string) error 
 	}
 	return nil
 }
+
+// AskOpeningKeys returns the question whether a checker holds the opening key and the checkers' draw key of some terms.
+func AskOpeningKeys(opening, draw wire.Key) string {
+	return fmt.Sprintf("holds %x %x", opening[:], draw[:])
+}
+
+// HoldsOpeningKeys answers that question for a checker's key file.
+func HoldsOpeningKeys(s config.Secrets, question string) bool {
+	return slices.ContainsFunc(append(slices.Clone(s.Retired), s.Opening), func(secret wire.Key) bool {
+		return question == AskOpeningKeys(publicOpeningKey(secret), publicDrawKey(CheckersDrawKey(config.Secrets{Opening: secret})))
+	})
+}

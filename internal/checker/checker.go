@@ -127,6 +127,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	probes := newProber(self, c.ledger, templates)
 	probes.servable = c.servableModels
 	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
+	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.HoldsOpeningKeys(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
 	for _, stage := range []func(context.Context){c.draw, c.remind, c.take, c.retryAside, c.submit, c.followAttestations, c.attest, probes.run} {

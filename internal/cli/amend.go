@@ -222,7 +222,7 @@ type accordEnactCmd struct {
 	ClientFlags
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
-	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen."`
+	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen; or give the checkers keys that no running one holds."`
 	newKeyFlag
 }
 
@@ -258,7 +258,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if !c.Force {
-			if err := health.CheckReplicasToSpare(ctx, self, m.Terms); err != nil {
+			if err := errors.Join(health.CheckReplicasToSpare(ctx, self, m.Terms), c.checkOpeningKeys(ctx, self, &m.Terms)); err != nil {
 				return err
 			}
 		}
@@ -276,6 +276,21 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
 	return nil
+}
+
+// checkOpeningKeys returns an error if the terms t give the checkers keys that none of them is known to hold. No later amendment could
+// mend that, since epochs are drawn in order. One holder is enough, because it can hand them to the others.
+func (c accordEnactCmd) checkOpeningKeys(ctx context.Context, self *node.Self, t *wire.Terms) error {
+	a, question := self.Accord(), accord.AskOpeningKeys(t.OpeningKey, t.CheckersDrawKey)
+	atHand := slices.ContainsFunc(a.Names(wire.Checker), func(name string) bool { // as in the lab, where one folder has every key
+		s, err := config.LoadSecrets(site.Dir(c.Dir).Key(name))
+		return err == nil && accord.HoldsOpeningKeys(s, question)
+	})
+	if t.OpeningKey == a.OpeningKey || atHand || health.AnyCheckerSays(ctx, self, question) {
+		return nil
+	}
+	return errors.New(`no running checker holds the new opening_key and checkers_draw_key, which are "key" and "draw" in opening.pub: ` +
+		`compare them, and restart a checker after "tapseal keys accept"; if every checker gets a new key of its own too, use --force`)
 }
 
 // submit puts an amendment in the ledger. Its error says whether that may have happened all the same.

@@ -78,3 +78,15 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	return fmt.Errorf("the ledger cannot spare %s while other replicas are down, catching up, or unable to sync or to reach each other (%s): mend or replace those first, and wait until they are ready",
 		displaced[0], strings.Join(unready, ", "))
 }
+
+// AnyCheckerSays reports whether some checker answers yes to a question. Busy ones get a few tries.
+func AnyCheckerSays(ctx context.Context, self *node.Self, question string) bool {
+	for range 3 {
+		yes, no := pollWithin(ctx, timeout, self, wire.Checker, question)
+		if len(yes) > 0 || len(no) == wire.Checkers {
+			return len(yes) > 0
+		}
+		sleep.For(ctx, time.Second)
+	}
+	return false
+}

@@ -6,8 +6,8 @@
 
 **Cause.** Nobody asked whether anybody held a new key.
 
-**Fix.** `enact` gives the office a new key or draw key, and `propose` the operator, only if that party is known to hold it: `keys new --replacing` leaves the public keys beside the old file, or `--new-key` names the new file. No key may be given for two things. A new opening key may come with new keys for all the checkers, so no running node can vouch for it. The description says to have them compare it.
+**Fix.** `enact` gives the office a new key or draw key, and `propose` the operator, only if that party is known to hold it: `keys new --replacing` leaves the public keys beside the old file, or `--new-key` names the new file. No key may be given for two things. A second check did the same with the checkers' keys, so `enact` also wants one checker to hold a new opening key and its draw key.
 
-**Cost.** A key that was made elsewhere needs `--new-key`.
+**Cost.** A key that was made elsewhere needs `--new-key`. New keys for all three checkers together with a new opening key need `--force`.
 
-**Test.** `TestReplacedKeysNeitherComeBackNorAreLostTooSoon`.
+**Test.** `TestReplacedKeysNeitherComeBackNorAreLostTooSoon` and `TestTheCheckersGetOnlyAnOpeningKeyThatOneOfThemHolds`.

@@ -229,6 +229,7 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	for _, name := range checkers {
 		harness.Must(t, "keys", "accept", "--key", files[name], filepath.Join(shared, "opening.age"))
 	}
+	copyFile(files["checker-2"], c.desk.Key("checker-2")) // No running checker can show that it holds the new opening key.
 	var openingKey accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(shared, "opening.pub"))), &openingKey))
 

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
@@ -70,4 +73,31 @@ func TestReplacedKeysNeitherComeBackNorAreLostTooSoon(t *testing.T) {
 	}
 	harness.Must(t, "accord", "check", c.desk.Accord(), "--key", officeKey)
 	wantFailure(t, 1, "lacks the earlier draw key", "accord", "check", c.desk.Accord(), "--key", before)
+}
+
+func TestTheCheckersGetOnlyAnOpeningKeyThatOneOfThemHolds(t *testing.T) {
+	t.Parallel()
+	c, shared := startAmendable(t, "--taps=1", "--vaults=3", "--epoch=1h"), t.TempDir()
+	opening := []string{"keys", "opening", "--dir", shared}
+	for _, name := range []string{"checker-0", "checker-1", "checker-2"} {
+		public := accord.Public{Key: must(config.LoadSecrets(c.desk.Key(name))).Public()}
+		opening = append(opening, write(filepath.Join(shared, name+".pub"), string(must(toml.Marshal(public)))))
+	}
+	harness.Must(t, opening...)
+	harness.Must(t, "keys", "accept", "--key", site.Dir(c.Dir).Key("checker-0"), filepath.Join(shared, "opening.age"))
+	c.Restart("checker-0")
+	c.WaitReady("checker-0")
+	var keys accord.Public
+	check(config.Read(filepath.Join(shared, "opening.pub"), &keys))
+	enact := func(opening, draw wire.Key) harness.Result {
+		terms, _ := c.editTerms(func(t *wire.Terms) { t.OpeningKey, t.CheckersDrawKey = opening, draw })
+		harness.Must(t, "accord", "propose", "--dir", string(c.desk), terms, "--from=50", "--out", terms+".proposal")
+		return c.accord("enact", terms+".proposal", "--sign")
+	}
+	if result := enact(keys.Draw, keys.Key); !strings.Contains(result.Stderr, "no running checker holds") {
+		t.Fatalf("with the two keys swapped, got %+v", result)
+	}
+	if result := enact(keys.Key, keys.Draw); result.Exit != 0 {
+		t.Errorf("%+v", result)
+	}
 }
