@@ -28,8 +28,10 @@ type expansion struct{ objects, symbols int64 }
 // checkExpansion applies the later rules to all of a schema's objects, which have passed the others. size is as for [guard].
 func checkExpansion(root any, all []*schema) (size int64, err error) {
 	for _, s := range all {
-		if properties, ok := s.members["properties"].(*schema); ok {
-			properties.listsProperties = true
+		for _, name := range []string{"properties", "allOf", "anyOf", "oneOf"} {
+			if list, ok := s.members[name].(*schema); ok {
+				list.listsSchemas = true
+			}
 		}
 		if ref, ok := s.members["$ref"].(string); ok {
 			if _, plain := lookUp(root, ref); !plain {
@@ -69,7 +71,7 @@ func (s *schema) expand() error {
 	total, copied := expansion{objects: 1, symbols: objectSymbols}, []*schema(nil)
 	for name, member := range s.members {
 		// Definitions are used only through references. Among an object's properties, though, those are names like any other.
-		if s.listsProperties || name != "$defs" && name != "definitions" {
+		if s.listsSchemas || name != "$defs" && name != "definitions" {
 			total.symbols += int64(len(name)) + collect(member, &copied)
 		}
 	}
@@ -118,8 +120,16 @@ func collect(value any, objects *[]*schema) (size int64) {
 	return size + 1
 }
 
-func objectsIn(value any) (objects []*schema) {
-	collect(value, &objects)
+// objectsIn returns the objects in a list. Given an object in its place, llama.cpp goes over that object's values.
+func objectsIn(list any) (objects []*schema) {
+	s, isObject := list.(*schema)
+	if !isObject {
+		collect(list, &objects)
+		return objects
+	}
+	for _, member := range s.members {
+		collect(member, &objects)
+	}
 	return objects
 }
 

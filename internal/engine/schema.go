@@ -48,9 +48,9 @@ type schema struct {
 	rivals  int            // by how much its unions multiply the ways
 	ways    int            // the most ways in which it has been reached at once
 
-	listsProperties bool      // it is the value of a member named "properties"
-	expanding       bool      // expand is working on it
-	expanded        expansion // zero until expand has finished with it
+	listsSchemas bool      // llama.cpp reads each of its values as a schema, whatever their names
+	expanding    bool      // expand is working on it
+	expanded     expansion // zero until expand has finished with it
 }
 
 // checkSchema returns an error if a decoded JSON schema is of one of those kinds. It changes its argument. size is as for [guard].
