@@ -4,10 +4,10 @@
 
 **How it showed.** On slow disks, epochs were sealed late or not at all, while the links went on serving.
 
-**Cause.** A store neither ticks nor sends while it writes, and a write is two syncs. That outlasted the election's timeout of half a second.
+**Cause.** A store neither ticks nor sends while it writes, and a write is two syncs. That outlasted the election's timeout of half a second. Also, each caller that waited to sync the facts found something newer and synced again, so that their queue outlasted the limit on a call.
 
-**Fix.** Each store tells its peers how long its last write took. All stretch their ticks so that a timeout is at least four of the slowest write, up to sixteen times the usual.
+**Fix.** Each store tells its peers how long its last write took. All stretch their ticks so that a timeout is at least four of the slowest write, up to sixteen times the usual. Callers that wait share one sync.
 
 **Cost.** While one disk is slow, or a liar says so, a dead leader takes up to 16 s to replace. No request waits for that.
 
-**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`.
+**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`, and `TestCallersThatWaitShareOneSync`, in `internal/replica/saved`.

@@ -160,11 +160,14 @@ func (s *Store) Update(change func(draft *kv.View)) {
 
 // Sync makes every entry durable. It costs nothing if none is new. After a failure the file's end is in doubt, so the
 // next call writes the whole file again from memory.
+//
+// Callers that wait share the next sync. On a slow disk they would otherwise each find something newer, and queue without end.
 func (s *Store) Sync() error {
+	wanted := s.View().Revision()
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	view := s.View()
-	if view.Revision() == s.synced {
+	if wanted <= s.synced {
 		return nil
 	}
 	if s.closed {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -161,6 +164,41 @@ func TestABlankHeaderIsDamageAndNotAnotherAccord(t *testing.T) {
 	if err := New(d, long).Open(); err != ErrDamaged {
 		t.Error(err)
 	}
+}
+
+// A slowDisk takes a second to open a file for writing, and something new comes in meanwhile.
+type slowDisk struct {
+	disk.Disk
+	meanwhile func()
+}
+
+func (d slowDisk) Open(name string, mode disk.Mode) (disk.File, error) {
+	if mode == disk.WriteExisting {
+		time.Sleep(time.Second)
+		d.meanwhile()
+	}
+	return d.Disk.Open(name, mode)
+}
+
+func TestCallersThatWaitShareOneSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s *Store
+		add := func() {
+			s.Update(func(draft *kv.View) { draft.Apply(kv.Txn{Put: []kv.Entry{{Key: fmt.Sprint(draft.Len())}}}) })
+		}
+		s = open(t, slowDisk{disktest.New(), add})
+		put(s, "a", 1)
+		add()
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 10 {
+			callers.Go(func() { s.Sync() })
+		}
+		callers.Wait()
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("they took %v", took)
+		}
+	})
 }
 
 func TestNothingIsWrittenAfterClose(t *testing.T) {
