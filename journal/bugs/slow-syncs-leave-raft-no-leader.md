@@ -8,6 +8,8 @@
 
 **Fix.** Each store tells its peers how long its last write took. All stretch their ticks so that a timeout is at least four of the slowest write, up to sixteen times the usual. Callers that wait share one sync.
 
+**Still open:** the audit now moves, but slowly. The first slow write still costs an election, and a decision takes five to ten seconds. The check that found this asks for two epochs of 20 s to be settled in 70 s, and gets one. Writing outside Raft's loop would save the election, and was not built.
+
 **Cost.** While one disk is slow, or a liar says so, a dead leader takes up to 16 s to replace. No request waits for that.
 
-**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`, and `TestCallersThatWaitShareOneSync`, in `internal/replica/saved`.
+**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`, and `TestCallersThatWaitShareOneSync`, in `internal/replica/saved`. `TestALeaderOutlastsTheFirstSlowWrite` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -23,5 +24,23 @@ func TestALeaderLastsOnSlowDisks(t *testing.T) {
 		if took := time.Since(began); took > time.Minute {
 			t.Errorf("ten writes took %v", took)
 		}
+	})
+}
+
+// The stores learn that a disk is slow only from a write, by which time the followers have given the leader up.
+func TestALeaderOutlastsTheFirstSlowWrite(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4)
+		leader, _ := c.roles()
+		term := leader.store.Load().state.Load().term
+		for _, h := range c.hosts {
+			h.slow.Store(int64(1200 * time.Millisecond))
+		}
+		c.create(leader, "k", "value")
+		var broken error
+		if later := leader.store.Load().state.Load().term; later > term {
+			broken = fmt.Errorf("it took %d elections", later-term)
+		}
+		knownbug.MayShow(t, broken, "elections")
 	})
 }
