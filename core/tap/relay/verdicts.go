@@ -67,7 +67,8 @@ func (r *Relay) unjudged() (open []uint64) {
 	s := r.status
 	// Only a frozen epoch is sure to have all its verdicts.
 	for epoch := max(r.followed, s.Frozen-min(s.Frozen, verdictsKept)) + 1; epoch <= s.Settled; epoch++ {
-		r.verdicts[epoch], r.followed = r.verdicts[epoch], epoch
+		known := r.verdicts[epoch] // the zero value, if the epoch is new
+		r.verdicts[epoch], r.followed = known, epoch
 	}
 	for epoch, v := range r.verdicts {
 		if !v.complete() {
