@@ -155,10 +155,10 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 					}
 					got, want := judge(wrong), judge(right)
 					same := verdict(got) == verdict(want) && math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds) <= 5
-					beforeOutage := slices.ContainsFunc(right.Epochs, func(e *evidence.Summary) bool {
+					outage := slices.IndexFunc(right.Epochs, func(e *evidence.Summary) bool {
 						return e.Elapsed > time.Minute && right.Now.Add(-last-length).Before(e.Time)
 					})
-					if !same && !(beforeOutage && includes(got, want)) {
+					if !same && !(outage >= 0 && includes(got, want, right.Epochs[outage].Epoch)) {
 						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s",
 							replicas, seed, last+length, length, got.Coverage.UnrecordedSeconds, verdict(got), want.Coverage.UnrecordedSeconds, verdict(want))
 					}
@@ -168,8 +168,9 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 	}
 }
 
-// includes reports whether wide is about all that narrow is about, and is judged no better.
-func includes(wide, narrow standing.Claims) bool {
+// includes reports whether wide is about all that narrow is about, and is judged no better. It may reach back by as much as the
+// outage lasted, which is under eight epochs, and forwards as far as the epoch after the outage's.
+func includes(wide, narrow standing.Claims, outage uint64) bool {
 	noBetter := func(x, y standing.ClaimState) bool {
 		order := []standing.ClaimState{standing.Holds, standing.Unconfirmed, standing.Violated}
 		return slices.Index(order, x) >= slices.Index(order, y)
@@ -177,11 +178,12 @@ func includes(wide, narrow standing.Claims) bool {
 	if wide.Coverage.UnrecordedSeconds < narrow.Coverage.UnrecordedSeconds-5 {
 		return false
 	}
-	if narrow.Answers.Through == 0 { // It ended before the inspection began.
-		return true
-	}
-	return wide.Answers.Through >= narrow.Answers.Through && wide.Compute.FirstEpoch <= max(narrow.Compute.FirstEpoch, 2) &&
-		noBetter(wide.Answers.State, narrow.Answers.State) && noBetter(wide.Coverage.State, narrow.Coverage.State)
+	w, n := wide.Compute, narrow.Compute
+	firstAccount := narrow.Answers.Through == 1 && w.LastEpoch == 2 // Epoch 1 has none, so gaining the next gives the period one.
+	return wide.Answers.Through >= narrow.Answers.Through && wide.Answers.Through <= max(narrow.Answers.Through, outage+1) &&
+		w.FirstEpoch <= max(n.FirstEpoch, 2) && w.FirstEpoch+8 >= n.FirstEpoch && w.LastEpoch >= n.LastEpoch &&
+		noBetter(wide.Answers.State, narrow.Answers.State) && noBetter(wide.Coverage.State, narrow.Coverage.State) &&
+		(noBetter(w.State, n.State) || firstAccount)
 }
 
 // Of three replicas one is dead, and another's clock jumps. That replica may have been suspended for so long, so

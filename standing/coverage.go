@@ -70,6 +70,7 @@ type CoverageClaim struct {
 	justBefore    uint64        // the first epoch whose findings may have been made in the period
 	fastest       time.Time     // the latest date that any replica's clock had shown by the end of that epoch
 	firstCounted  uint64        // the period's first epoch, which may not be sealed yet
+	misplaced     time.Duration // how far an end of the period had to be moved, if that is more than an epoch
 	fromBeginning bool          // the period begins before the first watch of this accord
 	sealWasDue    bool          // at the period's end, for the last epoch that the watches may show as open
 	ended         bool          // the period has an end, and all its epochs are sealed
@@ -155,8 +156,8 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 		c.Claim = Claim{Violated, "In this period, traffic was concealed on " + evidence.ListNames(concealed) + "."}
 	case c.unread > 0:
 		c.Claim = Claim{Unconfirmed, c.unreadDoubt()}
-	case c.lossDoubt(a) != "" || len(doubts) > 0:
-		doubts = append([]string{c.lossDoubt(a)}, doubts...)
+	case c.periodDoubt(a) != "" || len(doubts) > 0:
+		doubts = append([]string{c.periodDoubt(a)}, doubts...)
 		c.Claim = Claim{Unconfirmed, strings.TrimSpace(strings.Join(doubts, " "))}
 	default:
 		worst := 1.0

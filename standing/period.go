@@ -64,7 +64,7 @@ func (all replicaWatches) widen(spans []span, through time.Time, e CoverageEvide
 			break
 		}
 	}
-	for i := at(to); !to.IsZero() && i < last; i++ {
+	for i := at(to); to.After(end) && i < last; i++ { // end is now where the timeline begins
 		if !spans[i].watched {
 			continue
 		}
@@ -92,6 +92,9 @@ func (c *CoverageClaim) place(a *wire.Accord, spans []span, through, from, to ti
 		c.justBefore, _ = at(from.Add(-FindingLag - sealLag))
 		c.atStart.first, _ = at(from.Add(-sealLag))
 		_, c.atStart.last = at(from)
+	}
+	if moved := max(e.From.Sub(from), to.Sub(e.To)); len(spans) > 0 && moved > max(FindingLag, spans[len(spans)-1].terms.Policy.Epoch.Duration) {
+		c.misplaced = moved
 	}
 	if from.Before(e.From) { // The timeline and the dates disagree, so the dates cannot choose.
 		c.atStart.last = c.atStart.first
@@ -227,8 +230,12 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.
 	return []string{"Soon after this period, something that " + evidence.ListNames(taps) + " signed was found to be off the record. The signing may have been within it."}
 }
 
-// lossDoubt returns a sentence if the period reaches back into an accord whose record was lost, and otherwise "".
-func (c *CoverageClaim) lossDoubt(a *wire.Accord) string {
+// periodDoubt returns a sentence if no claim can hold for the period as it was asked for, and otherwise "". Its dates may be too
+// uncertain, so that good epochs from outside it could dilute bad ones. Or it may reach back into an accord whose record was lost.
+func (c *CoverageClaim) periodDoubt(a *wire.Accord) string {
+	if c.misplaced > 0 {
+		return fmt.Sprintf("The replicas' clocks were wrong during or after this period, so its dates are uncertain by %s. It has been widened to have every epoch that may be in it.", spell(c.misplaced))
+	}
 	loss := a.Loss()
 	if loss == nil || !c.fromBeginning {
 		return ""

@@ -155,7 +155,7 @@ type Evidence struct {
 // always names that claim.
 func Assess(a *wire.Accord, e Evidence) Standing {
 	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
-	e.Doubt = strings.TrimSpace(e.Doubt + " " + cmp.Or(e.Coverage.unreadDoubt(), e.Coverage.lossDoubt(a)))
+	e.Doubt = strings.TrimSpace(e.Doubt + " " + cmp.Or(e.Coverage.unreadDoubt(), e.Coverage.periodDoubt(a)))
 	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,

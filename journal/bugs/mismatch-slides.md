@@ -8,6 +8,6 @@
 
 **Fix.** Gaps use the median of running totals, which cannot drift. And a period that lies before an outage also has whatever the replicas' clocks dated within it at the time, so a later error can only add epochs.
 
-**Cost.** If most replicas' clocks were wrong before an outage, periods near that time gain epochs. The test of wrong clocks allows that now, and still demands the same judgement of every other period.
+**Cost.** If most replicas' clocks were wrong before an outage, or jump at one, periods before it gain epochs. If an end moves by more than an epoch they are at best unconfirmed, since good epochs could dilute bad ones. The test of wrong clocks allows that now, and still demands the same judgement of every other period.
 
 **Test.** `TestNoLaterFaultMovesAMismatchOutOfItsPeriod`, in `standing`.
