@@ -86,6 +86,7 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 
 // Moving replicas to new hosts wipes them one at a time. The epoch must still end on time, or get samples for its true length.
 func TestReplicasThatAreWipedInTurnKnowTheEpochsAge(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=12s")
 		c.WaitSealed(1)

@@ -30,6 +30,13 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 	}
 }
 
+// longUnderRace makes a test a long one if the race detector is on, under which it takes a minute or more.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
+}
+
 // A testCluster is a cluster on the fake clock, whose roots are watched.
 type testCluster struct {
 	*bubble.Cluster

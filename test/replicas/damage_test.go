@@ -62,6 +62,7 @@ func (c *testCluster) reportsLostEvidence() bool {
 }
 
 func TestABlobThatIsGoneFromEveryReplicaIsReported(t *testing.T) {
+	longUnderRace(t)
 	for what, prefix := range map[string]string{"a bundle": "0000000000.", "an opening": "0000000001."} {
 		t.Run(what, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -140,6 +141,7 @@ func TestFilesThatOnlyReadAsDamagedCanBePutBack(t *testing.T) {
 }
 
 func TestAReplicaWithABadSectorRefillsItselfOnlyBesideAWorkingMajority(t *testing.T) {
+	longUnderRace(t)
 	for _, file := range []string{"facts", "lanes/journal.1"} {
 		t.Run(file, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -166,6 +168,7 @@ func TestAReplicaWithABadSectorRefillsItselfOnlyBesideAWorkingMajority(t *testin
 }
 
 func TestAMismatchStillShowsWithoutAMajorityOfTheReplicas(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=2s", "--cheat=other-model")
 		c.Chat(3)

@@ -146,6 +146,7 @@ func TestWithOneOfFourDeadAnotherComesBackFromACrashOrAnOldCopy(t *testing.T) {
 
 // Each of two clean stops needs two witnesses that keep running, and with a third replica dead there is only one.
 func TestWithOneOfFourDeadTwoOthersComeBackFromCleanStops(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s")
 		c.Kill("replica-3")

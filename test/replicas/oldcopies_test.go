@@ -83,6 +83,7 @@ func TestAnyNodeThatRemembersStopsReplicasOnOldCopies(t *testing.T) {
 }
 
 func TestReplicasThatStartLongBeforeTheOthersWaitForThem(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1s")
 		c.AllowHalt()
@@ -165,6 +166,7 @@ func TestARecordThatNobodyRemembersIsNoConcealment(t *testing.T) {
 }
 
 func TestEmptyingStoppedReplicasInTurnDoesNotStartThemAgain(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
 		c.AllowHalt()
@@ -215,6 +217,7 @@ func TestAReplicaThatAwaitsRemindersVouchesForNoOther(t *testing.T) {
 
 // The copies have the last seal, but not its audit, after which the vaults have pruned it.
 func TestCheckersStopReplicasThatHaveForgottenAnAudit(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=10s")
 		c.AllowHalt()
@@ -233,6 +236,7 @@ func TestCheckersStopReplicasThatHaveForgottenAnAudit(t *testing.T) {
 }
 
 func TestATapWhoseOnlyLaneIsLostStopsTheReplicas(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := &testCluster{bubble.New(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=6s"), &rootWatch{t: t}}
 		c.AllowHalt()

@@ -148,6 +148,7 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 
 // The replica that is cut off from Raft's leader answers everything but a proposal, so a tap must not keep starting with it.
 func TestOneCutLinkBetweenReplicasFailsNoRequest(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s", "--policy=overdue=4s")
 		first := c.replicas[int(quorum.New(c.As("tap-0")).Preferred.Load())%len(c.replicas)]
