@@ -251,3 +251,20 @@ func TestATapWhoseOnlyLaneIsLostStopsTheReplicas(t *testing.T) {
 		c.wantSilentUntilStopped()
 	})
 }
+
+func TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=1s", "--policy=silence=1s")
+		c.WaitSealed(2)
+		time.Sleep(time.Second)
+		c.Kill("tap-1", "checker-2")
+		time.Sleep(3 * time.Second)
+		c.Kill("tap", "office", "checker", "replica")
+		c.Restart("replica", "tap-1", "checker-2")
+		time.Sleep(4 * time.Second)
+		if err := c.Ready("replica-0"); err == nil || !strings.Contains(err.Error(), "office-0") {
+			t.Errorf("replica-0 says %v", err)
+		}
+	})
+}

@@ -89,7 +89,7 @@ func (s State) NoteReminder(name string) kv.Txn {
 // cold start. reminded says whether a node has found nothing missing, and whether it remembered anything. size gives the size of a lane.
 //
 // It waits briefly for all who have ever reminded it. However long it takes, it then needs half of the office and the checkers, or one
-// of those and one tap that both remember something.
+// of those and one tap that both remember something. That tap must have been recording when these disks were last written, or it knows no better.
 func (s State) Awaited(waited time.Duration, reminded func(name string) (heard, remembers bool), size func(wire.LaneID) uint64) []string {
 	var taps, inspectors []string
 	var inspectorsHeard int
@@ -103,7 +103,7 @@ func (s State) Awaited(waited time.Duration, reminded func(name string) (heard, 
 		case n.Role != wire.Tap:
 			inspectors = append(inspectors, n.Name)
 		case heard || !s.UnheardSinceColdStart(n.Name, size):
-			tapHeard, tapRemembers = true, tapRemembers || remembers
+			tapHeard, tapRemembers = true, tapRemembers || remembers && s.IsOpen(id) && !s.HasGap(id)
 		case s.IsOpen(id) && !s.HasGap(id):
 			taps = append(taps, n.Name)
 		}
