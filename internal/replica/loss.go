@@ -37,7 +37,7 @@ const lossRemedy = `if the accord is new, stop each replica, empty its data fold
 
 // A reminderWait is what a replica has heard since its cold start, or since the process began.
 type reminderWait struct {
-	heard sync.Map                  // from each node that has found nothing missing, to whether it remembered anything
+	heard sync.Map                  // its keys name the nodes that have found nothing missing
 	since atomic.Pointer[time.Time] // when the replica could first take reminders, or nil
 }
 
@@ -120,10 +120,7 @@ func (r *replica) awaited(state rules.State) []string {
 	if since := wait.since.Load(); since != nil {
 		waited = time.Since(*since)
 	}
-	return state.Awaited(waited, func(name string) (heard, remembers bool) {
-		stored, heard := wait.heard.Load(name)
-		return heard, stored == true
-	}, r.laneSize)
+	return state.Awaited(waited, func(name string) bool { _, ok := wait.heard.Load(name); return ok }, r.laneSize)
 }
 
 func (r *replica) endWaitIfOver() {
@@ -166,8 +163,7 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	remembers := slices.ContainsFunc(req.Data, func(b byte) bool { return b != 0 }) // A tap that remembers nothing sends zeros.
-	if _, again := wait.heard.Swap(caller.Name, remembers); !again {
+	if _, again := wait.heard.LoadOrStore(caller.Name, nil); !again {
 		s.change(func(state rules.State) kv.Txn { return state.NoteReminder(caller.Name) })
 		s.endWaitIfOver()
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** A replica's notes on a cold start were its own. One that caught up from it took its history without them, and counted it as having kept running.
 
-**Fix.** A replica that awaits reminders, or has stopped, vouches for no other. One that catches up takes the notes that two of its sources have, and so does one that is about to prove a receipt missing. A tap's word also counts while the ledger has no lane of it. Checkers also remind the replicas of the last settled epoch, for which it takes two. One checker and one tap may end the wait, but a first version let a tap count that had been off since before the copies, which gave second roots again. It must now have a live lane in them.
+**Fix.** A replica that awaits reminders, or has stopped, vouches for no other. One that catches up takes the notes that two of its sources have, and so does one that is about to prove a receipt missing. A tap's word also counts while the ledger has no lane of it. Checkers also remind the replicas of the last settled epoch, for which it takes two. We also tried letting one checker and one tap end the wait. Two that had been off since before the copies then gave second roots, so that was undone.
 
 **Cost.** New fields in the protocol. A listed tap that has never had a lane can stop the replicas for good, by lying.
 

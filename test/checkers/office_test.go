@@ -98,8 +98,8 @@ func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
 		c.Restart("checker-0")
 		time.Sleep(time.Second)
 		c.Restart("replica")
+		c.Restart("office-0") // without which the replicas would wait for a second reminder
 		c.WaitReady("replica")
-		c.Restart("office-0")
 		c.await("the draws", func(s quorum.Status) bool { lie(); return s.Drawn >= waiting.Published })
 		c.Restart("checker-1", "checker-2")
 		c.WantClean()

@@ -255,7 +255,7 @@ func TestATapWhoseOnlyLaneIsLostStopsTheReplicas(t *testing.T) {
 func TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=1s", "--policy=silence=1s")
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=1s")
 		c.WaitSealed(2)
 		time.Sleep(time.Second)
 		c.Kill("tap-1", "checker-2")

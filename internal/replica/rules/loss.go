@@ -86,32 +86,30 @@ func (s State) NoteReminder(name string) kv.Txn {
 }
 
 // Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
-// cold start. reminded says whether a node has found nothing missing, and whether it remembered anything. size gives the size of a lane.
+// cold start, and heard says who has found nothing missing. size gives the size of a lane.
 //
-// It waits briefly for all who have ever reminded it. However long it takes, it then needs half of the office and the checkers, or one
-// of those and one tap that both remember something. That tap must have been recording when these disks were last written, or it knows no better.
-func (s State) Awaited(waited time.Duration, reminded func(name string) (heard, remembers bool), size func(wire.LaneID) uint64) []string {
+// It waits briefly for all who have ever reminded it. It then needs half of the office and the checkers, however long that takes.
+// A tap cannot stand in for one of those, since it may have been off since before the disks were copied.
+func (s State) Awaited(waited time.Duration, heard func(name string) bool, size func(wire.LaneID) uint64) []string {
 	var taps, inspectors []string
-	var inspectorsHeard int
-	var tapHeard, tapRemembers, inspectorRemembers bool
+	tapsHeard, inspectorsHeard := 0, 0
 	for _, n := range s.Accord.Nodes {
-		heard, remembers := reminded(n.Name)
 		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
 		case !reminders.named(n.Name).exists(s):
-		case n.Role != wire.Tap && heard:
-			inspectorsHeard, inspectorRemembers = inspectorsHeard+1, inspectorRemembers || remembers
+		case n.Role != wire.Tap && heard(n.Name):
+			inspectorsHeard++
 		case n.Role != wire.Tap:
 			inspectors = append(inspectors, n.Name)
-		case heard || !s.UnheardSinceColdStart(n.Name, size):
-			tapHeard, tapRemembers = true, tapRemembers || remembers && s.IsOpen(id) && !s.HasGap(id)
+		case heard(n.Name) || !s.UnheardSinceColdStart(n.Name, size):
+			tapsHeard++
 		case s.IsOpen(id) && !s.HasGap(id):
 			taps = append(taps, n.Name)
 		}
 	}
-	if waited >= ReminderWait && (len(inspectors) <= inspectorsHeard || inspectorRemembers && tapRemembers) {
+	if waited >= ReminderWait && len(inspectors) <= inspectorsHeard {
 		inspectors = nil
 	}
-	if waited >= tapWait || waited >= ReminderWait && tapHeard {
+	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
 		taps = nil
 	}
 	return append(inspectors, taps...)
