@@ -40,6 +40,14 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	if h.inPlace {
 		return h.replace(path, source, file, evidence.MarshalAccord(a))
 	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	// Another run must not replace the file between the reading and the rename. Some network file systems cannot lock a folder.
+	for unix.Flock(int(folder.Fd()), unix.LOCK_EX) == unix.EINTR {
+	}
 	if err := h.keepProofsOf(path); err != nil {
 		return err
 	}
@@ -114,7 +122,7 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 	}
 	// The program that appends must still be able to, whoever runs this.
 	owner := info.Sys().(*syscall.Stat_t)
-	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(info.Mode().Perm()), file.Sync()); err != nil {
+	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), copyACL(file, old), file.Chmod(info.Mode().Perm()), file.Sync()); err != nil {
 		return fmt.Errorf("%w, %s", err, advice)
 	}
 	// A writer that opens the file just before the rename writes to the old one. So that keeps a name until it is done.

@@ -25,3 +25,21 @@ func lease(file *os.File, writable bool) (release func() error, _ error) {
 		return err
 	}, nil
 }
+
+const aclAttribute = "system.posix_acl_access"
+
+// copyACL gives a file the access control list of another, or none if that has none.
+func copyACL(to, from *os.File) error {
+	acl := make([]byte, 64<<10) // the most that an attribute holds
+	n, err := unix.Fgetxattr(int(from.Fd()), aclAttribute, acl)
+	if err == nil {
+		return unix.Fsetxattr(int(to.Fd()), aclAttribute, acl[:n], 0)
+	}
+	if err == unix.ENODATA { // The new file may have inherited one from its folder.
+		err = unix.Fremovexattr(int(to.Fd()), aclAttribute)
+	}
+	if err == unix.ENODATA || err == unix.ENOTSUP {
+		return nil
+	}
+	return err
+}

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -141,5 +145,46 @@ func TestSavingToAnotherFileKeepsTheProofsThatItHad(t *testing.T) {
 	err := readToSaveAs(t, dir+"/in", dir+"/out")()
 	if text, _ := os.ReadFile(dir + "/out"); err != nil || string(text) != line("expired", proof)+line("new", "")+line("rotated", proof) {
 		t.Errorf("the file has %s: %v", text, err)
+	}
+}
+
+func TestSavingInPlaceKeepsTheFilesAccessControlList(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	const nobody = "\xff\xff\xff\xff"
+	acl := "\x02\x00\x00\x00" + // The owner and this user may read and write, and the group may not.
+		"\x01\x00\x06\x00" + nobody + "\x02\x00\x06\x00" + string(binary.LittleEndian.AppendUint32(nil, uint32(os.Getuid()))) +
+		"\x04\x00\x00\x00" + nobody + "\x10\x00\x06\x00" + nobody + "\x20\x00\x00\x00" + nobody
+	if err := unix.Setxattr(path, aclAttribute, []byte(acl), 0); err != nil {
+		t.Skip("this file system has no access control lists:", err)
+	}
+	if err := readToSave(t, path)(); err != nil {
+		t.Fatal(err)
+	}
+	got := make([]byte, len(acl))
+	if _, err := unix.Getxattr(path, aclAttribute, got); err != nil || string(got) != acl {
+		t.Errorf("the list is %x: %v", got, err)
+	}
+}
+
+func TestRunsThatSaveToOneFileTogetherKeepEachOthersProofs(t *testing.T) {
+	dir := t.TempDir()
+	var saves []func() error
+	for i := range 16 {
+		in := fmt.Sprint(dir, "/in", i)
+		appendText(t, in, fmt.Sprintf(`{"request":"QQ==","receipt":"%d","proof":"QQ=="}`+"\n", i))
+		saves = append(saves, readToSaveAs(t, in, dir+"/out"))
+	}
+	var runs sync.WaitGroup
+	for _, save := range saves {
+		runs.Go(func() {
+			if err := save(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	runs.Wait()
+	if text, _ := os.ReadFile(dir + "/out"); strings.Count(string(text), "proof") != len(saves) {
+		t.Errorf("of %d proofs, the file has\n%s", len(saves), text)
 	}
 }

@@ -10,3 +10,5 @@ import (
 func lease(*os.File, bool) (func() error, error) {
 	return nil, errors.New("only Linux can tell whether another program writes to it")
 }
+
+func copyACL(_, _ *os.File) error { return nil }

@@ -416,3 +416,33 @@ func TestStorageThatIsAwayForAWhileUnderRunningVaultsCostsNoReveal(t *testing.T)
 		})
 	}
 }
+
+// What was confirmed on bare mount points would be hidden when the disks came back.
+func TestVaultsWhoseDisksAreUnmountedConfirmNothingOnTheMountPoints(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t, "--epoch=5s", "--deadline=4s", "--vaults=3")
+		answers := c.Chat(5)
+		time.Sleep(3 * time.Second)
+		var mounted []func()
+		for _, v := range c.Names("vault") {
+			d := c.Disk(v)
+			real := d.Copy()
+			mounted = append(mounted, func() { d.Restore(real) })
+			d.Restore(disktest.New())
+		}
+		for range 20 {
+			time.Sleep(time.Second)
+			if a := c.Post("tap-0", bubble.Request("Hello.", 5, false)); a.Whole() {
+				answers = append(answers, a)
+			}
+		}
+		for _, mount := range mounted {
+			mount()
+		}
+		time.Sleep(10 * time.Second)
+		answers = append(answers, c.Chat(5)...)
+		c.Restart("office-0")
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}

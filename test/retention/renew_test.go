@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func longRequest(tokens int, stream bool) string {
@@ -35,6 +36,25 @@ func TestLongAnswersDoNotHoldUpPruning(t *testing.T) {
 		clients.Wait()
 		c.WantClean()
 		c.WantSealed(long[:]...)
+	})
+}
+
+func TestAStreamThatSendsNothingMoreDoesNotHoldUpPruning(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=3s", "--samples=2", "--pace=0.02", "--policy=probe=1000h")
+		stream, err := c.HTTP.Post(c.Node("tap-0").Public+"/v1/chat/completions", "application/json", strings.NewReader(longRequest(10, true)))
+		check(t, err)
+		defer stream.Body.Close()
+		_, err = bufio.NewReader(stream.Body).ReadString('\n')
+		check(t, err)
+		stop := c.StartLoad(bubble.Load{Rate: 1, Body: func(int) string { return bubble.Request(noise(100_000), 1, false) }})
+		time.Sleep(40 * time.Second)
+		stop()
+		var broken error
+		if held, written := total(c, "vault", "vault_bytes"), total(c, "gateway", "retention_shard_bytes_total"); held > written*4/5 {
+			broken = fmt.Errorf("the vaults hold %.0f bytes of the %.0f that were written", held, written)
+		}
+		knownbug.Shows(t, broken, "the vaults hold")
 	})
 }
 

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -55,3 +56,41 @@ func claimFolder(folder disk.Disk, a *wire.Accord, vault string) error {
 	_ = disk.WriteUnsynced(folder, vault+ownerSuffix, nil)
 	return nil
 }
+
+var errFolderChanged = errors.New("its data folder is not the one that it started on, so it takes no writes: mount the disk again, or restart it if the disk is gone for good")
+
+// A pinnedFolder is the folder of shards, in a data folder that may be unmounted under the running vault. Shards that were
+// confirmed on the bare mount point would be lost once the disk was back. So while the vault's mark is missing, the calls
+// with which the store begins and ends the making of a file both fail.
+type pinnedFolder struct {
+	disk.Disk
+	data disk.Disk
+	mark string // empty if the disk had no room for one
+}
+
+func pin(shards, data disk.Disk, vault string) pinnedFolder {
+	p := pinnedFolder{shards, data, vault + ownerSuffix}
+	if p.check() != nil {
+		p.mark = ""
+	}
+	return p
+}
+
+func (p pinnedFolder) check() error {
+	if p.mark == "" {
+		return nil
+	}
+	if _, err := p.data.Size(p.mark); disk.Classify(err) == disk.Absent {
+		return errFolderChanged
+	}
+	return nil
+}
+
+func (p pinnedFolder) Mkdir() error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	return p.Disk.Mkdir()
+}
+
+func (p pinnedFolder) SyncNames() error { return errors.Join(p.Disk.SyncNames(), p.check()) }

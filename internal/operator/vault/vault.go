@@ -63,6 +63,7 @@ const (
 type Vault struct {
 	localStore
 	self        *node.Self
+	pinned      pinnedFolder
 	capacity    int64
 	pauses      pauseDetector
 	rings       atomic.Pointer[accordRings]
@@ -108,7 +109,8 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	}
 	v := &Vault{self: self, capacity: capacity, keys: retention.Fingerprints(self.Secrets), saver: committedSaver{folder: nodedisk.Of(self)}}
 	v.saver.load(&v.committed)
-	if err := v.open(nodedisk.Of(self, shardsFolder), rand.Uint64()); err != nil {
+	v.pinned = pin(nodedisk.Of(self, shardsFolder), nodedisk.Of(self), self.Name)
+	if err := v.open(v.pinned, rand.Uint64()); err != nil {
 		return nil, fmt.Errorf("the shards in %s: %w", Folder(self.Dir), err)
 	}
 	s := v.store
@@ -149,6 +151,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 		if _, retired := v.self.Accord().Retirement(v.self.Name); retired {
 			return errors.New("retiring: it takes no writes, and will exit once no draw can need its shards")
 		}
+		if err := v.pinned.check(); err != nil {
+			return err
+		}
 		if spaceState(v.space.Load()) == full {
 			return errors.New("out of space, or the disk refuses writes")
 		}
@@ -176,7 +181,9 @@ func (v *Vault) maintain(ctx context.Context) {
 	for sleep.For(ctx, maintenanceInterval) {
 		epoch := v.watermarks.epoch.Load()
 		v.saver.save(epoch, &v.committed)
-		v.noticeRemovedMarker()
+		if v.pinned.check() == nil {
+			v.noticeRemovedMarker()
+		}
 		all, err := v.store.Prune(v.watermarks.oldest)
 		if all {
 			v.pruned.Store(epoch)
