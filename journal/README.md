@@ -2,7 +2,7 @@
 
 One entry for each decision that shaped Tapseal: the problem, the options with their numbers, the choice, and what we guessed wrong.
 A figure here is as it was when the decision was made, often on a busy machine, and its entry says so.
-[The architecture](../docs/internals/architecture.md) has the result without the history.
+[The architecture](../docs/internals/architecture.md) has the result without the history. [The bugs](bugs/README.md) have entries of their own.
 
 ## The twelve that matter most
 
