@@ -36,6 +36,9 @@ func ParseReceipt(text string) (*wire.Receipt, error) {
 // CheckReceipt checks that the released frame includes an exchange with the given text hash. A client
 // computes that hash from its request and the answer, with TextHash in package link.
 func CheckReceipt(r *wire.Receipt, text wire.Hash) error {
+	if r.Release.Lane.Number == 0 { // Nobody could look it up, or complain of it.
+		return errors.New("the receipt is for lane 0, and lanes are numbered from 1")
+	}
 	if r.Leaf >= r.Release.Pieces {
 		return errors.New("the receipt is for no piece of its frame")
 	}

@@ -175,7 +175,8 @@ func includes(wide, narrow standing.Claims, outage uint64) bool {
 		order := []standing.ClaimState{standing.Holds, standing.Unconfirmed, standing.Violated}
 		return slices.Index(order, x) >= slices.Index(order, y)
 	}
-	if wide.Coverage.UnrecordedSeconds < narrow.Coverage.UnrecordedSeconds-5 {
+	const outageSeconds = 68
+	if more := wide.Coverage.UnrecordedSeconds - narrow.Coverage.UnrecordedSeconds; more < -5 || more > outageSeconds+5 {
 		return false
 	}
 	w, n := wide.Compute, narrow.Compute

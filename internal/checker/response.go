@@ -51,9 +51,6 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 	}
 	output, ended, streamed := readLeniently(x.response)
 	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
-	if err == nil && receipt.Release.Lane.Number == 0 {
-		err = errors.New("lanes are numbered from 1")
-	}
 	switch {
 	case err == nil && !ended:
 		return dark, &receipt.Release

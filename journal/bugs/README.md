@@ -34,6 +34,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
+- [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
 - [Replacing disks one at a time made the replicas forget that their history was in doubt](cold-start-forgotten.md)

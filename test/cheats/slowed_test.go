@@ -32,7 +32,7 @@ func TestClientsOfAnotherLinkCannotSpendTheOperatorsBudgetForStalls(t *testing.T
 		}
 		// The stalls could hide a signal, so the claim need not hold. But nothing may blame the operator.
 		blamed := slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.SignallingOverBudget })
-		if claim.OwnBits > 0 || blamed || claim.State != standing.Holds && !strings.Contains(claim.Because, "is not held against the operator") {
+		if claim.OwnBits > 0 || blamed || claim.State != standing.Holds && (claim.State != standing.Unconfirmed || !strings.Contains(claim.Because, "is not held against the operator")) {
 			t.Error("the flood counted against the operator")
 		}
 	})

@@ -230,3 +230,30 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckersStopASecondHistoryWhileTheOfficeIsAway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--replicas=3")
+		c.await("two draws", func(s quorum.Status) bool { return s.Drawn >= 2 })
+		replicas := c.Names("replica")
+		c.Kill("tap-0", "office-0")
+		c.Wipe(replicas...)
+		for _, name := range replicas {
+			c.Wrap(name, afterGenesis)
+		}
+		c.Restart(replicas...)
+		for _, name := range replicas {
+			bubble.Eventually(t, name+" to stop", func() bool { return strings.Contains(fmt.Sprint(c.Ready(name)), "went back in time") })
+		}
+		c.Restart("office-0")
+		bubble.Eventually(t, "the console's alarm", func() bool {
+			page := c.Page("/")
+			return strings.Contains(page, "compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
+		})
+		for _, name := range replicas {
+			if drawn := c.Metric(name, "replica_drawn_epoch"); drawn != 0 {
+				t.Errorf("the office drew %v epochs of the second history", drawn)
+			}
+		}
+	})
+}

@@ -77,6 +77,7 @@ func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 		{"no ending", notCovered, changed(func(r *wire.Receipt) { r.Finish, r.Usage = wire.Open, wire.Usage{} })},
 		{"another token count", notCovered, changed(func(r *wire.Receipt) { r.Usage.Reasoning++ })},
 		{"the leaf of the sizes", "no piece of its frame", changed(func(r *wire.Receipt) { r.Leaf = r.Release.Pieces })},
+		{"a release for lane 0", "numbered from 1", changed(func(r *wire.Receipt) { r.Release.Lane.Number = 0; e.sign(&r.Release, r.Release.Lane.Tap) })},
 		{"a release by a gateway", "is signed by", changed(func(r *wire.Receipt) { e.sign(&r.Release, "gateway-0") })},
 	} {
 		r, err := evidence.ParseReceipt(v.receipt)

@@ -32,8 +32,8 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 
 // longUnderRace makes a test a long one if the race detector is on, under which it takes a minute or more.
 func longUnderRace(t *testing.T) {
-	if longtest.Race() {
-		longtest.Only(t)
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
 	}
 }
 

@@ -3,6 +3,7 @@ package wayout
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,7 +128,11 @@ func TestAFloodNeitherEscapesAMissNorStarvesTheClients(t *testing.T) {
 	}
 	// The first draw came when the flood began, 10 s ago. Its misses may be late by the policy's Overdue, after which service stops.
 	waiting := time.Now()
-	c.WaitClosed(1)
+	first := slices.IndexFunc(c.Epochs(), func(e harness.Epoch) bool { return e.Challenges > 0 })
+	if first < 0 {
+		t.Fatal("nothing has been drawn")
+	}
+	c.WaitClosed(first + 1)
 	if late := time.Since(waiting); late > 10*time.Second {
 		t.Errorf("the first misses took a further %v", late)
 	}

@@ -367,8 +367,8 @@ func (s *schedule) recover() {
 	for _, v := range s.vaults {
 		s.learn(v)
 	}
-	for len(s.late) > 0 { // A shard that is still on its way can make a stripe readable, and repair must have time after that.
-		s.tick()
+	for ; len(s.late) > 0; s.late = s.late[1:] { // A shard that is still on its way can make a stripe readable, and repair must have time after that.
+		s.late[0]()
 	}
 	s.run(2 * repair.MaxLag)
 

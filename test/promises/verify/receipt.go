@@ -60,6 +60,7 @@ func (a *Accord) Receipt(receipt string, request, text []byte) (Receipt, error) 
 	}
 	leaf, path, salt, blinded, ending := r.u32(), r.path(), r.hash(), r.hash(), r.ending()
 	r.end()
+	r.require(release.Lane.Number > 0, "lanes are numbered from 1")
 	r.require(leaf < release.Pieces, "the receipt is for no piece of its frame")
 	committed := digest(a.textHash(salt, request, text, ending), blinded)
 	r.require(includes(release.Root, uint64(release.Pieces)+1, uint64(leaf), committed, path), "the receipt is not for this request and response")
