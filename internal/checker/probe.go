@@ -269,7 +269,7 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 		p.retry(ctx, keptBypasses, save)
 	case found == broken:
 		p.self.Log.Warn("a probe's answer broke off before its receipt", "tap", link.Tap, "error", x.failure())
-		p.counters.broke(link.Tap, sent, ended, time.Now())
+		p.counters.broke(link.Tap, time.Now())
 	case found == dark && link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = evidence.ProbeDark
 		save() // dark probes are only counted, so this one is not worth retrying

@@ -51,7 +51,6 @@ type linkHistory struct {
 
 	answered time.Time     // when a probe last got a receipt
 	quiet    time.Duration // since the last receipt, not counting the link's gaps
-	broke    time.Time     // when the last answer that was counted as broken ended
 	gaps     []period      // the latest, oldest first
 }
 
@@ -217,16 +216,10 @@ func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenS
 	}
 }
 
-// broke counts a probe whose answer broke off. One fault breaks every answer that is under way, so those count as one. That
-// does not go for slow ones, since a bypass could hold its streams, and end them all together.
-func (c *probeCounters) broke(tap string, sent, ended, now time.Time) {
+// broke counts a probe whose answer broke off.
+func (c *probeCounters) broke(tap string, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l := c.link(tap)
-	if sent.Before(l.broke) && ended.Sub(l.broke).Abs() < time.Second && ended.Sub(sent) <= probeTimeout {
-		return
-	}
-	l.broke = ended
 	if c.open != nil {
 		c.open.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
 		c.changed(now)

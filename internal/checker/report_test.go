@@ -72,27 +72,3 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 		server.Close()
 	}
 }
-
-func TestOneFaultThatBreaksManyProbesCountsOnce(t *testing.T) {
-	a, start := newBench(t).Accord, time.Now()
-	for name, test := range map[string]struct {
-		probes [][2]float64 // the seconds at which each was sent, and ended
-		want   uint16
-	}{
-		"one crash":                   {[][2]float64{{0, 8}, {2, 8.1}, {4, 7.9}, {6, 8}}, 1},
-		"two crashes":                 {[][2]float64{{0, 4}, {2, 4}, {5, 8}, {6, 8}}, 2},
-		"each in its turn":            {[][2]float64{{0, 0.1}, {0.2, 0.3}, {0.4, 0.5}}, 3},
-		"overlapping, without end":    {[][2]float64{{0, 5}, {0.6, 5.6}, {1.2, 6.2}, {1.8, 6.8}, {2.4, 7.4}}, 3},
-		"held, and all ended at once": {[][2]float64{{0, 60}, {20, 60}, {40, 60}}, 3},
-	} {
-		c := newProbeCounters()
-		c.enter(a, 1, start)
-		at := func(seconds float64) time.Time { return start.Add(time.Duration(seconds * float64(time.Second))) }
-		for _, p := range test.probes {
-			c.broke("tap-0", at(p[0]), at(p[1]), at(p[1]))
-		}
-		if got := c.current().Doubt("tap-0").Broken; got != test.want {
-			t.Errorf("%s: %d breaks, want %d", name, got, test.want)
-		}
-	}
-}

@@ -40,15 +40,12 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	if h.inPlace {
 		return h.replace(path, source, file, evidence.MarshalAccord(a))
 	}
-	folder, err := os.Open(filepath.Dir(path))
+	earlier, err := lockForReplacing(path)
 	if err != nil {
 		return err
 	}
-	defer folder.Close()
-	// Another run must not replace the file between the reading and the rename. Some network file systems cannot lock a folder.
-	for unix.Flock(int(folder.Fd()), unix.LOCK_EX) == unix.EINTR {
-	}
-	if err := h.keepProofsOf(path); err != nil {
+	defer earlier.Close()
+	if err := h.keepProofsOf(earlier); err != nil {
 		return err
 	}
 	if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
@@ -57,16 +54,26 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	return rename(file.Name(), path)
 }
 
+// lockForReplacing opens a file, which it makes if need be, and keeps other runs from replacing it until it is closed. It is
+// the lock that [history.replace] takes.
+func lockForReplacing(path string) (*os.File, error) {
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		// Any other error comes from a file system that has no such locks.
+		if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK && isAt(file, path) {
+			return file, nil
+		}
+		file.Close()
+	}
+	return nil, fmt.Errorf("another program keeps %s locked, so nothing was saved", path)
+}
+
 // keepProofsOf takes over every line with a proof from a file that is about to be replaced, since an expired proof cannot be
 // fetched again. Such a line takes the place of its exchange's line, or else goes at the end.
-func (h *history) keepProofsOf(path string) error {
-	earlier, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer earlier.Close()
+func (h *history) keepProofsOf(earlier io.Reader) error {
 	at, proved := map[[sha256.Size]byte]int{}, map[int]bool{}
 	for i, line := range h.lines {
 		id, hasProof := identify(line)

@@ -188,3 +188,18 @@ func TestRunsThatSaveToOneFileTogetherKeepEachOthersProofs(t *testing.T) {
 		t.Errorf("of %d proofs, the file has\n%s", len(saves), text)
 	}
 }
+
+func TestSavingToAnotherFileWaitsOnlyForALockOnThatFileAndNotForEver(t *testing.T) {
+	dir := t.TempDir()
+	appendText(t, dir+"/in", "first\n")
+	for _, locked := range []string{dir, dir + "/out"} {
+		file, err := os.Open(locked)
+		if err != nil || unix.Flock(int(file.Fd()), unix.LOCK_EX) != nil {
+			t.Fatal("cannot lock", locked, err)
+		}
+		defer file.Close()
+		if err := readToSaveAs(t, dir+"/in", dir+"/out")(); (err == nil) != (locked == dir) {
+			t.Errorf("with %s locked: %v", locked, err)
+		}
+	}
+}

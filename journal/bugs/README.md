@@ -13,9 +13,11 @@ These are among [the known issues](../../README.md#known-issues).
 - [Under a release schedule, HTTP/2 streams of a prompt reader are reset (open)](http2-window-under-schedule.md)
 - [A receipt from a lost lane looks like concealment](lane-number-used-again.md)
 - [Still open: with every vault's and gateway's disk gone and the tap restarted, `status` does not know of the loss](loss-of-every-operators-disk-unreported.md)
+- [One crash of a gateway can leave coverage unconfirmed for good](one-crash-breaks-many-probes.md)
 - [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
 - [A challenge whose opening is gone from every replica never ends](opening-gone-from-every-replica.md)
 - [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
+- [A vault confirms writes while its folder of shards alone is unmounted](shards-folder-unmounted.md)
 - [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
 - [A stalled stream holds up pruning](stalled-stream-holds-up-pruning.md)
 - [Checkers that have lost their disks vouch for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
@@ -109,7 +111,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
 - [The runbook's remedy for lost data lost what had been confirmed meanwhile](old-disks-lose-newer-data.md)
 - [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)
-- [One crash of a gateway left coverage unconfirmed for good](one-crash-breaks-many-probes.md)
 - [One cut link between two replicas made a tap refuse 40% of its requests](one-cut-link-stops-service.md)
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
@@ -183,6 +184,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Vaults said that all was well after confirmed text was gone](vault-loss-unreported.md)
 - [A vault that lacked the retention key in use said that it was ready](vault-ready-without-the-key.md)
 - [A vault started on a copy of another vault's folder](vault-starts-on-a-peers-folder.md)
+- [A vault did not notice that its folder had been swapped for another of its own](vaults-folder-swapped.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
 - [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)

@@ -6,7 +6,7 @@
 
 **Cause.** When its gateway goes, a tap ends each stream with an error and no receipt. A bypass can do the same, so [the fix for odd endings](odd-ending-hides-bypass.md) counts those.
 
-**Fix.** None yet. Excusing every such error would bring the bypass back, which is worse. So would excusing as many as the taps counted, since the operator can cut answers at will. [One crash now counts once](one-crash-breaks-many-probes.md). The tap should give a receipt for the text so far before its error.
+**Fix.** None yet. Excusing every such error would bring the bypass back, which is worse. So would excusing as many as the taps counted, since the operator can cut answers at will. So did [counting one crash once](one-crash-breaks-many-probes.md). The tap should give a receipt for the text so far before its error.
 
 **Cost.** At the default rate for epochs of an hour, a crash meets a probe of a third of a second about once in 400 times.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Each read the file, and then replaced it, with no lock.
 
-**Fix.** A run locks the folder from the reading to the rename.
+**Fix.** A run locks the file from the reading to the rename, as one that saves in place does. A first fix locked the folder, which anybody could hold for ever, and which saving in place ignored.
 
-**Cost.** Runs that save in one folder take turns. A file system that cannot lock a folder is not protected.
+**Cost.** A run fails if the file stays locked for five seconds. A file system with no such locks is not protected.
 
-**Test.** `TestRunsThatSaveToOneFileTogetherKeepEachOthersProofs`, in `internal/cli`.
+**Test.** `TestRunsThatSaveToOneFileTogetherKeepEachOthersProofs` and `TestSavingToAnotherFileWaitsOnlyForALockOnThatFileAndNotForEver`, in `internal/cli`.

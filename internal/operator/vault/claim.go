@@ -1,8 +1,11 @@
 package vault
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -11,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
-// A data folder has two empty files, which are named after its accord's identity and its vault.
+// A data folder has two files, which are named after its accord's identity and its vault.
 //
 // Each accord numbers its lanes from 1, so two accords' shards would have the same names, and the vault could prune one
 // accord's shards because the other's were no longer needed. Another vault's folder would pass for a disk that has lost nothing.
@@ -57,31 +60,40 @@ func claimFolder(folder disk.Disk, a *wire.Accord, vault string) error {
 	return nil
 }
 
-var errFolderChanged = errors.New("its data folder is not the one that it started on, so it takes no writes: mount the disk again, or restart it if the disk is gone for good")
+var (
+	errFolderGone    = errors.New("its data folder is not the one that it started on, so it takes no writes: mount the disk again, or restart it if the disk is gone for good")
+	errFolderSwapped = errors.New("its data folder has been replaced by one from another of its runs, as when a disk is mounted or unmounted: start it again, on the right disk")
+)
 
-// A pinnedFolder is the folder of shards, in a data folder that may be unmounted under the running vault. Shards that were
-// confirmed on the bare mount point would be lost once the disk was back. So while the vault's mark is missing, the calls
-// with which the store begins and ends the making of a file both fail.
+// A pinnedFolder is the folder of shards, in a data folder that may be mounted or unmounted under the running vault. Shards
+// that were confirmed on a mount point would be lost once the disk was back. So unless the owner's file has this run's mark,
+// the calls with which the store begins and ends the making of a file both fail.
 type pinnedFolder struct {
 	disk.Disk
-	data disk.Disk
-	mark string // empty if the disk had no room for one
+	data  disk.Disk
+	owner string // the file's name, or nothing if the disk had no room for it
+	mark  []byte // a random number, twice, so that damage does not pass for another run's
 }
 
 func pin(shards, data disk.Disk, vault string) pinnedFolder {
-	p := pinnedFolder{shards, data, vault + ownerSuffix}
-	if p.check() != nil {
-		p.mark = ""
+	p := pinnedFolder{shards, data, vault + ownerSuffix, bytes.Repeat(binary.BigEndian.AppendUint64(nil, rand.Uint64()), 2)}
+	if disk.WriteUnsynced(data, p.owner, p.mark) != nil {
+		p.owner = ""
 	}
 	return p
 }
 
 func (p pinnedFolder) check() error {
-	if p.mark == "" {
+	if p.owner == "" {
 		return nil
 	}
-	if _, err := p.data.Size(p.mark); disk.Classify(err) == disk.Absent {
-		return errFolderChanged
+	mark, err := disk.ReadPrefix(p.data, p.owner)
+	half := len(p.mark) / 2
+	switch {
+	case disk.Classify(err) == disk.Absent || err == nil && len(mark) == 0:
+		return errFolderGone
+	case len(mark) == len(p.mark) && !bytes.Equal(mark, p.mark) && bytes.Equal(mark[:half], mark[half:]) && binary.BigEndian.Uint64(mark) != 0:
+		return errFolderSwapped
 	}
 	return nil
 }

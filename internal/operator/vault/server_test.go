@@ -6,10 +6,12 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -42,4 +44,53 @@ func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 		page, _ := server{Vault: v}.Inventory(ctx, &vaultpb.InventoryRequest{From: past.Next})
 		return len(page.GetEntries()) == 1
 	})
+}
+
+// The other folder is a disk that is mounted late, or a mount point on which the vault once started.
+func TestAVaultWhoseFolderIsSwappedForAnEarlierRunsStoresNothingAndStops(t *testing.T) {
+	t.Parallel()
+	self := nodetest.New(t, nodetest.Counts{wire.Vault: 1}).Self("vault-0")
+	earlier, err := Open(self, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier.store.Close()
+	aside := t.TempDir()
+	if err := os.Rename(self.Dir, aside+"/earlier"); err != nil {
+		t.Fatal(err)
+	}
+	v, err := Open(self, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.Rename(self.Dir, aside+"/own"), os.Rename(aside+"/earlier", self.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	one := shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}
+	if v.store.Put(one.Append(nil)) == nil {
+		t.Error("it confirmed a write")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := v.Serve(ctx); !errors.Is(err, errFolderSwapped) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAVaultWhoseFolderOfShardsAloneIsUnmountedStoresNothing(t *testing.T) {
+	t.Parallel()
+	self := nodetest.New(t, nodetest.Counts{wire.Vault: 1}).Self("vault-0")
+	v, err := Open(self, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.store.Close()
+	if err := errors.Join(os.Rename(Folder(self.Dir), t.TempDir()+"/away"), os.Mkdir(Folder(self.Dir), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if one := (shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}); v.store.Put(one.Append(nil)) == nil {
+		broken = errors.New("it confirmed a write on the mount point")
+	}
+	knownbug.Shows(t, broken, "confirmed a write")
 }

@@ -138,12 +138,12 @@ func (v *Vault) Serve(ctx context.Context) error {
 	defer v.store.Close()
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	repairer := newRepairer(v)
 	background.Go(func() { repairer.run(ctx) })
 	background.Go(func() { v.pauses.watch(ctx) })
-	background.Go(func() { v.maintain(ctx) })
+	background.Go(func() { cancel(v.maintain(ctx)) })
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
 
@@ -172,18 +172,27 @@ func (v *Vault) Serve(ctx context.Context) error {
 	})
 	srv := v.self.RPC.Server(access)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})
-	return v.self.RPC.Serve(ctx, srv)
+	err := v.self.RPC.Serve(ctx, srv)
+	if context.Cause(ctx) == errFolderSwapped {
+		return fmt.Errorf("%s: %w", v.self.Dir, errFolderSwapped)
+	}
+	return err
 }
 
-// maintain prunes, saves indexes and checks the free space, until ctx ends.
-func (v *Vault) maintain(ctx context.Context) {
+// maintain prunes, saves indexes and checks the free space, until ctx ends. It fails if the data folder is swapped, since
+// the store knows only the files that it found when it was opened.
+func (v *Vault) maintain(ctx context.Context) error {
 	var failing bool
 	for sleep.For(ctx, maintenanceInterval) {
+		if err := v.pinned.check(); err == errFolderSwapped {
+			return err
+		} else if err != nil {
+			v.updateSpace()
+			continue
+		}
 		epoch := v.watermarks.epoch.Load()
 		v.saver.save(epoch, &v.committed)
-		if v.pinned.check() == nil {
-			v.noticeRemovedMarker()
-		}
+		v.noticeRemovedMarker()
 		all, err := v.store.Prune(v.watermarks.oldest)
 		if all {
 			v.pruned.Store(epoch)
@@ -195,6 +204,7 @@ func (v *Vault) maintain(ctx context.Context) {
 		failing = err != nil
 		v.updateSpace()
 	}
+	return nil
 }
 
 // scrub reads every file back at a limited rate, over and over, so that repair replaces damaged shards early.
