@@ -37,6 +37,7 @@ export async function checkCovers(accord, receipt, request, text) {
   const { release, finish, usage } = receipt;
   const end = finish === Finish.open ? [] : join([[0xff, finish], u32(usage.prompt), u32(usage.completion), u32(usage.reasoning)]);
   const digest = await leafHash(await sha256(accord.domain("text"), receipt.salt, request, text, end), receipt.blinded);
+  expect(!release.lane.endsWith("/0"), "the receipt is for lane 0, and lanes are numbered from 1");
   expect(receipt.leaf < release.pieces, "the receipt is for no piece of its frame");
   expect(await includes(release.root, release.pieces + 1, receipt.leaf, digest, receipt.path), "the receipt is not for this request and response");
 }
