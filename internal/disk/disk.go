@@ -1,5 +1,5 @@
 // Package disk is the one file layer under all of Tapseal's stores. A store sees a [Disk]: a flat
-// folder in which nothing is durable until it has been synced. In production that is a [Folder].
+// folder in which nothing is durable until it has been synced. In production that is a [Folder], or a [Pinned] one.
 // Tests use package disktest, which fails reads and writes on demand.
 //
 // The package also holds the one policy for read errors, in read.go. Read that file first. In short,

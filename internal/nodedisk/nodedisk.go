@@ -4,6 +4,7 @@ package nodedisk
 
 import (
 	"path/filepath"
+	"sync"
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -22,4 +23,28 @@ func Of(self *node.Self, name ...string) disk.Disk {
 		return m.Folder(path)
 	}
 	return disk.Folder(path)
+}
+
+// Pin ties a node to the folders that it finds at its start: see [disk.Pinned]. It is for the roles that tell others that
+// data is safely on disk. Call it before anything else uses the node.
+func Pin(self *node.Self) {
+	data := filepath.Clean(self.Dir)
+	m := &pinning{Machine: self.Machine, data: disk.Pin(disk.Folder(data), nil)}
+	m.folders.Store(data, m.data)
+	self.Machine = m
+}
+
+// pinning is a machine with the operating system's files, whose folders are pinned when they are first asked for.
+type pinning struct {
+	node.Machine
+	data    *disk.Pinned
+	folders sync.Map // of *disk.Pinned, by path
+}
+
+func (m *pinning) Folder(path string) disk.Disk {
+	pinned, ok := m.folders.Load(path)
+	if !ok {
+		pinned, _ = m.folders.LoadOrStore(path, disk.Pin(disk.Folder(path), m.data))
+	}
+	return pinned.(*disk.Pinned)
 }

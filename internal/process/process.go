@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // Flags are the command-line flags that every node takes.
@@ -39,13 +40,14 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 	}
 	defer self.Close()
 	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
-	// folder could overwrite that data.
+	// folder could overwrite that data, and a disk that is mounted or unmounted could hide it.
 	if kind := self.Node().Role; kind == wire.Replica || kind == wire.Vault {
 		lock, err := Lock(f.Data)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
+		nodedisk.Pin(self)
 	}
 	if err := CheckFormat(f.Data); err != nil {
 		return err

@@ -67,7 +67,8 @@ var (
 
 // A pinnedFolder is the folder of shards, in a data folder that may be mounted or unmounted under the running vault. Shards
 // that were confirmed on a mount point would be lost once the disk was back. So unless the owner's file has this run's mark,
-// the calls with which the store begins and ends the making of a file both fail.
+// the calls with which the store begins and ends the making of a file both fail. That adds to what [disk.Pinned] notices:
+// a folder that stays in place, and is emptied or filled with another's files.
 type pinnedFolder struct {
 	disk.Disk
 	data  disk.Disk
@@ -84,6 +85,13 @@ func pin(shards, data disk.Disk, vault string) pinnedFolder {
 }
 
 func (p pinnedFolder) check() error {
+	if folder, ok := p.Disk.(*disk.Pinned); ok { // The folder of shards may be a mount of its own.
+		if err := folder.Check(); errors.Is(err, disk.ErrSwapped) {
+			return errFolderSwapped
+		} else if errors.Is(err, disk.ErrAway) {
+			return errFolderGone
+		}
+	}
 	if p.owner == "" {
 		return nil
 	}

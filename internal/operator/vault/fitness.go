@@ -25,6 +25,9 @@ type keyOffer struct {
 // unfit returns an error if the vault cannot be counted on although its index lists every shard that it should hold.
 func (v *Vault) unfit(unverifiedFiles int) error {
 	const remedy = "restart it with a key file that has that key, and restart no other vault until then"
+	if v.folderAway.Load() {
+		return errFolderGone
+	}
 	if v.lacksKey.Load() {
 		return errors.New("it lacks a retention key that stored data is under: " + remedy)
 	}

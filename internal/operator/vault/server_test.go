@@ -5,13 +5,14 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -80,17 +81,39 @@ func TestAVaultWhoseFolderIsSwappedForAnEarlierRunsStoresNothingAndStops(t *test
 func TestAVaultWhoseFolderOfShardsAloneIsUnmountedStoresNothing(t *testing.T) {
 	t.Parallel()
 	self := nodetest.New(t, nodetest.Counts{wire.Vault: 1}).Self("vault-0")
+	nodedisk.Pin(self)
 	v, err := Open(self, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer v.store.Close()
-	if err := errors.Join(os.Rename(Folder(self.Dir), t.TempDir()+"/away"), os.Mkdir(Folder(self.Dir), 0o700)); err != nil {
+	ended := make(chan error, 1)
+	go func() { ended <- v.Serve(t.Context()) }()
+	nodetest.Eventually(t, "it to catch up", func() bool { return v.report().Behind == nil })
+	shards, away := Folder(self.Dir), t.TempDir()+"/away"
+	if err := errors.Join(os.Rename(shards, away), os.Mkdir(shards, 0o700)); err != nil {
 		t.Fatal(err)
 	}
-	var broken error
-	if one := (shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}); v.store.Put(one.Append(nil)) == nil {
-		broken = errors.New("it confirmed a write on the mount point")
+	one := (&shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}).Append(nil)
+	if v.store.Put(one) == nil {
+		t.Fatal("it confirmed a write on the mount point")
 	}
-	knownbug.Shows(t, broken, "confirmed a write")
+	nodetest.Eventually(t, "it to tell its peers not to count on it", func() bool { return v.report().Behind == errFolderGone })
+	if err := errors.Join(syscall.Rename(away, shards), v.store.Put(one)); err != nil {
+		t.Fatalf("with the disk back: %v", err)
+	}
+
+	// Now it was the mount point that it started on, and the disk comes late.
+	if err := errors.Join(os.Rename(shards, away), os.Mkdir(shards, 0o700), os.WriteFile(shards+"/"+filledMarker, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if v.store.Put(one) == nil {
+		t.Error("it confirmed a write to a file that the disk hides")
+	}
+	select {
+	case err = <-ended:
+	case <-time.After(20 * time.Second):
+	}
+	if !errors.Is(err, errFolderSwapped) {
+		t.Errorf("it ended with %v", err)
+	}
 }

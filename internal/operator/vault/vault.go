@@ -64,6 +64,7 @@ type Vault struct {
 	localStore
 	self        *node.Self
 	pinned      pinnedFolder
+	folderAway  atomic.Bool // as maintain last found
 	capacity    int64
 	pauses      pauseDetector
 	rings       atomic.Pointer[accordRings]
@@ -184,7 +185,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 func (v *Vault) maintain(ctx context.Context) error {
 	var failing bool
 	for sleep.For(ctx, maintenanceInterval) {
-		if err := v.pinned.check(); err == errFolderSwapped {
+		err := v.pinned.check()
+		v.folderAway.Store(err != nil)
+		if err == errFolderSwapped {
 			return err
 		} else if err != nil {
 			v.updateSpace()
