@@ -57,6 +57,11 @@ type Call struct {
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
 	Headers link.Headers // for the operator
 
+	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Release that reported true. It is
+	// called from inside Release or Fail, when a stream ends with an error and its text has had no receipt. Without one, nobody
+	// could tell that text from output that went around the tap.
+	ReceiptSoFar func() []byte
+
 	stream bool
 	begun  bool   // some of a stream has been encoded, so it is too late for an error status
 	output output // what the connection has not yet taken
@@ -98,7 +103,7 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	}
 	out := c.pending()
 	if len(out.body)-out.largest > maxUnread {
-		c.fail(openai.ErrSlow)
+		c.breakOff(openai.ErrSlow)
 		c.slow = true
 		if c.cancel != nil {
 			go c.cancel(wire.SlowReader)
@@ -134,16 +139,25 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 }
 
 // Fail ends the call with an error. The client gets an error status if no text has been sent yet, and
-// otherwise an error event at the end of its stream.
+// otherwise a receipt for that text and an error event.
 func (c *Call) Fail(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.ended {
-		c.fail(clientError(err))
+		c.breakOff(clientError(err))
 	}
 }
 
-// fail is Fail for a caller that holds c.mu.
+// breakOff is Fail for a caller that holds c.mu.
+func (c *Call) breakOff(e *openai.Error) {
+	if c.begun && !c.EveryRelease && c.ReceiptSoFar != nil {
+		out := c.pending()
+		out.body = openai.AppendReceipt(out.body, c.ReceiptSoFar())
+	}
+	c.fail(e)
+}
+
+// fail ends the call with an error, after any text has had its receipt. The caller holds c.mu.
 func (c *Call) fail(e *openai.Error) {
 	out := c.pending()
 	if c.begun {

@@ -174,11 +174,10 @@ func (s *server) drain() {
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(deadline)
 	s.stopping.Store(true)
-	end := time.Now().Add(cutTimeout)
 	if s.Cut != nil {
 		s.Cut()
 	}
-	s.awaitIdle(end)
+	s.awaitIdle(time.Now().Add(cutTimeout))
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline.

@@ -68,6 +68,9 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			}
 			if x.call.Release(p, receipt) {
 				delivered += uint64(len(p.Text))
+				if receipt == nil {
+					m.fillReceipt(&x.soFar, s, i)
+				}
 			}
 		}
 	}
@@ -90,24 +93,42 @@ type receipts struct {
 // of returns the encoded receipt of piece i. The next call overwrites it.
 func (r *receipts) of(s *session, m *commit, i int) []byte {
 	s.signRelease(m)
+	m.fillReceipt(&r.Receipt, s, i)
 	r.Release = m.release
-	p := &m.pieces[i]
-	r.Leaf, r.Path = p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
-	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].call.Salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
 	r.line = r.Append(r.line[:0])
 	return r.line
 }
 
+// fillReceipt makes r the receipt of piece i, with a release that [session.sign] has yet to finish. r shares no memory with m.
+func (m *commit) fillReceipt(r *wire.Receipt, s *session, i int) {
+	p := &m.pieces[i]
+	r.Release, r.Leaf, r.Path = m.unsigned(s), p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
+	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].call.Salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
+}
+
+func (m *commit) unsigned(s *session) wire.Release {
+	return wire.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+}
+
 // signRelease signs m.release, unless that has been done.
 func (s *session) signRelease(m *commit) {
-	if m.release.Pieces > 0 {
-		return
+	if m.release.Pieces == 0 {
+		m.release = s.sign(m.unsigned(s))
 	}
-	m.release = wire.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+}
+
+func (s *session) sign(r wire.Release) wire.Release {
 	if s.ticker != nil {
-		m.release.MaskIndex(s.ticker.mask)
+		r.MaskIndex(s.ticker.mask)
 	}
-	s.self.Sign(&m.release)
+	s.self.Sign(&r)
+	return r
+}
+
+// receiptSoFar is the call's [api.Call.ReceiptSoFar]. Its record is committed already, so it needs no replica.
+func (x *exchange) receiptSoFar() []byte {
+	x.soFar.Release = x.session.sign(x.soFar.Release)
+	return x.soFar.Append(nil)
 }
 
 // fail sends the client an error in place of the rest of its answer, and cancels the exchange.

@@ -70,11 +70,13 @@ type session struct {
 // An exchange is one request and its answer. It is open from its admission until its record is
 // appended to the lane, even if its client has gone.
 type exchange struct {
-	// Releasing a piece reads only these four, so they are kept in one cache line.
+	// Releasing a piece first reads these four, so they are kept in one cache line.
 	call      *api.Call
 	scheduled *scheduled // nil unless the accord sets a release schedule
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
+
+	soFar wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned, and owned by session.handOver
 
 	number   uint64 // unique in the lane, counting from 1
 	session  *session
@@ -102,7 +104,10 @@ func (t *tap) newSession(ctx context.Context, id wire.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
 	if terms := t.self.Accord().Policy.Schedule; terms.On() {
 		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: quorum.New(t.self).LaneMask(id)}
-		s.connections.Go(func() { s.runTicks(ctx) })
+		ticking, stop := context.WithCancel(ctx)
+		stopped := make(chan struct{})
+		s.ticker.stop = func() { stop(); <-stopped }
+		s.connections.Go(func() { s.runTicks(ticking); close(stopped) })
 	}
 	s.followGateways(ctx)
 	return s

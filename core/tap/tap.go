@@ -236,6 +236,9 @@ func (t *tap) cut() {
 	if s == nil {
 		return
 	}
+	if s.ticker != nil { // On the schedule, the errors would come too late.
+		s.ticker.stop()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
@@ -338,6 +341,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		call: call, session: s, profile: request.Profile, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
+	call.ReceiptSoFar = x.receiptSoFar
 	if _, fresh := request.Nonce(); fresh {
 		x.earns = &model.Profile
 	}

@@ -38,6 +38,7 @@ const readyWithoutGateway = time.Minute
 type ticker struct {
 	schedule.Clock
 	mask          wire.Hash   // of the lane's receipts; never changes
+	stop          func()      // ends runTicks, and waits for that; never changes, and is called without session.mu
 	answers       []*exchange // whose clients have more to get, oldest first
 	admittedBytes uint64      // the lane's AdmittedBytes, at the latest tick
 	held          time.Time   // what quota.lastHeld returned at the latest tick
@@ -181,14 +182,11 @@ func (s *session) tick() *commit {
 	rand.Read(record.Nonce[:])
 	for i, x := range m.exchanges {
 		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
-		admitted, wantsReceipt := x.scheduled.refusal == nil, x.wantsReceipt(&p)
 		if p.Finish > wire.LastPieceReason { // only a gateway's reasons are part of a transcript
 			p.Finish = wire.Open
 		}
-		if admitted {
+		if x.scheduled.refusal == nil { // Every piece gets a leaf, since any may turn out to be its client's last.
 			x.scheduled.released.Add(&p)
-		}
-		if admitted && wantsReceipt {
 			hashes := x.scheduled.released.Hashes()
 			hashed.blinded, hashed.finish = wire.Blind(record.Nonce, hashes.Metadata), p.Finish
 			m.leaves = append(m.leaves, wire.Leaf{Digest: wire.Digest(hashes.Text, hashed.blinded)})

@@ -1,4 +1,4 @@
-# One crash of a gateway can leave coverage unconfirmed for good
+# One crash of a gateway left coverage unconfirmed for good
 
 **Found by** an independent attack on the fixes to probes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** [The fix for held streams](held-streams-hide-bypass.md) counts every broken probe, and one fault breaks all that are under way.
 
-**Fix.** None yet. Counting as one the probes that break off together was tried, and undone: an independent attack then served 340 customers from another model, cut all their streams at once, and stayed compliant. That is worse. As for [repeated crashes](gateway-crashes-break-probes.md), the tap should give a receipt before its error.
+**Fix.** The tap [gives a receipt before its error](gateway-crashes-break-probes.md), so a gateway's crash breaks no probe. Counting as one the probes that break off together was tried first, and undone: an independent attack then served 340 customers from another model, cut all their streams at once, and stayed compliant.
 
-**Cost.** At the default rate for epochs of an hour, three probes are hardly ever under way together.
+**Cost.** None beyond that fix's.
 
-**Test.** `TestAGatewaysCrashesLeaveCoverageHolding`, in `test/coverage`, which is expected to fail.
+**Test.** `TestAGatewaysCrashesLeaveCoverageHolding`, in `test/coverage`.

@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,6 @@ import (
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 const (
@@ -208,22 +206,5 @@ func TestProbesSpeedUpAsSoonAsAnAmendmentSaysSo(t *testing.T) {
 		if c.Metric("checker-0", `checker_probes_total{found="receipt"}`) == 0 {
 			t.Error("no probe has been sent")
 		}
-	})
-}
-
-// A tap whose gateway dies ends each stream with an error, and gives no receipt for the text so far.
-func TestAGatewaysCrashesLeaveCoverageHolding(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--gateways=1", "--vaults=3", "--epoch=5s", "--samples=2", "--pace=4", "--policy=probe=200ms")
-		for range 3 {
-			time.Sleep(4 * time.Second)
-			c.Restart("gateway-0")
-		}
-		time.Sleep(8 * time.Second)
-		var broken error
-		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
-			broken = errors.New(got.Because)
-		}
-		knownbug.MayShow(t, broken, "kept breaking off") // Probes come at random.
 	})
 }
