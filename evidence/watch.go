@@ -72,6 +72,10 @@ type ProbeReport struct {
 	Length time.Duration // for how long the process had been counting into this report, by its monotonic clock
 	Doubts []LinkDoubt   // only for links that had any
 
+	// Waiting is the age of the oldest probe whose result the process had yet to report, whichever epoch it was sent in. It
+	// is 0 unless that was a second or more. Only a report of the third form has it.
+	Waiting time.Duration
+
 	wire.Signed
 }
 
@@ -96,7 +100,7 @@ type LinkDoubt struct {
 	Tap      string
 	Bypassed uint16 // probes with the outcome [ProbeBypass]
 	Odd      uint16 // with [ProbeUnproven] or [ProbeOdd]
-	Broken   uint16 // whose answers had the tap's form, and broke off before their receipt although its lane went on
+	Broken   uint16 // whose answers had the tap's form, and broke off before their receipt although its lane went on, or never came
 
 	// Quiet is the longest time without a receipt, in full even if it began in an earlier epoch. The link's gaps are left
 	// out of it. It is 0 unless that was over [MostUnprobed].
@@ -116,14 +120,15 @@ func (r *ProbeReport) Key() string {
 }
 
 func (r *ProbeReport) Body(c *canon.Coder) {
-	// The first form begins with the epoch, which is never 0. The second begins with a 0.
+	// The first form begins with the epoch, which is never 0. The second begins with a 0. The third is the second, with
+	// another 0 and Waiting before the epoch.
 	first := r.Epoch
 	if r.isOfSecondForm() {
 		first = 0
 	}
 	c.U64(&first)
 	if first == 0 {
-		codeCount(c, &r.Epoch)
+		r.codeWaitingAndEpoch(c)
 		wire.CodeDuration(c, &r.Length)
 		canon.List(c, &r.Doubts, func(d *LinkDoubt, c *canon.Coder) {
 			c.Name(&d.Tap)
@@ -134,7 +139,7 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 		})
 		c.Require(r.isOfSecondForm(), "a report with no length or doubts must have the first form")
 	} else if c.Reading() {
-		r.Epoch, r.Length, r.Doubts = first, 0, nil
+		r.Epoch, r.Length, r.Doubts, r.Waiting = first, 0, nil, 0
 	}
 	c.U64(&r.Run)
 	c.U32(&r.Version)
@@ -151,7 +156,25 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	})
 }
 
-func (r *ProbeReport) isOfSecondForm() bool { return r.Epoch == 0 || r.Length > 0 || len(r.Doubts) > 0 }
+func (r *ProbeReport) codeWaitingAndEpoch(c *canon.Coder) {
+	next := r.Epoch
+	if r.Waiting > 0 {
+		next = 0
+	}
+	codeCount(c, &next)
+	if next == 0 {
+		wire.CodeDuration(c, &r.Waiting)
+		codeCount(c, &r.Epoch)
+		c.Require(r.Waiting > 0 || r.Epoch == 0, "a report with no probe waiting must have an earlier form")
+	} else if c.Reading() {
+		r.Epoch, r.Waiting = next, 0
+	}
+}
+
+// isOfSecondForm is true of the third form too.
+func (r *ProbeReport) isOfSecondForm() bool {
+	return r.Epoch == 0 || r.Length > 0 || len(r.Doubts) > 0 || r.Waiting > 0
+}
 
 func (r *ProbeReport) Verify(a *wire.Accord) error {
 	taps := a.At(r.Epoch).Names(wire.Tap)

@@ -133,6 +133,7 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	c, spans, atEnd, doubts := measureCoverage(a, e)
 	c.noteUnread(e)
 	c.findEnd(atEnd, e)
+	doubts = append(doubts, waitingProbes(a, e)...) // The latest reports may be from after the period.
 	e.Epochs = c.epochsToEnd(e.Epochs)
 	if c.ended {
 		e.Reports = slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return c.isAfter(r.Epoch) })

@@ -87,6 +87,29 @@ func breaksTooOften(a *wire.Accord, own []*evidence.ProbeReport, tap string) boo
 	return false
 }
 
+// waitingProbes returns a sentence if probes that have not ended may yet show a bypass in the period.
+//
+// For a past period, one probe that was sent before its end is enough. A checker that stops loses its probes, and its last
+// figure grows no more, so that doubt soon lapses. In a period that is still going on there are always probes under way, so
+// two checkers must each have waited for too long.
+func waitingProbes(a *wire.Accord, e CoverageEvidence) []string {
+	past := !e.To.IsZero() && !e.To.After(e.Now)
+	var waiting []string
+	for checker, r := range latestReports(e.Reports) {
+		longest := evidence.MostUnprobed(&a.At(r.Epoch).Policy)
+		if past {
+			longest = max(e.Now.Sub(e.To)-CoverageLag, 0)
+		}
+		if r.Waiting > longest {
+			waiting = append(waiting, checker)
+		}
+	}
+	if len(waiting) == 0 || !past && len(waiting) < 2 {
+		return nil
+	}
+	return []string{"Probes by " + evidence.ListNames(waiting) + " are still waiting for their answers, and may yet show a bypass in this period."}
+}
+
 // An epochLength says for how long a majority of replicas watched an epoch.
 type epochLength struct {
 	epoch  uint64

@@ -26,8 +26,8 @@ import (
 // versions is a range of versions of the protocol between nodes.
 type versions struct{ oldest, newest uint16 }
 
-// spoken are the versions that this build speaks. Builds of version 1 lack messages on which safety now rests, so it is not among them.
-var spoken = versions{2, 2}
+// spoken are the versions that this build speaks. Builds of earlier versions lack messages on which safety now rests.
+var spoken = versions{3, 3}
 
 const versionsFormat = "tapseal protocol %d-%d"
 

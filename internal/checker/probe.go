@@ -198,26 +198,11 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	wasLive := p.links.Load().live(link.Tap)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
 	template := pickTemplate(p.templates, form, a, p.models(a))
-	sent, report := time.Now(), p.counters.current()
-
-	// A probe counts once, when it ends or has taken probeTimeout.
-	var counted sync.Once
-	count := func(found sighting, why string) {
-		counted.Do(func() {
-			// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
-			liveThroughout := wasLive && p.links.Load().live(link.Tap)
-			if !counts || ctx.Err() != nil || found == rerouted || found != receipted && !liveThroughout {
-				return
-			}
-			log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
-			if log && found == dark {
-				p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", why)
-			}
-		})
-	}
-	slow := time.AfterFunc(probeTimeout+time.Second, func() { count(dark, context.DeadlineExceeded.Error()) })
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, max(a.Policy.MaxAge.Duration, leastPatience)+probeTimeout)
-	slow.Stop()
+	sent := time.Now()
+	report, end := p.counters.begin(sent)
+	defer end()
+	patience := max(a.Policy.MaxAge.Duration, leastPatience) + probeTimeout
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience)
 	if ctx.Err() != nil {
 		return
 	}
@@ -227,11 +212,22 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 		return
 	}
 	p.sent(string(found))
-	count(found, x.failure())
-	if found == broken {
+
+	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
+	liveThroughout := wasLive && p.links.Load().live(link.Tap)
+	if counts && ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout) {
+		log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
+		if log && found == dark {
+			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
+		}
+	}
+	switch {
+	case found == dark && liveThroughout && ended.Sub(sent) >= patience: // A tap ends every exchange sooner.
+		found = broken
+	case found == broken:
 		found = p.explainBreak(ctx, link)
 		switch {
-		case p.counters.wasDown(link.Tap, x.firstBytes):
+		case p.wasDown(ctx, link.Tap, x.firstBytes):
 			found = odd
 		case found == interrupted && ended.Sub(sent) > probeTimeout: // A bypass could hold its streams until the tap's next restart.
 			found = broken
@@ -269,7 +265,7 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 		p.retry(ctx, keptBypasses, save)
 	case found == broken:
 		p.self.Log.Warn("a probe's answer broke off before its receipt", "tap", link.Tap, "error", x.failure())
-		p.counters.broke(link.Tap, time.Now())
+		p.counters.broke(link.Tap, report, x.firstBytes, time.Now())
 	case found == dark && link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = evidence.ProbeDark
 		save() // dark probes are only counted, so this one is not worth retrying
@@ -337,6 +333,20 @@ func (p *prober) explainBreak(ctx context.Context, link quorum.Link) sighting {
 		}
 	}
 	return found
+}
+
+// wasDown reports whether a link's tap was not running at a recent time. The replicas can say so only gapMargin later.
+func (p *prober) wasDown(ctx context.Context, tap string, t time.Time) bool {
+	sleep.For(ctx, time.Until(t.Add(gapMargin+time.Millisecond)))
+	p.retry(ctx, keptBypasses, func() error {
+		asked := time.Now()
+		links, err := p.ledger.AgreedLinks(ctx)
+		if err == nil {
+			p.counters.noteGaps(links, asked, time.Now())
+		}
+		return err
+	})
+	return p.counters.wasDown(tap, t)
 }
 
 // classify says what a probe of a tap's link found, and returns the release of any valid receipt. a is the accord

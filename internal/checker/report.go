@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -94,10 +95,12 @@ type probeCounters struct {
 	open    *report   // nil until the open epoch is known
 	unsaved []*report // those whose latest version is not in the ledger
 	passed  time.Time // up to when the links' quiet times have been counted
+
+	underWay map[*time.Time]bool // when each probe was sent whose result has yet to be counted
 }
 
 func newProbeCounters() *probeCounters {
-	return &probeCounters{run: rand.Uint64(), links: map[string]*linkHistory{}}
+	return &probeCounters{run: rand.Uint64(), links: map[string]*linkHistory{}, underWay: map[*time.Time]bool{}}
 }
 
 // link returns a link's history. The caller holds c.mu.
@@ -122,8 +125,31 @@ func (c *probeCounters) changed(now time.Time) {
 			failures = append(failures, f)
 		}
 	}
-	c.open.Failures, c.open.Length = failures, max(c.open.Length, now.Sub(c.open.began), 1)
+	c.open.Failures, c.open.Length, c.open.Waiting = failures, max(c.open.Length, now.Sub(c.open.began), 1), c.longestWait(now)
 	c.revised(c.open)
+}
+
+// longestWait returns [evidence.ProbeReport.Waiting]. The caller holds c.mu.
+func (c *probeCounters) longestWait(now time.Time) (longest time.Duration) {
+	for sent := range c.underWay {
+		if wait := now.Sub(*sent); wait >= reportEvery {
+			longest = max(longest, wait)
+		}
+	}
+	return longest
+}
+
+// begin notes that a probe is sent. It returns the open report, which may be nil, and which only methods of c may use. Call
+// end once all that the probe found has been counted.
+func (c *probeCounters) begin(now time.Time) (whenSent *report, end func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.underWay[&now] = true
+	return c.open, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.underWay, &now)
+	}
 }
 
 // revised gives a report a new version, and marks it unsaved. The caller holds c.mu.
@@ -155,13 +181,6 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 	return true
 }
 
-// current returns the open report, or nil. Only methods of c may use it.
-func (c *probeCounters) current() *report {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.open
-}
-
 // pass counts the time since its last call towards each link's wait for a receipt. links is what the replicas say now, or
 // nil if they cannot be asked.
 func (c *probeCounters) pass(links []quorum.Link, now time.Time) {
@@ -189,7 +208,7 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 			tooLong = true
 		}
 	}
-	if tooLong {
+	if tooLong || c.open.Waiting != c.longestWait(now) {
 		c.changed(now)
 	}
 }
@@ -216,14 +235,21 @@ func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenS
 	}
 }
 
-// broke counts a probe whose answer broke off.
-func (c *probeCounters) broke(tap string, now time.Time) {
+// broke counts a probe whose answer broke off. It does so in the open report, unless the answer had begun before that did.
+// Holding a stream over a seal must not take it out of its period.
+func (c *probeCounters) broke(tap string, whenSent *report, firstBytes, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.open != nil {
-		c.open.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
-		c.changed(now)
+	r := c.open
+	if r == nil {
+		return
 	}
+	if whenSent != nil && firstBytes.Before(r.began) {
+		r = whenSent
+	}
+	r.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
+	c.revised(r)
+	c.changed(now)
 }
 
 // noteGaps remembers when taps were certainly not running, by what the replicas said between asked and now.
@@ -238,7 +264,9 @@ func (c *probeCounters) noteGaps(links []quorum.Link, asked, now time.Time) {
 		}
 		l := c.link(link.Tap)
 		if last := len(l.gaps) - 1; last >= 0 && gap.from.Before(l.gaps[last].to) {
-			l.gaps[last].to = gap.to
+			if gap.to.After(l.gaps[last].to) { // Answers may come out of order.
+				l.gaps[last].to = gap.to
+			}
 		} else {
 			l.gaps = append(l.gaps[max(0, last+1-keptGaps):], gap)
 		}
@@ -325,7 +353,7 @@ func (c *probeCounters) failingLinks() (n float64) {
 	return n
 }
 
-// pending returns copies of the unsaved reports.
+// pending returns copies of the unsaved reports, oldest first. So a probe's result is saved before the word that it waits no more.
 func (c *probeCounters) pending() (reports []*evidence.ProbeReport) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -334,6 +362,7 @@ func (c *probeCounters) pending() (reports []*evidence.ProbeReport) {
 		version.Links = slices.Clone(r.Links)
 		reports = append(reports, &version)
 	}
+	slices.SortFunc(reports, func(x, y *evidence.ProbeReport) int { return cmp.Compare(x.Epoch, y.Epoch) })
 	return reports
 }
 

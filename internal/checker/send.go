@@ -22,8 +22,8 @@ import (
 // This file sends one probe (probe.go), and keeps all that comes back, however late it comes and however it ends.
 
 const (
-	// probeTimeout is how long a probe may take to connect. One that then takes longer to be answered counts as failed, but
-	// it goes on waiting, as a customer would. Otherwise a bypass could hide by being slow.
+	// probeTimeout is how long a probe may take to connect. It then waits for its answer, as a customer would.
+	// Otherwise a bypass could hide by being slow.
 	probeTimeout = 10 * time.Second
 	// leastPatience is for how long OpenAI's libraries wait.
 	leastPatience = 10 * time.Minute

@@ -134,7 +134,10 @@ func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 
 				// Five requests a second, and probes, in at most three whole epochs.
 				s := c.StandingBetween(time.Now().Add(-5*time.Second), time.Time{})
-				if n := s.Claims.Answers.Requests + s.Claims.Answers.AwaitingRequests; n < 20 || n > 60 || s.Claims.Coverage.State != standing.Holds {
+				// Probes come at random, and one time in fifty two checkers send none in so short a time.
+				coverage := s.Claims.Coverage
+				unprobed := coverage.Links[0].Probes == 0 && coverage.Because == "Too few probes have got a receipt from tap-0 to show that a bypass would be seen."
+				if n := s.Claims.Answers.Requests + s.Claims.Answers.AwaitingRequests; n < 20 || n > 60 || coverage.State != standing.Holds && !unprobed {
 					t.Errorf("the last 5 s have %d requests. %s", n, s.Because)
 				}
 				if failed := stop().Failed(); len(failed) > 0 {

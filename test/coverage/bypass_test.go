@@ -208,3 +208,93 @@ func TestProbesSpeedUpAsSoonAsAnAmendmentSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestAPastPeriodDoesNotHoldWhileOneOfItsProbesIsWaiting(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer   string // that the probes get in the end
+		checkers []string
+		holds    bool
+	}{
+		"they get output":   {bareAnswer, nil, false},
+		"they get none":     {"", nil, true},
+		"the checkers stop": {bareAnswer, []string{"checker"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				cluster := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=500ms")
+				waitCoverage(t, cluster, standing.Holds, "")
+				answer := make(chan struct{})
+				serveAround(t, cluster, 3*time.Second, func(w http.ResponseWriter, r *http.Request) {
+					select {
+					case <-answer:
+						io.WriteString(w, c.answer)
+					case <-r.Context().Done():
+					}
+				})
+				time.Sleep(3 * time.Second)
+				end := time.Now()
+				time.Sleep(12 * time.Second)
+				if got := cluster.StandingBetween(time.Time{}, end).Claims.Coverage; got.State != standing.Unconfirmed || !strings.Contains(got.Because, "still waiting") {
+					t.Errorf("meanwhile, coverage is %s: %s", got.State, got.Because)
+				}
+				if c.checkers != nil {
+					cluster.Kill(c.checkers...)
+				}
+				close(answer)
+				bubble.Eventually(t, "the wait to end", func() bool {
+					time.Sleep(2 * time.Second)
+					return !strings.Contains(cluster.StandingBetween(time.Time{}, end).Claims.Coverage.Because, "still waiting")
+				})
+				if got := cluster.StandingBetween(time.Time{}, end).Claims.Coverage; (got.State == standing.Holds) != c.holds {
+					t.Errorf("afterwards, coverage is %s: %s", got.State, got.Because)
+				}
+			})
+		})
+	}
+}
+
+// Most answers take over ten seconds.
+func TestAnHonestModelThatIsSlowLeavesCoverageHolding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.4", "--policy=probe=500ms")
+		time.Sleep(50 * time.Second)
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
+		}
+	})
+}
+
+// The requests came while the tap was running, so its end would excuse answers that it might have begun.
+func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=100ms")
+		listener, err := c.Machine("front").Listen("127.0.0.1:9999")
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer := make(chan struct{})
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"stream":true`)) {
+				<-answer
+				io.WriteString(w, `data: {"id":"chatcmpl-`)
+				http.NewResponseController(w).Flush()
+				time.Sleep(10 * time.Millisecond)
+			}
+			panic(http.ErrAbortHandler)
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		undo := c.Redirect(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), "127.0.0.1:9999")
+		time.Sleep(2 * time.Second)
+		undo()
+		c.Kill("tap-0")
+		time.Sleep(3 * time.Second)
+		close(answer)
+		time.Sleep(3 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(4 * time.Second)
+		if got := c.Standing().Claims.Coverage; !strings.Contains(got.Because, "the word of checker-") {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
+		}
+	})
+}

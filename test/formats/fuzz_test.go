@@ -32,7 +32,7 @@ func FuzzStatements(f *testing.F) {
 		&b.Draw, b.Challenges[0].Reveal, &b.Challenges[0].Votes[0], &e.receipts[0].Release, amendment} {
 		f.Add(wire.Marshal(s))
 	}
-	for _, name := range []string{"watch", "probe_report", "attestation"} {
+	for _, name := range []string{"watch", "probe_report", "probe_report_waiting", "attestation"} {
 		f.Add(must(hex.DecodeString(e.vectors[name].(string))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

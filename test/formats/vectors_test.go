@@ -219,6 +219,10 @@ func (e *epoch) observe() {
 		Failures: []evidence.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
 		Length:   time.Hour, Doubts: []evidence.LinkDoubt{{Tap: "tap-0", Odd: 1, Broken: 2, Quiet: 30 * time.Minute}},
 	}
+	waiting := *report
+	waiting.Waiting = time.Minute
+	e.sign(&waiting, "checker-0")
+	e.vectors["probe_report_waiting"] = hex.EncodeToString(wire.Marshal(&waiting))
 	e.sign(watch, "replica-0")
 	e.sign(report, "checker-0")
 	e.vectors["watch"], e.vectors["probe_report"] = hex.EncodeToString(wire.Marshal(watch)), hex.EncodeToString(wire.Marshal(report))

@@ -26,13 +26,18 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	var doubted []string
 	if epoch == 0 { // the second form
 		epoch = r.count()
+		var waiting uint64
+		if epoch == 0 { // the third
+			waiting, epoch = r.u64(), r.count()
+			r.require(0 < waiting && waiting < 1<<63, "the wait is too long, or the report must have an earlier form")
+		}
 		length := r.u64()
 		r.each(func() {
 			doubted = append(doubted, r.name())
 			r.take(3 * 2) // the counts
 			r.require(r.u64() < 1<<63, "a duration is too long")
 		})
-		r.require(length < 1<<63 && (length > 0 || len(doubted) > 0), "the length is too long, or the report must have the first form")
+		r.require(length < 1<<63 && (length > 0 || len(doubted) > 0 || waiting > 0), "the length is too long, or the report must have the first form")
 	}
 	r.require(epoch > 0, "the report has no epoch")
 	rest := a.at(epoch).taps

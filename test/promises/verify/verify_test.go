@@ -15,6 +15,7 @@ type vectors struct {
 	AccordTOML               string `json:"accord_toml"`
 	EpochRoot                string `json:"epoch_root"`
 	ProbeReport              string `json:"probe_report"`
+	ProbeReportWaiting       string `json:"probe_report_waiting"`
 	Watch                    string
 	Bundle, Checkpoint, Seed string
 	Exchanges                []exchangeVector
@@ -95,6 +96,9 @@ func TestTheDocumentIsEnoughToCheckTheEvidenceOfCoverage(t *testing.T) {
 	watch, report := unhex(v.Watch), unhex(v.ProbeReport)
 	if silent, err := a.Watch(watch); err != nil || !slices.Equal(silent, []string{"tap-0"}) {
 		t.Errorf("the watch says that %v were silent, %v", silent, err)
+	}
+	if _, _, err := a.ProbeReport(unhex(v.ProbeReportWaiting)); err != nil {
+		t.Errorf("the report of the third form: %v", err)
 	}
 	if sent, receipted, err := a.ProbeReport(report); err != nil || sent != 60 || receipted != 50 {
 		t.Errorf("the report has %d receipts for %d probes, %v", receipted, sent, err)
