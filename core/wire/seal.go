@@ -105,6 +105,12 @@ func (s *Seal) Entry(lane LaneID) *Entry {
 	return &s.Cut[i]
 }
 
+// Covers reports whether a lane's output, up to a total of so many bytes, is in this epoch or earlier ones, or will be in none.
+func (s *Seal) Covers(lane LaneID, bytes uint64) bool {
+	e := s.Entry(lane)
+	return s.ClosedEarlier(lane) || e != nil && (e.Closed || e.Head.Counters.Bytes >= bytes)
+}
+
 // MaxSeal is the most bytes that a signed seal may have. The root covers neither the reports nor the signer, so without
 // a limit one replica could pass off a padded copy of a true seal, too large for anybody to fetch.
 const MaxSeal = 1 << 20

@@ -1,14 +1,14 @@
-# Still open: with every vault's and gateway's disk gone and the tap restarted, `status` does not know of the loss
+# With every vault's and gateway's disk gone and the tap restarted, `status` did not know of the loss
 
-**Found by** the work on [unreported losses](vault-loss-unreported.md), of which it is what remains.
+**Found by** the work on [unreported losses](vault-loss-unreported.md), of which it is what remained.
 
-**How it showed.** All vaults and the gateway are wiped, and the tap restarts. `status` says that the data can bear three more losses. The loss shows only when it is drawn.
+**How it showed.** All vaults and the gateway were wiped, and the tap restarted. `status` said that the data could bear three more losses. The loss showed only when it was drawn.
 
-**Cause.** The extents were in the tap's memory, and on those disks. Only the ledger still knows that the lane had output, and the operator's nodes learn its records only in a draw.
+**Cause.** The extents were in the tap's memory, and on those disks. Only the replicas still knew that the lane had output, and the operator's nodes learned its records only in a draw.
 
-**Fix.** None yet. We moved the extents to the gateways' disks as well, which covers vaults that start unmounted after a power cut. Saving them on the tap's disk would put the operator's bytes where inspectors read.
-Treating every unknown lane as suspect would keep sound vaults unready for an epoch after a tap's crash loop. What is left is for a restarted tap to fetch the last heads of its earlier lanes.
+**Fix.** A tap asks the replicas for the last frame of each lane of its earlier runs, until those are settled. It passes on to the vaults what two replicas name, so that no liar can raise the alarm.
+Each vault reads that frame once. If it is gone the vault is not ready, and confirms no writes if it began on an empty folder. After five seconds it reports the loss. A disk that is merely old lacks the last frame too.
 
-**Cost.** None.
+**Cost.** A new call, `LastFrames`, once a second from a restarted tap. An earlier replica leaves it unanswered, and an earlier vault ignores the new field. The check takes a second or two after the tap's start, and needs that tap to run. Until then `status` shows only that the tap is down.
 
-**Test.** `TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted`, in `test/retention`, which is expected to fail.
+**Test.** `TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted`, `TestATapsRestartsRaiseNoAlarmAboutFramesThatArePruned` and `TestOneReplicaCannotHaveTheVaultsLookForAFrame`.

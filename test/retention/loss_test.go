@@ -3,14 +3,12 @@ package retention
 import (
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/disktest"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests are of what the vaults say about the stored data: it must be true when they say it.
@@ -131,19 +129,52 @@ func TestWithoutTheTapsWordALossIsOnlyCalledPossible(t *testing.T) {
 	})
 }
 
-// Only the ledger still knows of the answers, and the operator's nodes learn its records only when they are drawn.
+// Only the replicas still know of the answers.
 func TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted(t *testing.T) {
+	for _, disks := range []string{"empty", "old"} {
+		t.Run(disks, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startQuiet(t, "--epoch=5s")
+				answers, all := c.Chat(5), c.Names("vault", "gateway")
+				time.Sleep(3 * time.Second)
+				lose := backUp(c, all...)
+				answers = append(answers, c.Chat(5)...)
+				c.Kill("tap-0", "gateway-0", "vault")
+				mount := backUp(c, all...)
+				lose()
+				if disks == "empty" {
+					c.Wipe(all...)
+				}
+				c.Restart("tap-0", "gateway-0", "vault")
+				awaitStoredData(t, c, "lost: ")
+				if c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() {
+					t.Error("a write was confirmed on the stand-ins")
+				}
+				mount()
+				c.Restart("gateway-0", "vault", "office-0")
+				awaitStoredData(t, c, "ok: ")
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
+func TestATapsRestartsRaiseNoAlarmAboutFramesThatArePruned(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startQuiet(t)
-		c.Chat(5)
-		c.Wipe("vault", "gateway-0")
-		c.Restart("tap-0", "gateway-0", "vault")
-		time.Sleep(15 * time.Second)
-		var broken error
-		if line, _ := storedData(c); strings.HasPrefix(line, "ok") {
-			broken = errors.New("status says " + line)
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=2s", "--samples=2", "--policy=probe=1000h")
+		for i := range 6 {
+			c.WaitAnswer("tap-0", bubble.Request(incompressible(400_000), 1, false))
+			c.Restart("tap-0")
+			time.Sleep(time.Duration(i) * time.Second)
+			c.Restart(vault(i % 3))
+			c.WaitReady("vault")
 		}
-		knownbug.Shows(t, broken, "status says ok")
+		time.Sleep(10 * time.Second)
+		awaitStoredData(t, c, "ok: ")
+		if strings.Contains(c.Log("vault"), "confirmed data is lost") {
+			t.Error("a vault raised the alarm")
+		}
 	})
 }
 

@@ -24,6 +24,7 @@ const (
 type StoredLanes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Earlier       []*LastFrame           `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"` // of the unsettled lanes of the tap's earlier runs, whose notes it has lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,6 +62,13 @@ func (*StoredLanes) Descriptor() ([]byte, []int) {
 func (x *StoredLanes) GetLanes() []*StoredLane {
 	if x != nil {
 		return x.Lanes
+	}
+	return nil
+}
+
+func (x *StoredLanes) GetEarlier() []*LastFrame {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -428,9 +436,10 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"@\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"v\n" +
 	"\vStoredLanes\x121\n" +
-	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\"V\n" +
+	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
+	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -489,30 +498,32 @@ var file_core_proto_replicapb_relay_proto_goTypes = []any{
 	(*Openings)(nil),        // 7: tapseal.replica.Openings
 	nil,                     // 8: tapseal.replica.RevealedReply.RevealedEntry
 	nil,                     // 9: tapseal.replica.JudgedReply.VerdictsEntry
-	(*Facts)(nil),           // 10: tapseal.replica.Facts
-	(*Epoch)(nil),           // 11: tapseal.replica.Epoch
-	(*Empty)(nil),           // 12: tapseal.replica.Empty
+	(*LastFrame)(nil),       // 10: tapseal.replica.LastFrame
+	(*Facts)(nil),           // 11: tapseal.replica.Facts
+	(*Epoch)(nil),           // 12: tapseal.replica.Epoch
+	(*Empty)(nil),           // 13: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	1,  // 0: tapseal.replica.StoredLanes.lanes:type_name -> tapseal.replica.StoredLane
-	8,  // 1: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
-	9,  // 2: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
-	10, // 3: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	11, // 4: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	2,  // 5: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
-	7,  // 6: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	4,  // 7: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	12, // 8: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Empty
-	6,  // 9: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	3,  // 10: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	12, // 11: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
-	5,  // 12: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	0,  // 13: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 1: tapseal.replica.StoredLanes.earlier:type_name -> tapseal.replica.LastFrame
+	8,  // 2: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
+	9,  // 3: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
+	11, // 4: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	12, // 5: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	2,  // 6: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
+	7,  // 7: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	4,  // 8: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	13, // 9: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Empty
+	6,  // 10: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	3,  // 11: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	13, // 12: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	5,  // 13: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	0,  // 14: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }

@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Empty struct {
@@ -347,6 +347,163 @@ func (x *StandByReply) GetUnfetched() bool {
 	return false
 }
 
+type LastFramesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Below         uint64                 `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"` // only lanes with lower numbers, unless it is 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastFramesRequest) Reset() {
+	*x = LastFramesRequest{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastFramesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastFramesRequest) ProtoMessage() {}
+
+func (x *LastFramesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastFramesRequest.ProtoReflect.Descriptor instead.
+func (*LastFramesRequest) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LastFramesRequest) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+type LastFramesReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frames        []*LastFrame           `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastFramesReply) Reset() {
+	*x = LastFramesReply{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastFramesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastFramesReply) ProtoMessage() {}
+
+func (x *LastFramesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastFramesReply.ProtoReflect.Descriptor instead.
+func (*LastFramesReply) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastFramesReply) GetFrames() []*LastFrame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+// A LastFrame has a lane's number, and fields of a wire.FrameRecord.
+type LastFrame struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lane          uint64                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	Conn          uint32                 `protobuf:"varint,2,opt,name=conn,proto3" json:"conn,omitempty"`
+	Frame         uint64                 `protobuf:"varint,3,opt,name=frame,proto3" json:"frame,omitempty"`
+	TotalBytes    uint64                 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastFrame) Reset() {
+	*x = LastFrame{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastFrame) ProtoMessage() {}
+
+func (x *LastFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastFrame.ProtoReflect.Descriptor instead.
+func (*LastFrame) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LastFrame) GetLane() uint64 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *LastFrame) GetConn() uint32 {
+	if x != nil {
+		return x.Conn
+	}
+	return 0
+}
+
+func (x *LastFrame) GetFrame() uint64 {
+	if x != nil {
+		return x.Frame
+	}
+	return 0
+}
+
+func (x *LastFrame) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 type Reminder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -357,7 +514,7 @@ type Reminder struct {
 
 func (x *Reminder) Reset() {
 	*x = Reminder{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +526,7 @@ func (x *Reminder) String() string {
 func (*Reminder) ProtoMessage() {}
 
 func (x *Reminder) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +539,7 @@ func (x *Reminder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reminder.ProtoReflect.Descriptor instead.
 func (*Reminder) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reminder) GetData() []byte {
@@ -414,7 +571,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +583,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +596,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -499,7 +656,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +668,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +681,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -593,7 +750,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +762,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +775,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -686,7 +843,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +855,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +868,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -733,7 +890,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +902,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +915,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetTap() string {
@@ -798,7 +955,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +967,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +980,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -843,7 +1000,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1012,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1025,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -895,7 +1052,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1064,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1077,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -947,7 +1104,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1116,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1129,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -1001,7 +1158,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1170,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1183,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -1067,7 +1224,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1236,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1249,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1120,7 +1277,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1289,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1302,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1180,7 +1337,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1349,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1362,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1238,7 +1395,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1407,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1420,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1294,7 +1451,17 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\")\n" +
+	"\x11LastFramesRequest\x12\x14\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"E\n" +
+	"\x0fLastFramesReply\x122\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1a.tapseal.replica.LastFrameR\x06frames\"j\n" +
+	"\tLastFrame\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
+	"\x04conn\x18\x02 \x01(\rR\x04conn\x12\x14\n" +
+	"\x05frame\x18\x03 \x01(\x04R\x05frame\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
+	"totalBytes\"8\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\"\x95\x01\n" +
@@ -1379,7 +1546,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\x9b\f\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xef\f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1392,7 +1559,9 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
 	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x129\n" +
-	"\bVerdicts\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x12:\n" +
+	"\bVerdicts\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x12R\n" +
+	"\n" +
+	"LastFrames\x12\".tapseal.replica.LastFramesRequest\x1a .tapseal.replica.LastFramesReply\x12:\n" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
@@ -1421,95 +1590,101 @@ func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_core_proto_replicapb_replica_proto_goTypes = []any{
-	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
-	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
-	(*Empty)(nil),            // 2: tapseal.replica.Empty
-	(*Data)(nil),             // 3: tapseal.replica.Data
-	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
-	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
-	(*Reminder)(nil),         // 6: tapseal.replica.Reminder
-	(*Cursor)(nil),           // 7: tapseal.replica.Cursor
-	(*Facts)(nil),            // 8: tapseal.replica.Facts
-	(*Progress)(nil),         // 9: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 10: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 11: tapseal.replica.Link
-	(*LinkList)(nil),         // 12: tapseal.replica.LinkList
-	(*Submission)(nil),       // 13: tapseal.replica.Submission
-	(*Result)(nil),           // 14: tapseal.replica.Result
-	(*Results)(nil),          // 15: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 16: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 17: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 18: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 19: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 20: tapseal.replica.ReleaseStatuses
-	nil,                      // 21: tapseal.replica.StandByReply.RevealedEntry
+	(Result_Code)(0),          // 0: tapseal.replica.Result.Code
+	(ReleaseStatus_State)(0),  // 1: tapseal.replica.ReleaseStatus.State
+	(*Empty)(nil),             // 2: tapseal.replica.Empty
+	(*Data)(nil),              // 3: tapseal.replica.Data
+	(*Epoch)(nil),             // 4: tapseal.replica.Epoch
+	(*StandByReply)(nil),      // 5: tapseal.replica.StandByReply
+	(*LastFramesRequest)(nil), // 6: tapseal.replica.LastFramesRequest
+	(*LastFramesReply)(nil),   // 7: tapseal.replica.LastFramesReply
+	(*LastFrame)(nil),         // 8: tapseal.replica.LastFrame
+	(*Reminder)(nil),          // 9: tapseal.replica.Reminder
+	(*Cursor)(nil),            // 10: tapseal.replica.Cursor
+	(*Facts)(nil),             // 11: tapseal.replica.Facts
+	(*Progress)(nil),          // 12: tapseal.replica.Progress
+	(*StatusRequest)(nil),     // 13: tapseal.replica.StatusRequest
+	(*Link)(nil),              // 14: tapseal.replica.Link
+	(*LinkList)(nil),          // 15: tapseal.replica.LinkList
+	(*Submission)(nil),        // 16: tapseal.replica.Submission
+	(*Result)(nil),            // 17: tapseal.replica.Result
+	(*Results)(nil),           // 18: tapseal.replica.Results
+	(*OpeningRequest)(nil),    // 19: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),      // 20: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),   // 21: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),     // 22: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),   // 23: tapseal.replica.ReleaseStatuses
+	nil,                       // 24: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
-	9,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	21, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	9,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	11, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
-	0,  // 4: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	14, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	1,  // 6: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	19, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	10, // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
-	2,  // 9: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	2,  // 10: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	13, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	13, // 12: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
-	3,  // 13: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	6,  // 14: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
-	4,  // 15: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 16: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 17: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	4,  // 18: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	7,  // 19: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	16, // 20: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	7,  // 21: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 22: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	7,  // 23: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	2,  // 24: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
-	7,  // 25: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 26: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	7,  // 27: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	18, // 28: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	7,  // 29: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	7,  // 30: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 31: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 32: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	9,  // 33: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	12, // 34: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	8,  // 35: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	15, // 36: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	15, // 37: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	8,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 39: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	8,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 41: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 42: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 43: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	8,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	17, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	8,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	8,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	8,  // 49: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	8,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	8,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	8,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	20, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	8,  // 54: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	8,  // 55: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	8,  // 56: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	8,  // 57: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	33, // [33:58] is the sub-list for method output_type
-	8,  // [8:33] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	24, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	8,  // 2: tapseal.replica.LastFramesReply.frames:type_name -> tapseal.replica.LastFrame
+	12, // 3: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	14, // 4: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	0,  // 5: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
+	17, // 6: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	1,  // 7: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	22, // 8: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	13, // 9: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	2,  // 10: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
+	2,  // 11: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
+	16, // 12: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	16, // 13: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 14: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	9,  // 15: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
+	4,  // 16: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 17: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 18: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	4,  // 19: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	6,  // 20: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
+	10, // 21: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	19, // 22: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	10, // 23: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 24: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	10, // 25: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	2,  // 26: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
+	10, // 27: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 28: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	10, // 29: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	21, // 30: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	10, // 31: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	10, // 32: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 33: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 34: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	12, // 35: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	15, // 36: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	11, // 37: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	18, // 38: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	18, // 39: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	11, // 40: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 41: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	11, // 42: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 43: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 44: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 45: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	7,  // 46: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	11, // 47: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	20, // 48: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	11, // 49: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 50: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	11, // 51: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	11, // 52: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	11, // 53: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	11, // 54: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	11, // 55: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	23, // 56: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	11, // 57: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	11, // 58: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	11, // 59: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	11, // 60: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	35, // [35:61] is the sub-list for method output_type
+	9,  // [9:35] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_replica_proto_init() }
@@ -1523,7 +1698,7 @@ func file_core_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
 	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
 	Replica_Verdicts_FullMethodName     = "/tapseal.replica.Replica/Verdicts"
+	Replica_LastFrames_FullMethodName   = "/tapseal.replica.Replica/LastFrames"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
@@ -81,6 +82,8 @@ type ReplicaClient interface {
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
 	// Verdicts returns the evidence.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
+	// LastFrames returns the last frame with output of each of the caller's latest lanes. It too needs no quorum.
+	LastFrames(ctx context.Context, in *LastFramesRequest, opts ...grpc.CallOption) (*LastFramesReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
 	// It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
@@ -236,6 +239,16 @@ func (c *replicaClient) Verdicts(ctx context.Context, in *Epoch, opts ...grpc.Ca
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Data)
 	err := c.cc.Invoke(ctx, Replica_Verdicts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) LastFrames(ctx context.Context, in *LastFramesRequest, opts ...grpc.CallOption) (*LastFramesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LastFramesReply)
+	err := c.cc.Invoke(ctx, Replica_LastFrames_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -426,6 +439,8 @@ type ReplicaServer interface {
 	StandBy(context.Context, *Data) (*StandByReply, error)
 	// Verdicts returns the evidence.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(context.Context, *Epoch) (*Data, error)
+	// LastFrames returns the last frame with output of each of the caller's latest lanes. It too needs no quorum.
+	LastFrames(context.Context, *LastFramesRequest) (*LastFramesReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
 	// It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
@@ -500,6 +515,9 @@ func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply
 }
 func (UnimplementedReplicaServer) Verdicts(context.Context, *Epoch) (*Data, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verdicts not implemented")
+}
+func (UnimplementedReplicaServer) LastFrames(context.Context, *LastFramesRequest) (*LastFramesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method LastFrames not implemented")
 }
 func (UnimplementedReplicaServer) Unvoted(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unvoted not implemented")
@@ -751,6 +769,24 @@ func _Replica_Verdicts_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).Verdicts(ctx, req.(*Epoch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_LastFrames_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LastFramesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).LastFrames(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_LastFrames_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).LastFrames(ctx, req.(*LastFramesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1046,6 +1082,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Verdicts",
 			Handler:    _Replica_Verdicts_Handler,
+		},
+		{
+			MethodName: "LastFrames",
+			Handler:    _Replica_LastFrames_Handler,
 		},
 		{
 			MethodName: "Unvoted",

@@ -5,9 +5,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/core/link"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -15,12 +20,16 @@ import (
 // looks like one that was lost. So each frame comes with a note from its gateway, of how far the vaults have confirmed
 // that connection. The tap keeps the latest, and hands it back to any vault that asks. It never reads a note, and sends
 // none outward.
+//
+// The notes of the tap's earlier runs are lost. For those lanes it hands back the last frame that the replicas hold.
 
 const (
 	maxNote = 1 << 10
 	// Of the notes that have been replaced but are worth keeping, and of all notes, the oldest go beyond these numbers.
 	maxCheckpoints = 64
 	maxNotes       = 512
+
+	askEarlierEvery = time.Second
 )
 
 type note struct {
@@ -35,6 +44,9 @@ type notes struct {
 	mu       sync.Mutex
 	complete map[wire.LaneID]bool // has every lane that the tap has opened, until it is closed and settled
 	list     []note               // by the time of their connections' first notes or checkpoints
+	first    uint64               // the first lane that this run opened, or 0
+	earlier  []*pb.LastFrame      // of the unsettled lanes before that
+	settled  *wire.Seal           // or nil
 }
 
 // BeginLane must be called before any frame of a lane is noted.
@@ -43,7 +55,7 @@ func (r *Relay) BeginLane(lane wire.LaneID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.complete == nil {
-		n.complete = map[wire.LaneID]bool{}
+		n.complete, n.first = map[wire.LaneID]bool{}, lane.Number
 	}
 	n.complete[lane] = true
 }
@@ -86,6 +98,7 @@ func (r *Relay) NoteStored(conn link.ConnID, admitted uint64, data []byte, check
 func (n *notes) forget(seal *wire.Seal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.settled = seal
 	maps.DeleteFunc(n.complete, func(lane wire.LaneID, _ bool) bool { return seal.ClosedEarlier(lane) })
 	n.list = slices.DeleteFunc(n.list, func(old note) bool {
 		e := seal.Entry(old.conn.Lane)
@@ -93,10 +106,53 @@ func (n *notes) forget(seal *wire.Seal) {
 	})
 }
 
+// followEarlier keeps the last frames of the earlier runs' lanes up to date, until all are settled.
+func (r *Relay) followEarlier(ctx context.Context) {
+	n := &r.notes
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = askEarlierEvery {
+		n.mu.Lock()
+		request := &pb.LastFramesRequest{Below: n.first}
+		n.mu.Unlock()
+		call, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
+		replies, err := quorum.FromMajority(call, r.ledger, func(ctx context.Context, c *quorum.Client) (*pb.LastFramesReply, error) {
+			return quorum.Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.LastFramesReply, error) {
+				return replica.LastFrames(ctx, request)
+			})
+		})
+		cancel()
+		if unsettled := n.hearEarlier(r.self.Name, replies); err == nil && request.Below > 0 && !unsettled {
+			return
+		}
+	}
+}
+
+// hearEarlier takes a majority's replies, or none, and reports whether any has a frame that is not settled. It believes a frame
+// that two replicas name, so that no liar can have the vaults report a loss.
+func (n *notes) hearEarlier(tap string, replies []*pb.LastFramesReply) (unsettled bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.earlier = nil
+	for i, reply := range replies {
+		for _, f := range reply.Frames[:min(len(reply.Frames), maxCheckpoints)] {
+			if n.settled != nil && n.settled.Covers(wire.LaneID{Tap: tap, Number: f.Lane}, f.TotalBytes) {
+				continue
+			}
+			same := func(other *pb.LastFrame) bool { return proto.Equal(f, other) }
+			seconded := slices.ContainsFunc(replies[:i], func(r *pb.LastFramesReply) bool { return slices.ContainsFunc(r.Frames, same) })
+			if (seconded || len(replies) == 1) && !slices.ContainsFunc(n.earlier, same) {
+				n.earlier = append(n.earlier, f)
+			}
+			unsettled = true
+		}
+	}
+	return unsettled
+}
+
 func (s service) Stored(context.Context, *pb.Empty) (*pb.StoredLanes, error) {
 	n, reply := &s.notes, new(pb.StoredLanes)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	reply.Earlier = n.earlier
 	for id, complete := range n.complete {
 		lane := &pb.StoredLane{Number: id.Number, Complete: complete}
 		for _, kept := range n.list {

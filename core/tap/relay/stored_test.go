@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/link"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -34,4 +35,13 @@ func TestATapKeepsFewNotesAndSaysWhenOneThatCountsIsGone(t *testing.T) {
 		r.NoteStored(link.ConnID{Lane: lane, Conn: conn}, 9, []byte("note"), false)
 	}
 	want("after too many connections", maxNotes, false)
+}
+
+func TestOneReplicaCannotHaveTheVaultsLookForAFrame(t *testing.T) {
+	var n notes
+	invented, real := &pb.LastFrame{Lane: 1, Conn: 1, Frame: 9, TotalBytes: 64}, &pb.LastFrame{Lane: 1, Conn: 1, Frame: 2, TotalBytes: 64}
+	n.hearEarlier("tap-0", []*pb.LastFramesReply{{Frames: []*pb.LastFrame{invented, invented}}, {Frames: []*pb.LastFrame{real}}, {Frames: []*pb.LastFrame{real}}})
+	if len(n.earlier) != 1 || n.earlier[0] != real {
+		t.Errorf("the tap passes on %v", n.earlier)
+	}
 }

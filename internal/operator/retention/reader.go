@@ -80,6 +80,12 @@ func (op *Opener) Open(ctx context.Context, self *node.Self, sample wire.Sample,
 	return o, nil
 }
 
+// ReadFrame returns nil if a frame can be read from the vaults.
+func (op *Opener) ReadFrame(ctx context.Context, self *node.Self, conn link.ConnID, frame uint64) error {
+	_, err := op.reader(ctx, self, wire.Sample{Lane: conn.Lane}, &wire.Record{Conn: conn.Conn}).frames(frame)
+	return err
+}
+
 var errNotRecorded = errors.New("what was retained is not what the tap recorded")
 
 // A reader reads one connection's streams during one call of an Opener.

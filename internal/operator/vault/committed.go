@@ -139,6 +139,7 @@ func (v *Vault) followTaps(ctx context.Context) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, new(replicapb.Empty))
 				}
 				v.committed.hear(tap, answer)
+				v.earlier.hear(tap, answer.GetEarlier())
 			})
 		}
 		asking.Wait()

@@ -11,7 +11,10 @@ import (
 
 // This file has the reasons, other than shards that it lacks, for which a vault cannot be counted on, or confirms no writes.
 
-var errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
+var (
+	errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
+	errFrameGone  = errors.New("catching up: it cannot find the last frame that a tap recorded before it restarted")
+)
 
 // keyOfferLasts is how long a gateway's word counts that it uses a key which this vault lacks. One that runs repeats it often.
 const keyOfferLasts = 3 * time.Second
@@ -34,6 +37,9 @@ func (v *Vault) unfit(unverifiedFiles int) error {
 	if offer := v.keyOffer.Load(); offer != nil && time.Since(offer.at) < keyOfferLasts {
 		return fmt.Errorf("it lacks the retention key that %s encrypts with: %s", offer.gateway, remedy)
 	}
+	if gone, _ := v.earlier.count(); gone > 0 {
+		return errFrameGone
+	}
 	if unverifiedFiles > 0 {
 		return errUnverified
 	}
@@ -54,6 +60,10 @@ func (v *Vault) checkKeys(extents []shard.Extent) {
 // Having caught up once proves little, since whoever knows of the earlier data may start later. So a vault stays provisional until
 // all that came before its start has been audited.
 func (v *Vault) withholding() bool {
+	if !v.provisional.Load() {
+		return false
+	}
 	state := v.repairState.Load()
-	return v.provisional.Load() && (state.Missing || v.Refilling() && (!state.Tried || state.Stuck))
+	gone, _ := v.earlier.count()
+	return gone > 0 || state.Missing || v.Refilling() && (!state.Tried || state.Stuck)
 }

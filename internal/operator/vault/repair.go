@@ -248,5 +248,9 @@ func (v *Vault) conditions() repair.Conditions {
 
 // report returns what the vault can say now about itself and the stored data.
 func (v *Vault) report() repair.Report {
-	return v.repairState.Load().Report(time.Now(), v.conditions())
+	r := v.repairState.Load().Report(time.Now(), v.conditions())
+	if _, lost := v.earlier.count(); lost > 0 {
+		r.Lost, r.Guessed, r.Margin = max(r.Lost, lost), false, -1
+	}
+	return r
 }

@@ -56,6 +56,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	following.Go(func() { revealer.run(ctx) })
 	following.Go(func() { v.followSeals(ctx, client, prunedBefore) })
 	following.Go(func() { v.followTaps(ctx) })
+	following.Go(func() { v.checkEarlier(ctx) })
 	following.Go(func() { v.copyFailed(ctx) })
 	return v.Serve(ctx)
 }

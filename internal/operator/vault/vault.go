@@ -2,7 +2,7 @@
 // then the files of the job that interests you. A vault has four jobs:
 //
 //   - It stores the shards that gateways send (server.go, and package store).
-//   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, and package repair).
+//   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, earlier.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
 //   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go and failed.go).
 //
@@ -71,6 +71,7 @@ type Vault struct {
 	repairState atomic.Pointer[repair.State] // what repair last found
 
 	committed committed
+	earlier   earlierFrames
 	saver     committedSaver
 	askedTaps chan struct{} // see followTaps; nil if the vault does not follow the taps
 

@@ -58,6 +58,13 @@ func (w *watermarks) oldest(lane wire.LaneID) uint64 {
 	return w.lanes[lane]
 }
 
+// covers reports whether a lane's output is settled, up to a total of so many bytes.
+func (w *watermarks) covers(lane wire.LaneID, bytes uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.latest != nil && w.latest.Covers(lane, bytes)
+}
+
 // passed reports whether no draw can need any exchange that had been admitted at a seal's cut.
 func (w *watermarks) passed(seal *wire.Seal) bool {
 	return !slices.ContainsFunc(seal.Cut, func(e wire.Entry) bool { return w.oldest(e.Head.Lane) <= e.Head.Counters.Admitted })

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -269,6 +270,21 @@ func (s *Store) Record(ctx context.Context, head wire.Head, index uint64) (wire.
 func (s *Store) Find(ctx context.Context, head wire.Head, by wire.Basis, k uint64) (wire.Proof, error) {
 	queries := [...]pb.Prove_By{wire.ByRequest: pb.Prove_EXCHANGE, wire.ByByte: pb.Prove_BYTE, wire.ByCredit: pb.Prove_CREDIT}
 	return s.prove(ctx, query{&head, queries[by], k})
+}
+
+// LastFrame returns the record of the last frame with output that this replica holds of a lane, or nil if there is none.
+func (s *Store) LastFrame(ctx context.Context, id wire.LaneID) (*wire.Record, error) {
+	inc, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	state, _ := inc.logStore.Lane(id)
+	head := cmp.Or(state.End, &state.Head)
+	if head.Counters.Bytes == 0 {
+		return nil, nil
+	}
+	proof, err := s.Find(ctx, *head, wire.ByByte, head.Counters.Bytes-1)
+	return &proof.Record, err
 }
 
 // prove works while this replica is catching up. A proof is checked against its head, so none can be out of date.

@@ -1,0 +1,123 @@
+package vault
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+)
+
+// If a tap restarts while every disk of the operator's is lost or put back on an old copy, no extent is left to say what the
+// vaults should hold. But the replicas know each lane's last frame, and the tap passes that on. An empty or old disk lacks
+// the last frame if it lacks anything, so a vault reads each such frame once.
+
+const (
+	checkEarlierEvery = 250 * time.Millisecond
+	// goneFor is how long a frame must stay gone to be called lost. Other vaults may have pruned it, if they heard sooner
+	// that its epoch is settled.
+	goneFor = 5 * time.Second
+)
+
+type lastFrame struct {
+	conn              link.ConnID
+	frame, totalBytes uint64
+}
+
+// frameState is what a vault knows of a lastFrame.
+type frameState struct {
+	named     time.Time // when its tap last named it
+	tried     time.Time // when the last attempt to read it began
+	found     bool
+	goneSince time.Time // or zero
+	lost      bool
+}
+
+// earlierFrames holds the unsettled last frames of the taps' earlier runs. The zero value is ready to use, and it is safe for
+// concurrent use.
+type earlierFrames struct {
+	mu     sync.Mutex
+	frames map[lastFrame]frameState
+}
+
+// hear takes a tap's answer.
+func (e *earlierFrames) hear(tap string, frames []*replicapb.LastFrame) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.frames == nil {
+		e.frames = map[lastFrame]frameState{}
+	}
+	for _, named := range frames {
+		f := lastFrame{link.ConnID{Lane: wire.LaneID{Tap: tap, Number: named.Lane}, Conn: named.Conn}, named.Frame, named.TotalBytes}
+		state := e.frames[f]
+		state.named = time.Now()
+		e.frames[f] = state
+	}
+}
+
+// due forgets the frames that are settled, and returns those that should be read now.
+func (e *earlierFrames) due(w *watermarks) (frames []lastFrame) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.frames, func(f lastFrame, _ frameState) bool { return w.covers(f.conn.Lane, f.totalBytes) })
+	for f, state := range e.frames {
+		if !state.found && time.Since(state.tried) >= askTapsEvery {
+			state.tried = time.Now()
+			e.frames[f], frames = state, append(frames, f)
+		}
+	}
+	return frames
+}
+
+// note takes the outcome of reading a frame, and reports whether that has only now shown it to be lost.
+func (e *earlierFrames) note(f lastFrame, err error) (newlyLost bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	state := e.frames[f]
+	switch {
+	case err == nil:
+		state = frameState{found: true}
+	case !retention.Gone(err):
+	case state.goneSince.IsZero():
+		state.goneSince = time.Now()
+	case !state.lost && state.named.Sub(state.goneSince) >= goneFor:
+		state.lost, newlyLost = true, true
+	}
+	e.frames[f] = state
+	return newlyLost
+}
+
+// count returns how many of the frames are gone from the vaults, and how many of those are lost for certain.
+func (e *earlierFrames) count() (gone, lost int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, state := range e.frames {
+		if !state.goneSince.IsZero() {
+			gone++
+		}
+		if state.lost {
+			lost++
+		}
+	}
+	return gone, lost
+}
+
+// checkEarlier reads the frames, until ctx ends.
+func (v *Vault) checkEarlier(ctx context.Context) {
+	for sleep.For(ctx, checkEarlierEvery) {
+		if v.uninformed.Load() {
+			continue
+		}
+		for _, f := range v.earlier.due(&v.watermarks) {
+			opener := retention.Opener{Timeout: peerTimeout}
+			if v.earlier.note(f, opener.ReadFrame(ctx, v.self, f.conn, f.frame)) {
+				v.self.Log.Error("confirmed data is lost: no vault has a frame that the replicas have recorded", "lane", f.conn.Lane)
+			}
+		}
+	}
+}
