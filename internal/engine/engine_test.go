@@ -364,7 +364,11 @@ func TestTheEngineGetsTheClientsHeadersAndIDButAReplayGetsNeither(t *testing.T) 
 	replay(t, s, m, x)
 	replayed := <-got
 	for _, name := range link.HeaderNames {
-		if served.Get(name) != name || replayed.Get(name) != "" {
+		want := name
+		if name == "Idempotency-Key" {
+			want = ""
+		}
+		if served.Get(name) != want || replayed.Get(name) != "" {
 			t.Errorf("%s was served as %q, and replayed as %q", name, served.Get(name), replayed.Get(name))
 		}
 	}

@@ -279,13 +279,17 @@ func (m *member) run(ctx context.Context, t *target, x *link.Exchange, a *answer
 	return t.generate(ctx, x, clientHeader(x), a)
 }
 
+// idempotencyKey is the one header from a tap that no server gets. It asks an API gateway to repeat an earlier answer, which
+// would be a mismatch, since each exchange has a seed of its own.
+const idempotencyKey = "Idempotency-Key"
+
 // clientHeader returns the headers of a client's request: those that the tap passed on, and the digits of the id that the
 // client sees. vLLM makes its own id from those, so that the two are the same for a chat completion.
 func clientHeader(x *link.Exchange) http.Header {
 	id := openai.IDOf(x.TextSalt)
 	header := http.Header{"X-Request-Id": {string(id[:])}}
 	for i, name := range link.HeaderNames {
-		if x.Headers[i] != "" {
+		if x.Headers[i] != "" && name != idempotencyKey {
 			header.Set(name, x.Headers[i])
 		}
 	}

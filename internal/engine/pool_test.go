@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -184,4 +186,34 @@ func TestAServerThatTellsItsStatusButHasHungLeavesService(t *testing.T) {
 	waitInService(0)
 	hung.Store(false)
 	waitInService(1)
+}
+
+// wantReplays fails the test unless whatever was served of an exchange is what a checker's server gives.
+func wantReplays(t *testing.T, checkers *Server, m *wire.Model, x *link.Exchange, served *link.Piece) {
+	t.Helper()
+	if len(served.Metadata) > 0 && !bytes.HasPrefix(replay(t, checkers, m, x).Metadata, served.Metadata) {
+		t.Errorf("%q was served, and would be a mismatch", served.Text)
+	}
+}
+
+func TestAClientCannotMakeAnAPIGatewayRepeatAnAnswer(t *testing.T) {
+	var cache sync.Map
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		var q struct{ Seed int }
+		json.NewDecoder(r.Body).Decode(&q)
+		var answer any = event(`"content":"Hello"`, q.Seed) + ending("stop", 1)
+		if key := r.Header.Get("Idempotency-Key"); key != "" {
+			answer, _ = cache.LoadOrStore(key, answer)
+		}
+		fmt.Fprint(w, answer)
+	})
+	m, x := declared(VLLM), exchange(true)
+	*x.Headers.Place("Idempotency-Key") = "the same"
+	for x.TextSalt[0] = range byte(2) {
+		served := serve(t, m, x, nil, s)
+		if served.Finish != wire.Stop {
+			t.Errorf("got %v", served.Finish)
+		}
+		wantReplays(t, s, m, x, served)
+	}
 }
