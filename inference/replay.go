@@ -164,6 +164,20 @@ func CheckKnownAnswers(ctx context.Context, r Replayer, m *wire.Model) error {
 	return nil
 }
 
+// A Vetter is a [Replayer] whose engine can be set up wrongly in ways that the known answers, asked one by one, do not show.
+type Vetter interface {
+	// Vet is [CheckKnownAnswers], and looks for those mistakes too.
+	Vet(ctx context.Context) error
+}
+
+// Vet returns nil if a node may begin to use r for a model.
+func Vet(ctx context.Context, r Replayer, m *wire.Model) error {
+	if v, ok := r.(Vetter); ok {
+		return v.Vet(ctx)
+	}
+	return CheckKnownAnswers(ctx, r, m)
+}
+
 // CheckKnownAnswer is [CheckKnownAnswers] for the known answer with the given index alone.
 func CheckKnownAnswer(ctx context.Context, r Replayer, m *wire.Model, i int) error {
 	got, err := HashKnownAnswer(ctx, r, m.Name, &m.KnownAnswers[i])

@@ -106,10 +106,9 @@ func (r *replayer) run(ctx context.Context) {
 func (r *replayer) findEngine(ctx context.Context, m *wire.Model) (*trustedEngine, error) {
 	var errs []error
 	for _, engine := range r.engines(m) {
-		e := trust(engine, m)
-		err := e.all.check(ctx)
+		err := inference.Vet(ctx, engine, m)
 		if err == nil {
-			return e, nil
+			return trust(engine, m), nil
 		}
 		errs = append(errs, err)
 	}

@@ -90,8 +90,8 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	if err := m.Check(); err != nil {
 		return err
 	}
-	if err := inference.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, inference.ErrWrongAnswer) {
-		return Failed(fmt.Errorf("the engine at %s does not even repeat its own answers, or --template is not its template; see docs/engines.md for its flags: %w", server, err))
+	if err := inference.Vet(ctx, server.Replayer(m), m); errors.Is(err, inference.ErrWrongAnswer) {
+		return Failed(fmt.Errorf("the engine at %s does not repeat its own answers, lacks a flag, or --template is not its template; see docs/engines.md for its flags: %w", server, err))
 	} else if err != nil {
 		return err
 	}
@@ -160,9 +160,9 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	}
 	m := run.Model
 	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, run.Seed)
-	wrongAnswer := inference.CheckKnownAnswers(ctx, run.Serve.Replayer(m), m)
+	wrongAnswer := inference.Vet(ctx, run.Serve.Replayer(m), m)
 	if errors.Is(wrongAnswer, inference.ErrWrongAnswer) {
-		fmt.Printf("Even when idle, the serving engine differs: %v.\n", wrongAnswer)
+		fmt.Printf("A gateway would not use the serving engine: %v.\n", wrongAnswer)
 	} else if wrongAnswer != nil {
 		return fmt.Errorf("the serving engine: %w", engine.Explain(wrongAnswer))
 	}

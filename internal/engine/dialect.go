@@ -61,6 +61,8 @@ type dialect struct {
 	morePinned string
 	// mustNotJoin says that the engine's text can depend on whether it sends several tokens in one event.
 	mustNotJoin bool
+	// choosesGrammarLibrary says that the engine lets a request choose that for all later ones, unless a flag has.
+	choosesGrammarLibrary bool
 	// byInput matches the errors that depend on the input alone. See [refusal].
 	byInput *regexp.Regexp
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
@@ -81,7 +83,7 @@ var dialects = map[string]*dialect{
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
-		rules: depthRule, mustNotJoin: true, byInput: pythonByInput,
+		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: pythonByInput,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {

@@ -62,7 +62,9 @@ type member struct {
 	server               *Server
 	running, promptBytes atomic.Int64
 
-	// Only watch writes these.
+	sight sight
+
+	// Only watch writes these, except that spotCheck may take the server out of service.
 	inService atomic.Pointer[target] // nil while it is out of service
 	excused   atomic.Bool            // if it is out of service, clients may be the cause
 	status    status                 // at the last poll; only watch reads it
@@ -102,15 +104,21 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 	defer started()
 	var checks sync.WaitGroup
 	for _, s := range config.Servers {
-		m := &member{server: s, suspected: make(chan struct{}, 1)}
+		m := &member{server: s, suspected: make(chan struct{}, 1), sight: sight{wanted: make(chan struct{}, 1)}}
 		p.members = append(p.members, m)
 		checks.Add(1)
 		go p.watch(ctx, m, sync.OnceFunc(checks.Done))
+		if p.checks() {
+			go p.spotCheck(ctx, m)
+		}
 	}
 	go func() { checks.Wait(); started() }()
 	<-starting.Done()
 	return p
 }
+
+// checks reports whether the pool asks its servers for known answers.
+func (p *Pool) checks() bool { return !p.config.Unchecked && len(p.config.Model.KnownAnswers) > 0 }
 
 // InService returns how many servers are taking exchanges.
 func (p *Pool) InService() (n int) {
@@ -180,11 +188,13 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model := p.config.Model
 	var st status
 	var err error
+	began := time.Now()
 	if p.config.Unchecked {
 		st, err = m.server.status(ctx, model.Name)
 	} else {
 		st, err = m.server.checkedStatus(ctx, model)
 	}
+	m.sight.notePoll(began, err)
 	if err != nil {
 		return err
 	}
@@ -195,12 +205,19 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	} else if !suspect {
 		return nil
 	}
-	if !p.config.Unchecked {
-		if err := inference.CheckKnownAnswers(ctx, m.server.Replayer(model), model); err != nil {
+	if p.checks() {
+		replayer := m.server.Replayer(model)
+		check := func(ctx context.Context) error { return inference.Vet(ctx, replayer, model) }
+		if unchanged {
+			check = func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, replayer, model) }
+		}
+		if err := p.checkInSight(ctx, m, check); err != nil {
 			return Explain(err)
 		}
 	}
-	m.inService.Store(&target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID})
+	if !unchanged {
+		m.inService.Store(&target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID})
+	}
 	return nil
 }
 
@@ -242,17 +259,28 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		if m == nil {
 			return p.noServer(ctx, unreachable)
 		}
-		a := newAnswer(x, t.model, t.digest, func(p *link.Piece) bool {
-			p.Server = m.server.url
-			emit(p)
-			return true
+		if !p.confirmed(ctx, m) {
+			unreachable = append(unreachable, m)
+			continue
+		}
+		// The first piece settles which server is answering, and the gateway may have been paused since the request left.
+		begun := false
+		a := newAnswer(x, t.model, t.digest, func(piece *link.Piece) bool {
+			begun = begun || p.confirmed(ctx, m)
+			if begun {
+				piece.Server = m.server.url
+				emit(piece)
+			}
+			return begun
 		})
 		err := m.run(ctx, t, x, a)
 		switch reason := refusalIn(err); {
-		case err == nil:
+		case err == nil && begun:
 			return wire.Open
 		case ctx.Err() != nil:
 			return wire.Cancelled
+		case err == nil:
+			return p.noServer(ctx, append(unreachable, m))
 		case neverSent(err):
 			m.suspect()
 			unreachable = append(unreachable, m)
@@ -263,6 +291,11 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 			return finishReason(m.blame(ctx, err), a.hasOutput)
 		}
 	}
+}
+
+// confirmed reports whether a server still has the pool's profile. It may have to wait for a known answer.
+func (p *Pool) confirmed(ctx context.Context, m *member) bool {
+	return !p.checks() || m.sight.confirm(ctx, m.server.timeout) == nil
 }
 
 var errNoRoom = &refusal{reason: wire.Overloaded, what: "the engine has as many requests as a gateway may give it"}
@@ -324,7 +357,9 @@ func (m *member) recheck(ctx context.Context) (passed bool) {
 // noServer returns the refusal for an exchange that no server could be given. It has tried the unreachable ones.
 func (p *Pool) noServer(ctx context.Context, unreachable []*member) wire.FinishReason {
 	for _, m := range unreachable {
-		m.recheck(ctx)
+		if ctx.Err() == nil {
+			m.recheck(ctx)
+		}
 	}
 	if ctx.Err() != nil {
 		return wire.Cancelled

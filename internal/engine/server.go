@@ -5,7 +5,7 @@
 // Gateways and replayers get an answer through the same code, so that they cannot disagree about anything but
 // the engine's arithmetic. Read server.go first. dialect.go writes the request, guard.go refuses those that
 // would stop the server, answer.go turns the server's stream into pieces, and refusal.go reads its errors. pool.go spreads a gateway's
-// exchanges over several servers, and profile.go describes a running server for the accord. docs/engines.md is
+// exchanges over several servers, vet.go and sight.go keep a wrong server out of use, and profile.go describes a running server for the accord. docs/engines.md is
 // the guide for operators.
 package engine
 
@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,7 @@ type Server struct {
 	client        *http.Client
 	preparing     chan struct{} // a semaphore of one place; see prepare
 	joinsTokens   atomic.Bool
+	doubted       sync.Map // the set of profiles of which it has given right and wrong known answers since it was last seen down
 	replays       queue
 }
 

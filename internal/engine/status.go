@@ -42,6 +42,7 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 	if err := s.get(ctx, "/v1/models", &list); err != nil {
 		if ctx.Err() == nil {
 			s.joinsTokens.Store(false) // It may be restarting, with other flags.
+			s.doubted.Clear()
 		}
 		return status{}, err
 	}

@@ -2,6 +2,8 @@ package engines
 
 import (
 	"bytes"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -9,6 +11,18 @@ import (
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
+
+func TestAVLLMWithNoChosenGrammarLibraryFailsItsCheck(t *testing.T) {
+	launched := enginetest.Start(t, enginetest.Config{VLLM: true, Flags: []string{"--structured-outputs-config", `{"backend":"auto"}`}})
+	s, _ := engine.NewServer(launched.URL, engine.Options{})
+	m, err := s.Describe(t.Context(), "wordnet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := inference.Vet(t.Context(), s.Replayer(m), m); !errors.Is(err, inference.ErrWrongAnswer) || !strings.Contains(err.Error(), "grammar library") {
+		t.Errorf("got %v", err)
+	}
+}
 
 // Left to itself, vLLM picks its grammar library by the first schema that it gets, and keeps that for all later ones. On a
 // checker's server that has just restarted, the first schema is a client's.
@@ -34,7 +48,7 @@ func TestAClientsSchemaCannotChangeHowARestartedVLLMReplays(t *testing.T) {
 			t.Errorf("%s is served as %q (%v), and replayed as %q (%v)", schema, served.Text, servedErr, replayed.Text, replayErr)
 		}
 	}
-	if err := inference.CheckKnownAnswers(t.Context(), restarted.Replayer(m), m); err != nil {
+	if err := inference.Vet(t.Context(), restarted.Replayer(m), m); err != nil {
 		t.Error(err)
 	}
 }

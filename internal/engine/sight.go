@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
+)
+
+// This file keeps a gateway from passing on the answers of a server that has been given other weights since its last check.
+//
+// A pool sees a restart because a poll fails. It misses that if the gateway is paused, or if a proxy holds the poll until the
+// new server is up. So a check counts only while the polls since then have had no gap. After a gap, exchanges wait for a known answer.
+//
+// A load balancer can change servers with no gap at all, and a server may be wrong only while it is busy. So the pool also asks
+// for a known answer every few seconds.
+
+const (
+	// longestUnseen is the longest time from the start of one poll to the end of the next that is no gap.
+	longestUnseen = time.Second
+
+	// The time between routine known answers is spotCheckRest times what the last one took, within these limits.
+	soonestSpotCheck, latestSpotCheck = 5 * time.Second, time.Minute
+	spotCheckRest                     = 100
+)
+
+// A sight is what a pool has seen of one server. It is safe for concurrent use.
+type sight struct {
+	wanted chan struct{} // wakes spotCheck
+
+	mu       sync.Mutex
+	since    time.Time // the end of the last gap
+	polled   time.Time // the start of the last poll, or zero if that failed
+	cameBack time.Time // when a poll last succeeded after one that had not
+	passed   time.Time // the start of the last check that passed
+	failed   time.Time // the start of the last that did not
+	failure  error
+	checked  chan struct{} // is closed when the next check ends; nil if nobody waits for that
+}
+
+// unseen reports whether there has been no poll for too long. Only the wall clock runs while a machine is suspended.
+func (s *sight) unseen() bool {
+	return max(time.Since(s.polled), time.Since(s.polled.Round(0))) > longestUnseen
+}
+
+// notePoll records a poll that has just ended.
+func (s *sight) notePoll(began time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil || s.unseen() {
+		s.since = time.Now()
+	}
+	if err != nil {
+		s.polled = time.Time{}
+		return
+	}
+	if s.polled.IsZero() {
+		s.cameBack = time.Now()
+	}
+	s.polled = began
+}
+
+// noteCheck records a check of known answers that has just ended.
+func (s *sight) noteCheck(began time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.failed, s.failure = began, err
+	} else if began.After(s.passed) {
+		s.passed = began
+	}
+	if errors.Is(err, inference.ErrWrongAnswer) {
+		s.since = time.Now()
+	}
+	if s.checked != nil {
+		close(s.checked)
+		s.checked = nil
+	}
+}
+
+func (s *sight) lastCameBack() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cameBack
+}
+
+// confirm returns nil once the server is known to have had its profile at the time of the call. That is usually at once.
+func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
+	for called := time.Now(); ; {
+		s.mu.Lock()
+		confirmed := s.passed.After(s.since) && (!s.unseen() || s.passed.After(called))
+		failed, failure := s.failed.After(called), s.failure
+		if !confirmed && s.checked == nil {
+			s.checked = make(chan struct{})
+		}
+		checked := s.checked
+		s.mu.Unlock()
+		if confirmed {
+			return nil
+		} else if failed {
+			return failure
+		}
+		select {
+		case s.wanted <- struct{}{}:
+		default:
+		}
+		select {
+		case <-checked:
+		case <-time.After(timeout - time.Since(called)):
+			return errTimeout
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// spotCheck asks a server for one known answer whenever an exchange waits for that, and otherwise now and then, until ctx ends.
+func (p *Pool) spotCheck(ctx context.Context, m *member) {
+	model := p.config.Model
+	for next, rest := 0, soonestSpotCheck; ; next++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.sight.wanted:
+		case <-time.After(rest):
+			if m.inService.Load() == nil {
+				continue
+			}
+		}
+		began, was := time.Now(), m.inService.Load()
+		err := inference.CheckKnownAnswer(ctx, m.server.Replayer(model), model, next%len(model.KnownAnswers))
+		if errors.Is(err, inference.ErrWrongAnswer) && was != nil {
+			p.config.Log.Error("an engine that was in service gives a wrong known answer", "url", m.server.url, "why", err)
+			m.server.doubted.Store(p.digest, true)
+			m.inService.Store(nil)
+		}
+		m.sight.noteCheck(began, err)
+		rest = min(max(spotCheckRest*time.Since(began), soonestSpotCheck), latestSpotCheck)
+	}
+}
+
+// checkInSight runs a check of a server, and goes on polling meanwhile, so that a long check is no gap.
+func (p *Pool) checkInSight(ctx context.Context, m *member, check func(context.Context) error) error {
+	checked, end := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		for sleep.For(checked, pollInterval) {
+			began := time.Now()
+			_, err := m.server.status(checked, p.config.Model.Name)
+			if checked.Err() == nil {
+				m.sight.notePoll(began, err)
+			}
+		}
+	})
+	began := time.Now()
+	err := check(ctx)
+	end()
+	polling.Wait()
+	m.sight.noteCheck(began, err)
+	return err
+}

@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/knownbug"
+)
+
+var otherBits = respond(200, event(`"content":"Hello"`, 2)+ending("stop", 1))
+
+// knowing returns a model with some of the known answers of a server that always says the same.
+func knowing(t *testing.T, engine string, answers int) (*Server, *wire.Model) {
+	s, m := scripted(t, Options{}, answering), declared(engine)
+	for _, prompt := range plainPrompts[:answers] {
+		if err := s.addKnownAnswer(t.Context(), m, wire.KnownAnswer{Prompt: prompt}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s, m
+}
+
+func wantUnused(t *testing.T, s *Server, m *wire.Model, why string) {
+	t.Helper()
+	if err := inference.CheckKnownAnswers(t.Context(), s.Replayer(m), m); err != nil {
+		t.Fatalf("it should pass while it is idle: %v", err)
+	}
+	if n := newPool(t, m, 0, s).InService(); n != 0 {
+		t.Error("a gateway uses it")
+	}
+	if err := inference.Vet(t.Context(), s.Replayer(m), m); !errors.Is(err, inference.ErrWrongAnswer) || !strings.Contains(err.Error(), why) {
+		t.Errorf("a replayer's check gives %v", err)
+	}
+}
+
+func TestALlamaServerThatIsRightOnlyWhileIdleIsNotUsed(t *testing.T) {
+	t.Parallel()
+	s := startLlama(t, enginetest.Config{Flags: []string{"--kv-unified", "--no-cache-prompt"}})
+	wantUnused(t, s, describe(t, s), "batch-invariant")
+}
+
+func TestAServerThatHasOnceDifferedInABatchDoesNotPassByLuck(t *testing.T) {
+	var asked atomic.Int32
+	_, m := knowing(t, LlamaCpp, 3)
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1)%20 == 3 {
+			otherBits(w, r)
+		} else {
+			answering(w, r)
+		}
+	})
+	for try := range 5 {
+		if inference.Vet(t.Context(), s.Replayer(m), m) == nil {
+			t.Fatalf("it passes at try %d", try+1)
+		}
+	}
+}
+
+func TestAServerWithRoomForOneRequestPassesItsCheck(t *testing.T) {
+	var slot sync.Mutex
+	_, m := knowing(t, LlamaCpp, 3)
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if !slot.TryLock() {
+			respond(429, "")(w, r)
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+		slot.Unlock()
+		answering(w, r)
+	})
+	if err := inference.Vet(t.Context(), s.Replayer(m), m); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAVLLMThatLetsClientsChooseItsGrammarLibraryIsNotUsed(t *testing.T) {
+	_, m := knowing(t, VLLM, 1)
+	withBackend := func(backend string) *Server {
+		return scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"_backend"`)) {
+				respond(400, `{"error":{"message":"The request specified 'none-such', but vLLM was initialised with '`+backend+`'."}}`)(w, r)
+			} else {
+				answering(w, r)
+			}
+		})
+	}
+	wantUnused(t, withBackend("auto"), m, "grammar library")
+	if newPool(t, m, 0, withBackend("xgrammar")).InService() != 1 {
+		t.Error("a server with the recipe's flag is not used")
+	}
+}
+
+// A proxy holds every request while its server restarts. To a gateway, that looks the same as a pause of its own.
+func TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen(t *testing.T) {
+	t.Parallel()
+	for name, sentBefore := range map[string]bool{"sent before the restart": true, "sent after it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkers, m := knowing(t, LlamaCpp, 1)
+			var restarting sync.RWMutex
+			complete := answering
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				restarting.RLock()
+				defer restarting.RUnlock()
+				if r.Method == http.MethodGet {
+					io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+				} else {
+					complete(w, r)
+				}
+			}))
+			t.Cleanup(proxy.Close)
+			pool, x := newPool(t, m, 0, mustServer(t, proxy.URL, Options{})), exchange(true)
+			awaitInService(t, pool, 1)
+
+			restarting.Lock()
+			complete = otherBits
+			restarted := make(chan struct{})
+			time.AfterFunc(2*longestUnseen, func() { restarting.Unlock(); close(restarted) })
+			if !sentBefore {
+				<-restarted
+			}
+			served := serveOn(t, pool, x, nil)
+			wantReplays(t, checkers, m, x, served)
+			if served.Finish != wire.Unavailable {
+				t.Errorf("got %v", served.Finish)
+			}
+		})
+	}
+}
+
+func TestAServerThatIsSlowToReportItsStatusStillServes(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 1)
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			time.Sleep(longestUnseen / 2)
+			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+		} else {
+			answering(w, r)
+		}
+	}))
+	t.Cleanup(slow.Close)
+	pool := newPool(t, m, 0, mustServer(t, slow.URL, Options{}))
+	for began := time.Now(); time.Since(began) < 3*longestUnseen; time.Sleep(50 * time.Millisecond) {
+		if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Stop {
+			t.Fatalf("got %v", got.Finish)
+		}
+	}
+}
+
+// A load balancer can do that.
+func TestAServerThatChangesWithNoGapSoonLeavesService(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 1)
+	var swapped atomic.Bool
+	pool := newPool(t, m, 0, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if swapped.Load() {
+			otherBits(w, r)
+		} else {
+			answering(w, r)
+		}
+	}))
+	awaitInService(t, pool, 1)
+	swapped.Store(true)
+	awaitInService(t, pool, 0)
+}
+
+func TestAServerThatIsWrongOnlyWhereNoCheckLooksGivesNoMismatch(t *testing.T) {
+	checkers, m := knowing(t, LlamaCpp, 3)
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("rare")) {
+			otherBits(w, r)
+		} else {
+			answering(w, r)
+		}
+	})
+	x := exchange(true)
+	x.Prompt = bytes.Replace(x.Prompt, []byte("river"), []byte("rare things"), 1)
+	var broken error
+	if served := serve(t, m, x, nil, s); !bytes.HasPrefix(replay(t, checkers, m, x).Metadata, served.Metadata) {
+		broken = errors.New("an answer that does not replay was served")
+	}
+	knownbug.Shows(t, broken, "does not replay")
+}

@@ -1,0 +1,14 @@
+# A gateway served from a server that had been given other weights
+
+**Found by** an attack on the engines. The guide only warned of it.
+
+**How it showed.** The server was restarted with new weights while its gateway was paused, or behind a proxy that hid the restart. Every later answer was a mismatch.
+
+**Cause.** A gateway asked for the known answers again only after a failed poll or a failed exchange.
+
+**Fix.** A check counts only while the polls since then have had no gap of a second. After a gap, no exchange is sent, and no first piece is passed on, until the server has given a known answer.
+A gateway also asks for one every 5 to 60 seconds, which ends a change that left no gap.
+
+**Cost.** Each gateway takes about 1% of one slot's time, or more if a known answer takes over 0.6 s. While a server is slow to report its status, each answer's start waits for a known answer. [A change with no gap](server-wrong-between-checks.md) gives mismatches until the next one.
+
+**Test.** `TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen` and `TestAServerThatChangesWithNoGapSoonLeavesService`.
