@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -92,12 +93,26 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 		return st, errJoins
 	case st.context != m.Context:
 		return st, differs("its context is %d tokens, and that of %s is %d; long answers would end elsewhere", st.context, m.Name, m.Context)
-	case st.build != "" && m.Build != "" && !namesBuild(m.Build, st.build):
+	case st.build != "" && namesVersion(&m.Profile) && !namesBuild(m.Build, st.build):
 		return st, differs("its build is %q, and that of %s is %q", st.build, m.Name, m.Build)
 	case st.template != "" && m.Template != wire.Hash{} && !isTemplate(m.Template, st.template):
 		return st, differs("its chat template is not that of %s", m.Name)
 	}
 	return st, nil
+}
+
+// firstVersions matches the start of a build that is a version as each engine reports it.
+var firstVersions = map[string]*regexp.Regexp{
+	firstLlamaCpp: regexp.MustCompile(`^b\d+(-\w+)?(,|$)`),
+	firstVLLM:     regexp.MustCompile(`^\d+\.\d+\.\d+[\w.+]*(,|$)`),
+	firstSGLang:   regexp.MustCompile(`^\d+\.\d+\.\d+[\w.+]*(,|$)`),
+}
+
+// namesVersion reports whether a profile has its server's version. One of a first dialect may have a person's words in its place.
+// No server would have that profile if they were compared, and its samples would never get a verdict.
+func namesVersion(p *wire.Profile) bool {
+	version := firstVersions[p.Engine]
+	return p.Build != "" && (version == nil || version.MatchString(p.Build))
 }
 
 // namesBuild reports whether a profile's build has the words that a server gives as its version.
@@ -150,7 +165,7 @@ func confusable(p, q *wire.Profile) bool {
 		}
 	}
 	version := func(build string) string { v, _, _ := strings.Cut(build, ","); return v }
-	builds := differ(p.Build, q.Build) && !namesBuild(p.Build, version(q.Build)) && !namesBuild(q.Build, version(p.Build))
+	builds := namesVersion(p) && namesVersion(q) && !namesBuild(p.Build, version(q.Build)) && !namesBuild(q.Build, version(p.Build))
 	// A profile of the first dialect may have the hash of the template's file, and so two hashes may stand for one template.
 	unsure := p.Engine == firstLlamaCpp || q.Engine == firstLlamaCpp
 	if builds || p.Engine == LlamaCpp && !unsure && differ(p.Template, q.Template) {

@@ -104,3 +104,34 @@ func TestProfilesThatNoCheckTellsApartAreConfusable(t *testing.T) {
 		}
 	}
 }
+
+// Before profiles had to name their server's version, --build took its place.
+func TestAnEarlierProfileWhoseBuildIsInAPersonsWordsStillReplays(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/models", respond(200, `{"data":[{"id":"m","owned_by":"llamacpp","meta":{"n_ctx":100}}]}`))
+	mux.Handle("/v1/chat/completions", answering)
+	mux.Handle("/props", respond(200, `{"build_info":"b12-0a1b2c3"}`))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	for _, c := range []struct {
+		engine, build string
+		replays       bool
+	}{
+		{firstLlamaCpp, "v0.4.0 with AVX2", true},
+		{firstLlamaCpp, "v0.4.0", true},
+		{firstLlamaCpp, "b12-0a1b2c3", true},
+		{firstLlamaCpp, "b11-9f8e7d6", false},
+		{firstLlamaCpp, "b11-9f8e7d6, with AVX2", false},
+		{LlamaCpp, "v0.4.0 with AVX2", false},
+	} {
+		m := declared(c.engine)
+		m.Build = c.build
+		if err := replayError(t, mustServer(t, server.URL, Options{}), m, exchange(true)); (err == nil) != c.replays {
+			t.Errorf("%s of the build %q gives %v", c.engine, c.build, err)
+		}
+	}
+	old := wire.Profile{Engine: firstLlamaCpp, Build: "v0.4.0 with AVX2"}
+	if !confusable(&old, &wire.Profile{Engine: LlamaCpp, Build: "b13-1b2c3d4"}) {
+		t.Error("nodes would take the new build's server for the old one's")
+	}
+}
