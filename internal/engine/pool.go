@@ -136,7 +136,7 @@ var busy = []wire.FinishReason{wire.Overloaded, wire.OverQuota1s, wire.OverQuota
 // watch moves a server into and out of service until ctx ends. It calls checked after each poll.
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
-	var lastWorked time.Time
+	lastWorked := m.server.created // It may have crashed just before the gateway started.
 	for logged := "nothing"; ; {
 		rechecked := m.takeSuspicion()
 		err := p.poll(ctx, m, rechecked != nil)
@@ -149,7 +149,9 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 			lastWorked = time.Now()
 		}
 		misconfigured := errors.Is(err, inference.ErrWrongAnswer)
-		m.excused.Store(works || !misconfigured && time.Since(lastWorked) < p.config.RestartTime)
+		// Each restart gets the whole time. Another gateway's client can kill the server again before it has passed this pool's check.
+		down := min(time.Since(lastWorked), time.Since(m.sight.lastCameBack()))
+		m.excused.Store(works || !misconfigured && down < p.config.RestartTime)
 		if err != nil {
 			m.inService.Store(nil)
 			if meanwhile := m.takeSuspicion(); meanwhile != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 var answering = respond(200, hello+ending("stop", 1))
@@ -216,4 +217,65 @@ func TestAClientCannotMakeAnAPIGatewayRepeatAnAnswer(t *testing.T) {
 		}
 		wantReplays(t, s, m, x, served)
 	}
+}
+
+// Another gateway's client kills the server after each restart, before it has given this gateway the known answers.
+func TestAServerThatIsRestartedAndKilledAgainAndAgainIsNotTheOperators(t *testing.T) {
+	t.Parallel()
+	const restartTime = 3 * time.Second
+	_, m := knowing(t, LlamaCpp, 1)
+	var killedAt atomic.Pointer[time.Time]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch killed := killedAt.Load(); {
+		case killed != nil && time.Since(*killed) < 3*pollInterval:
+			hangingUp(w, r)
+		case r.Method == http.MethodGet:
+			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+		case killed == nil:
+			answering(w, r)
+		default:
+			killedAt.Store(new(time.Now()))
+			hangingUp(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	running := newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
+	killedAt.Store(new(time.Now()))
+	started := newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
+	for began := time.Now(); time.Since(began) < restartTime*3/2; time.Sleep(50 * time.Millisecond) {
+		for name, pool := range map[string]*Pool{"was running": running, "has started meanwhile": started} {
+			if got := serveOn(t, pool, exchange(true), nil).Finish; got != wire.Overloaded {
+				t.Fatalf("after %v, a gateway that %s gives %v", time.Since(began), name, got)
+			}
+		}
+	}
+}
+
+func TestAClientCannotKeepAServerDownWithARequestThatKillsIt(t *testing.T) {
+	var dead atomic.Bool
+	_, m := knowing(t, LlamaCpp, 1)
+	pool := newPool(t, m, time.Hour, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("fatal")) {
+			dead.Store(true)
+		}
+		if dead.Load() {
+			hangingUp(w, r)
+		}
+		answering(w, r)
+	}))
+	const tries = 5
+	for i := range tries {
+		dead.Store(false)
+		awaitInService(t, pool, 1)
+		x := exchange(true)
+		x.Prompt = link.UserPrompt(fmt.Sprint("fatal ", i))
+		if got := serveOn(t, pool, x, nil).Finish; got != wire.Overloaded {
+			t.Fatalf("got %v", got)
+		}
+	}
+	var broken error
+	if dead.Load() {
+		broken = fmt.Errorf("the server was killed %d times", tries)
+	}
+	knownbug.Shows(t, broken, "was killed")
 }

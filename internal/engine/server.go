@@ -59,6 +59,7 @@ type Server struct {
 	local         bool   // it is on this machine
 	authorization string // for our own requests
 	timeout       time.Duration
+	created       time.Time
 	client        *http.Client
 	preparing     chan struct{} // a semaphore of one place; see prepare
 	joinsTokens   atomic.Bool
@@ -72,7 +73,7 @@ func NewServer(address string, o Options) (*Server, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil {
 		return nil, fmt.Errorf("%q is not an engine's URL; write it like http://127.0.0.1:8080", address)
 	}
-	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout, preparing: make(chan struct{}, 1)}
+	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout, created: time.Now(), preparing: make(chan struct{}, 1)}
 	s.local = u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 	if s.timeout <= 0 {
 		s.timeout = DefaultTimeout
