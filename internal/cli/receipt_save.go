@@ -25,7 +25,7 @@ import (
 // This file writes a history again, with its new proofs. That is often over the file that was read, to which the user's
 // program may be adding lines all the while. Those lines cannot be replaced, so none may be lost.
 
-// save writes every line to a file, which only its owner can read unless it replaces the source, and adds the new proofs. source is the open file from which
+// save writes every line to a file, which only its owner can read unless it replaces a history, and adds the new proofs. source is the open file from which
 // h was read. A crash leaves either the old file or the new one at path.
 func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
@@ -45,8 +45,12 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 		return err
 	}
 	defer earlier.Close()
-	if err := h.keepProofsOf(earlier); err != nil {
+	isHistory, err := h.keepLinesOf(earlier)
+	if err != nil {
 		return err
+	}
+	if isHistory { // A program may be adding to it.
+		return h.replace(path, earlier, file, evidence.MarshalAccord(a))
 	}
 	if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
 		return err
@@ -71,35 +75,40 @@ func lockForReplacing(path string) (*os.File, error) {
 	return nil, fmt.Errorf("another program keeps %s locked, so nothing was saved", path)
 }
 
-// keepProofsOf takes over every line with a proof from a file that is about to be replaced, since an expired proof cannot be
-// fetched again. Such a line takes the place of its exchange's line, or else goes at the end.
-func (h *history) keepProofsOf(earlier io.Reader) error {
+// keepLinesOf takes over the lines of a file that is about to be replaced, since neither an exchange nor an expired proof can be
+// fetched again. A line with a proof takes the place of its exchange's line, and one of another exchange goes at the end.
+// isHistory reports whether the file has lines of its own with no proof. h.size becomes the length of its whole lines.
+func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
 	at, proved := map[[sha256.Size]byte]int{}, map[int]bool{}
 	for i, line := range h.lines {
 		id, hasProof := identify(line)
 		at[id], proved[i] = i, hasProof || h.proofs[i] != nil
 	}
-	lines := bufio.NewScanner(earlier)
-	lines.Buffer(nil, maxHistoryLine)
-	for lines.Scan() {
-		id, hasProof := identify(lines.Bytes())
-		i, isRead := at[id]
-		switch {
-		case !hasProof || isRead && proved[i]:
-		case isRead:
-			h.lines[i] = bytes.Clone(lines.Bytes())
-		default:
-			h.lines = append(h.lines, bytes.Clone(lines.Bytes()))
+	h.size, h.unfinished = 0, 0
+	for lines := bufio.NewReader(earlier); ; {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF { // [history.replace] copies an unfinished line as it is.
+			return isHistory || len(line) > 0, nil
+		} else if err != nil {
+			return false, err
+		}
+		h.size += int64(len(line))
+		line = bytes.TrimSpace(line)
+		id, hasProof := identify(line)
+		switch i, isRead := at[id]; {
+		case !isRead && len(line) > 0:
+			h.lines, isHistory = append(h.lines, line), isHistory || !hasProof
+		case isRead && hasProof && !proved[i]:
+			h.lines[i] = line
 		}
 	}
-	return lines.Err()
 }
 
-// identify returns a hash of a line's exchange, and whether the line has a proof.
+// identify returns a hash of a line's exchange, or else of the line, and whether the line has a proof.
 func identify(line []byte) (id [sha256.Size]byte, hasProof bool) {
 	var e receipt.Exchange
-	if json.Unmarshal(line, &e) != nil {
-		return id, false
+	if json.Unmarshal(line, &e) != nil || len(e.Request) == 0 {
+		return sha256.Sum256(line), false
 	}
 	return sha256.Sum256(fmt.Appendf(nil, "%q %x %x", e.Receipt, sha256.Sum256(e.Request), sha256.Sum256(e.Response))), len(e.Proof) > 0
 }

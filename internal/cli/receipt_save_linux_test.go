@@ -143,8 +143,30 @@ func TestSavingToAnotherFileKeepsTheProofsThatItHad(t *testing.T) {
 	appendText(t, dir+"/in", line("expired", "")+line("new", ""))
 	appendText(t, dir+"/out", line("rotated", proof)+line("expired", proof)+line("stale", ""))
 	err := readToSaveAs(t, dir+"/in", dir+"/out")()
-	if text, _ := os.ReadFile(dir + "/out"); err != nil || string(text) != line("expired", proof)+line("new", "")+line("rotated", proof) {
+	if text, _ := os.ReadFile(dir + "/out"); err != nil || string(text) != line("expired", proof)+line("new", "")+line("rotated", proof)+line("stale", "") {
 		t.Errorf("the file has %s: %v", text, err)
+	}
+}
+
+// The other file may be a history too, which has the only copy of its lines.
+func TestSavingToAnotherFileKeepsItsLinesThatHaveNoProof(t *testing.T) {
+	dir := t.TempDir()
+	appendText(t, dir+"/in", "first\n")
+	appendText(t, dir+"/out", "its own\nhalf a ")
+	for range 2 {
+		if err := readToSaveAs(t, dir+"/in", dir+"/out")(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	appendText(t, dir+"/out", "line\n")
+	writer, _ := os.OpenFile(dir+"/out", os.O_WRONLY|os.O_APPEND, 0)
+	time.AfterFunc(300*time.Millisecond, func() {
+		writer.WriteString("late\n")
+		writer.Close()
+	})
+	err := readToSaveAs(t, dir+"/in", dir+"/out")()
+	if text, _ := os.ReadFile(dir + "/out"); err != nil || string(text) != "first\nits own\nhalf a line\nlate\n" {
+		t.Errorf("the file has %q: %v", text, err)
 	}
 }
 
