@@ -8,14 +8,15 @@ function readTerms(r) {
   r.take(32); // nonce
   const operator = r.take(32);
   r.take(3 * 32); // opening_key, draw_key and checkers_draw_key
-  r.take(9 * 8 + 2 * 4); // the policy's durations, samples and max_body
+  const durations = Array.from({ length: 9 }, () => r.u64()); // the policy's, in nanoseconds
+  r.take(2 * 4); // its samples and max_body
   const maxTokens = r.u32();
   r.take(4 + 5 * 8 + 4); // its budgets and volume
   r.take(r.u32() > 0 ? 45 : 36); // Compute, which has two more fields if it declares accelerators
   const scheduled = r.bool();
   if (scheduled) r.take(47);
   r.list(skipModel);
-  return { name, operator, maxTokens, scheduled, nodes: r.list(readNode) };
+  return { name, operator, receiptWindow: Number(durations[4]) / 1e6, maxTokens, scheduled, nodes: r.list(readNode) };
 }
 
 function skipModel(r) {
@@ -79,6 +80,11 @@ export class Accord {
 
   domain(purpose) {
     return join([tag(purpose), this.#id]);
+  }
+
+  /** The shortest receipt window that the accord has had, in milliseconds. */
+  get shortestWindow() {
+    return Math.min(...this.#versions.map((version) => version.terms.receiptWindow));
   }
 
   /** How many replicas form a quorum. */

@@ -28,6 +28,7 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
     // A redirect could lead to the one path whose body is not checked, so none is followed.
     const { method, url } = original;
     const signal = init?.signal ?? input.signal;
+    const sent = new Date().toISOString().replace(/\.\d+/, "");
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -36,14 +37,14 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
       // If the call itself failed, a library would take that for a network error, and send the prompt again.
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
-    const check = checkerFor(verifier, body, onVerified);
+    const check = checkerFor(verifier, body, sent, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
 }
 
 /** Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended. */
-function checkerFor(verifier, requestBody, onVerified) {
+function checkerFor(verifier, requestBody, sent, onVerified) {
   let request;
   return async (body, receipt, last) => {
     if (!receipt) throw missingReceipt();
@@ -56,7 +57,7 @@ function checkerFor(verifier, requestBody, onVerified) {
     });
     if (!last) return;
     if (!ended) throw new ReceiptError("truncated", "the stream stopped before its last event");
-    await onVerified?.({ request: base64(requestBody), response: base64(utf8(body)), receipt });
+    await onVerified?.({ request: base64(requestBody), response: base64(utf8(body)), receipt, sent });
   };
 }
 

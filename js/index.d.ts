@@ -6,6 +6,8 @@ export interface Exchange {
   response: string;
   /** The last receipt. */
   receipt: string;
+  /** When the request was sent, by the client's clock, as in RFC 3339. Without it, a forged receipt can pass for an expired one. */
+  sent?: string;
   /** A proof of inclusion, and the accord that verifies it. `prove` adds both. */
   proof?: string;
   accord?: string;
@@ -35,8 +37,9 @@ export class ReceiptError extends Error {
   /**
    * `missing`: there was no receipt. `invalid`: it is not for this exchange. `truncated`: a stream stopped early.
    * `earlier-accord`: a saved exchange was not checked, because a loss of the ledger has ended its accord.
+   * `expired-early`: the office calls the receipt expired, but its answer is too new for that, so it may be forged.
    */
-  code: "missing" | "invalid" | "truncated" | "earlier-accord";
+  code: "missing" | "invalid" | "truncated" | "earlier-accord" | "expired-early";
 }
 
 /** Checks receipts against one accord, and follows its amendments. It never sends text, or a receipt's salt, to the office. */

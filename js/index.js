@@ -17,6 +17,7 @@ export { ReceiptError };
 const statuses = ["committed", "sealed", "expired", "missing"];
 const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
+const dateTime = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/; // RFC 3339
 
 export class Verifier {
   #console; // a URL, or undefined offline
@@ -112,12 +113,21 @@ export class Verifier {
     const { release } = parseReceipt(exchange.receipt);
     const { status, proof } = (await this.#call("receipts", { releases: [encodeRelease(release)], prove: true })).receipts?.[0] ?? {};
     expect(statuses.includes(status), "the office did not answer with a status");
+    if (status === "expired") await this.#checkExpired(exchange);
     if (status !== "sealed") return { status, exchange };
     await this.refresh(); // a proof may be signed with keys that are newer than the receipt
     const proved = await verifyProof(this.#accord, release, fromBase64(proof ?? "")).catch((cause) => {
       throw new Error(`the office says that the receipt is sealed, but does not prove it: ${cause.message}`, { cause });
     });
     return { status, ...proved, exchange: { ...exchange, proof, accord: base64(this.#accord.encoded) } };
+  }
+
+  /** Rejects if the exchange's record cannot have expired yet. A tenth of the receipt window is allowed for the clocks' errors. */
+  async #checkExpired({ sent }) {
+    await this.refresh(); // an amendment may have shortened the window
+    if (typeof sent === "string" && dateTime.test(sent) && Date.now() - Date.parse(sent) < 0.9 * this.#accord.shortestWindow) {
+      throw new ReceiptError("expired-early", "the office calls the receipt expired, but its answer is too new for that: unless your clock is wrong, it is forged, so tell the office");
+    }
   }
 
   async complain(receipt) {

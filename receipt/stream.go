@@ -25,7 +25,7 @@ const restFactor = 4
 type stream struct {
 	ctx       context.Context
 	transport *Transport
-	request   []byte
+	asked     Exchange // with no response
 	source    io.Closer
 	arrived   chan struct{} // signals a new receipt
 	ended     chan struct{} // closed once the receiver has stopped
@@ -43,8 +43,8 @@ type stream struct {
 	err       error // what Read returns once unread is empty
 }
 
-func newStream(ctx context.Context, t *Transport, request []byte, body io.ReadCloser) *stream {
-	s := &stream{ctx: ctx, transport: t, request: request, source: body, arrived: make(chan struct{}, 1), ended: make(chan struct{})}
+func newStream(ctx context.Context, t *Transport, asked Exchange, body io.ReadCloser) *stream {
+	s := &stream{ctx: ctx, transport: t, asked: asked, source: body, arrived: make(chan struct{}, 1), ended: make(chan struct{})}
 	go s.receive(body)
 	return s
 }
@@ -97,7 +97,7 @@ func (s *stream) Read(p []byte) (int, error) {
 func (s *stream) verifyMore() error {
 	ended := s.wait()
 	s.mu.Lock()
-	e, failure := &Exchange{Request: s.request, Response: s.received[:s.covered], Receipt: s.receipt}, s.failure
+	e, failure := &Exchange{Request: s.asked.Request, Sent: s.asked.Sent, Response: s.received[:s.covered], Receipt: s.receipt}, s.failure
 	last := ended && failure == nil
 	if last {
 		e.Response = s.received

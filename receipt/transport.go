@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -44,6 +45,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	e := Exchange{Request: request, Sent: time.Now().UTC().Truncate(time.Second)}
 	response, err := cmp.Or(t.Base, http.DefaultTransport).RoundTrip(r)
 	if err != nil || response.StatusCode >= 400 {
 		return response, err
@@ -60,7 +62,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return response, nil
 	}
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
-		response.Body, response.ContentLength = newStream(r.Context(), t, request, response.Body), -1
+		response.Body, response.ContentLength = newStream(r.Context(), t, e, response.Body), -1
 		response.Header.Del("Content-Length")
 		return response, nil
 	}
@@ -69,8 +71,8 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Exchange{Request: request, Response: body, Receipt: response.Header.Get(openai.ReceiptHeader)}
-	if err := t.check(r.Context(), e, true); err != nil {
+	e.Response, e.Receipt = body, response.Header.Get(openai.ReceiptHeader)
+	if err := t.check(r.Context(), &e, true); err != nil {
 		response.Body = failedBody{err}
 		return response, nil
 	}
@@ -122,7 +124,7 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 		return fmt.Errorf("the stream stopped before its last event: %w", io.ErrUnexpectedEOF)
 	}
 	if t.Verified != nil {
-		t.Verified(&Exchange{Request: bytes.Clone(e.Request), Response: bytes.Clone(e.Response), Receipt: e.Receipt})
+		t.Verified(&Exchange{Request: bytes.Clone(e.Request), Response: bytes.Clone(e.Response), Receipt: e.Receipt, Sent: e.Sent})
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -40,6 +41,9 @@ var (
 	ErrInvalid = errors.New("the receipt is invalid")
 	// ErrEarlierAccord means that a saved exchange was not checked, because it is from before a loss of the ledger ended its accord.
 	ErrEarlierAccord = errors.New("not checked, since it is from an accord that has ended")
+	// ErrExpiredEarly means that the office calls a receipt expired whose answer is too new for that. A stolen key of a tap's can
+	// sign a receipt that names a record which is long gone.
+	ErrExpiredEarly = errors.New("the office calls the receipt expired, but its answer is too new for that: unless your clock is wrong, it is forged, so tell the office")
 )
 
 // A Config says whom a [Verifier] trusts. Everything rests on the accord, the agreement that lists the taps' keys.
@@ -67,6 +71,10 @@ type Exchange struct {
 	Response []byte `json:"response"` // the body, without a stream's receipt comments
 	Receipt  string `json:"receipt"`  // the last one
 
+	// Sent is when the client sent the request, by its own clock, or zero if that is unknown. No receipt covers it, and it is the
+	// only date here that a forger cannot choose. See [Verifier.CheckExpired].
+	Sent time.Time `json:"sent,omitzero"`
+
 	// These are set by [Verifier.Prove]. With them, checking the exchange needs only the accord's identity.
 	Proof  []byte `json:"proof,omitempty"`  // an encoded evidence.Inclusion
 	Accord []byte `json:"accord,omitempty"` // from wire.Accord.Marshal
@@ -86,8 +94,14 @@ func (e *Exchange) UnmarshalJSON(line []byte) error {
 			}
 		}
 	}
-	type fields Exchange // without this method
-	return json.Unmarshal(line, (*fields)(e))
+	type fields Exchange                              // without this method
+	if e.Sent.UnmarshalJSON(members["sent"]) != nil { // A line may have a member of that name for some other purpose.
+		e.Sent = time.Time{}
+	}
+	return json.Unmarshal(line, &struct {
+		*fields
+		Skip json.RawMessage `json:"sent"`
+	}{fields: (*fields)(e)})
 }
 
 // A Verifier checks receipts against one accord, and follows its amendments. It is safe for concurrent use.
@@ -285,12 +299,25 @@ func (v *Verifier) checkProof(encoded []byte, release *wire.Release) (*evidence.
 	return proof, nil
 }
 
+// CheckExpired returns [ErrExpiredEarly] if the record of a request that was sent at the given time cannot have expired yet.
+// A record is kept for at least the shortest receipt window that the accord has had. A tenth of that is allowed for the clocks' errors.
+// The verifier must have its accord.
+func (v *Verifier) CheckExpired(sent time.Time) error {
+	for a := range v.Accord().Since(0) {
+		if sent.IsZero() || time.Since(sent) >= a.Policy.ReceiptWindow.Duration/10*9 {
+			return nil
+		}
+	}
+	return ErrExpiredEarly
+}
+
 var errOffline = errors.New("only the office's console can make a proof of inclusion, and none was given")
 
 // Prove checks an exchange, and asks the office whether it is on record. If it is [Sealed], Prove verifies the office's
 // proof, and adds that and the accord to e.
 //
-// A proof can be had from when the answer's epoch is published until the accord's receipt window ends.
+// A proof can be had from when the answer's epoch is published until the accord's receipt window ends. If the office says too soon that
+// it has ended, the error is [ErrExpiredEarly].
 func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
 	if v.signerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
 		if err := v.Refresh(ctx); err != nil {
@@ -305,6 +332,9 @@ func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
 		return Status{State: Sealed, Epoch: result.Proof.Epoch, Proof: e.Proof}, nil
 	}
 	statuses, err := v.ProveReleases(ctx, []wire.Release{result.Release})
+	if err == nil && statuses[0].State == Expired {
+		err = v.CheckExpired(e.Sent)
+	}
 	if err != nil {
 		return Status{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -39,7 +40,7 @@ type receiptVerifyCmd struct {
 // Besides the states of package receipt, a line may have one of these.
 const (
 	invalid  receipt.State = "invalid"  // the receipt or the proof is not for this exchange
-	unproven receipt.State = "unproven" // not checked: it has no proof and we are offline, or it is of an earlier accord
+	unproven receipt.State = "unproven" // not checked: it has no proof and we are offline, it is of an earlier accord, or it has expired too soon
 )
 
 type receiptRow struct {
@@ -48,8 +49,9 @@ type receiptRow struct {
 	Epoch  uint64        `json:"epoch"`            // 0 unless it is sealed
 	Detail string        `json:"detail,omitempty"` // why it is invalid, or what its status rests on
 
-	release int // an index into history.releases, if the status has to be asked for
-	alike   int // in a table, how many later rows were merged into this one
+	sent    time.Time // as in [receipt.Exchange]
+	release int       // an index into history.releases, if the status has to be asked for
+	alike   int       // in a table, how many later rows were merged into this one
 }
 
 func (r receiptRow) bad() bool {
@@ -107,7 +109,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if statuses == nil && askErr != nil {
 		return askErr
 	}
-	h.fillIn(statuses)
+	h.fillIn(statuses, verifier)
 	if c.Save != "" {
 		h.inPlace = inPlace
 		if err := h.save(c.Save, file, verifier.Accord()); err != nil {

@@ -63,7 +63,8 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 			h.lines = append(h.lines, bytes.Clone(line))
 		}
 		row := receiptRow{Line: number}
-		switch result, err := checkLine(verifier, line); {
+		var e receipt.Exchange
+		switch result, err := checkLine(verifier, line, &e); {
 		case errors.Is(err, errNoAccord), errors.Is(err, receipt.ErrEarlierAccord):
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:
@@ -75,7 +76,7 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 				seen[result.Release] = len(h.releases)
 				h.releases = append(h.releases, result.Release)
 			}
-			row.release = seen[result.Release]
+			row.release, row.sent = seen[result.Release], e.Sent
 		}
 		h.rows = append(h.rows, row)
 	}
@@ -85,15 +86,15 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 // errNoAccord is for a line that cannot be judged either way, since only the accord's identity is known and not its keys.
 var errNoAccord = errors.New("not checked, since the line has neither a proof nor the accord: get both with --console and --save")
 
-func checkLine(verifier *receipt.Verifier, line []byte) (*receipt.Result, error) {
-	var e receipt.Exchange
-	if json.Unmarshal(line, &e) != nil || len(e.Request) == 0 {
+// checkLine reads a line into e, and checks it.
+func checkLine(verifier *receipt.Verifier, line []byte, e *receipt.Exchange) (*receipt.Result, error) {
+	if json.Unmarshal(line, e) != nil || len(e.Request) == 0 {
 		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}, with each name once and in lower case`)
 	}
 	if verifier.Accord() == nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
 		return nil, errNoAccord
 	}
-	return verifier.Check(&e)
+	return verifier.Check(e)
 }
 
 // describeProof says what the proof of a release's inclusion rests on.
@@ -105,7 +106,7 @@ func describeProof(r *wire.Release) string {
 }
 
 // fillIn gives the remaining rows their statuses, from those of h.releases.
-func (h *history) fillIn(statuses []receipt.Status) {
+func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) {
 	for i := range h.rows {
 		row := &h.rows[i]
 		if row.Status != "" {
@@ -120,6 +121,10 @@ func (h *history) fillIn(statuses []receipt.Status) {
 			row.Detail = "the receipt is valid, but has no proof: get one with --console and --save"
 		case status.State == receipt.Committed && h.lines != nil:
 			row.Detail = "no proof yet: run this again once its epoch is published"
+		case status.State == receipt.Expired && row.sent.IsZero():
+			row.Detail = `the line has no "sent" to say how old it is: if the answer is newer than the receipt window, it is forged`
+		case status.State == receipt.Expired && verifier.CheckExpired(row.sent) != nil:
+			row.Status, row.Detail = unproven, receipt.ErrExpiredEarly.Error()
 		case status.State == receipt.Missing:
 			row.Detail = `not on record: report it with "tapseal receipt complain"`
 		}

@@ -17,7 +17,7 @@ func TestALineThatIsNoExchangeIsNotTakenForAMissingReceipt(t *testing.T) {
 		`{"id":"chatcmpl-1","choices":[]}`:     "the line is not like",
 		`{"request":"e30=","response":"e30="}`: "has no receipt",
 	} {
-		if _, err := checkLine(verifier, []byte(line)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := checkLine(verifier, []byte(line), new(receipt.Exchange)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gives %v, want %q", line, err, want)
 		}
 	}

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -54,8 +55,9 @@ class Exchange:
     Both return the bytes that a valid receipt now covers, without a stream's receipt comments. Neither may be called after an error.
     """
 
-    def __init__(self, console: Console, request: bytes, streamed: bool, header_receipt: str):
+    def __init__(self, console: Console, request: bytes, sent: float, streamed: bool, header_receipt: str):
         self._console, self._request, self._streamed, self._header_receipt = console, request, streamed, header_receipt
+        self._sent = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(sent))
         self._size = 0
         self._partial = bytearray()  # an unstreamed body, or what follows a stream's last blank line
         self._events: list[bytes] = []  # those since the last receipt
@@ -91,7 +93,7 @@ class Exchange:
         """Returns an exchange that has ended, as "tapseal receipt verify" reads it."""
         assert self._answer
         request, response = (base64.b64encode(body).decode() for body in (self._request, self._verified))
-        return {"request": request, "response": response, "receipt": self._answer.receipt.text}
+        return {"request": request, "response": response, "receipt": self._answer.receipt.text, "sent": self._sent}
 
     def _add(self, blocks: list[bytearray]) -> None:
         """Takes some events and comments. The last receipt among them covers all that is before it, so it alone is checked."""

@@ -3,7 +3,6 @@ package clients
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -18,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // This file has cases in which the packages that check receipts once disagreed with each other, or with the tap.
@@ -243,13 +241,34 @@ func TestWithNoReleaseScheduleTheOfficeAloneProvesNothing(t *testing.T) {
 func TestAnAnswerThatHasJustComeCannotHaveExpired(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)
-	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
 	config := receipt.Config{Console: serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "receipts": []receipt.Status{{State: receipt.Expired}}})
 	})}
-	var broken error
-	if o := checkInGo(t, config, job{Exchange: e, Prove: true})[0]; o.Status == receipt.Expired {
-		broken = errors.New("an answer of a moment ago is merely expired")
+	var fresh []*receipt.Exchange
+	withEachChecker(t, func(t *testing.T, run checker) {
+		for _, o := range run(t, s.config, ask(s.url, "chat", false, 0, ""), ask(s.url, "chat", true, 0, "")) {
+			fresh = append(fresh, o.Exchange)
+		}
+	})
+	window := s.Accord.Policy.ReceiptWindow.Duration
+	recent, old, undated := *fresh[0], *fresh[0], *fresh[0]
+	recent.Sent, old.Sent, undated.Sent = time.Now().Add(-window*3/4), time.Now().Add(-window), time.Time{}
+	withEachProver(t, func(t *testing.T, run checker) {
+		var jobs []job
+		for _, e := range append([]*receipt.Exchange{&old, &undated, &recent}, fresh...) {
+			jobs = append(jobs, job{Exchange: e, Prove: true})
+		}
+		for i, o := range run(t, config, jobs...) {
+			if i < 2 && o.Status != receipt.Expired || i >= 2 && (o.Status != "" || o.Failure != "expired-early") {
+				t.Errorf("a request that was sent at %v gives %q, %q: %s", jobs[i].Exchange.Sent, o.Status, o.Failure, o.Detail)
+			}
+		}
+	})
+	wantVerify(t, 0, "expired", "--console", config.Console, writeLines(t, &old, &undated))
+	wantVerify(t, 1, "unproven", "--console", config.Console, writeLines(t, fresh[0]))
+
+	var e receipt.Exchange
+	if err := json.Unmarshal([]byte(`{"sent":1.5,"receipt":"r"}`), &e); err != nil || e.Receipt != "r" {
+		t.Errorf("a line with a member of its own by that name gives %+v, %v", e, err)
 	}
-	knownbug.Shows(t, broken, "merely expired")
 }

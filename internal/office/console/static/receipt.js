@@ -18,7 +18,9 @@ const outcomes = {
   committed: ["warn", "Valid, with no proof yet", () =>
     "The receipt covers your request and answer, and the office says that they are recorded. Check again once their epoch is published, to get a proof."],
   expired: ["unknown", "Valid, but too old to look up", () =>
-    "The receipt covers your request and answer. The replicas have since deleted the records of that time, so nobody can say whether it was among them."],
+    "The receipt covers your request and answer. The replicas have since deleted the records of that time, so nobody can say whether it was among them. If you got the answer only just now, the receipt is forged: tell the office."],
+  "expired-early": ["bad", "Too new to have expired", () =>
+    "This receipt names a record that is long gone, and yet its answer is new. Unless your clock is wrong, the receipt is forged. Please tell the office."],
   missing: ["bad", "Not on record", () =>
     "The operator's tap signed this receipt, but its answer is not on record. That is concealment. Please report it: the office will not see your text."],
   invalid: ["bad", "Not valid", ({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`],
@@ -43,6 +45,7 @@ async function judge(verifier, line) {
   try {
     return { ...(await verifier.check(exchange)), ...(await verifier.prove(exchange)) };
   } catch (error) {
+    if (error.code === "expired-early") return { status: error.code };
     return { status: error instanceof ReceiptError && error.code !== "earlier-accord" ? "invalid" : "unknown", message: error.message };
   }
 }
