@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,8 +121,8 @@ func (in *inspection) computeFindings() (found []string) {
 	return found
 }
 
-// Each story is told twice, with true clocks and with wrong ones, and must be judged the same. But wall clocks time an outage, so a
-// period that begins before one also has whatever they dated within it. It may gain epochs, and can only be judged worse.
+// Each story is told twice, with true clocks and with wrong ones, and must have the same epochs, figures and judgement.
+// The one exception is a period before an outage, which may be unconfirmed for its dates: see TestTimeThatClocksLostCannotBeToldFromSlowClocks.
 func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 	for replicas := 3; replicas <= 6; replicas++ {
 		a := busyAccord(t, replicas)
@@ -133,32 +134,32 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 			// Periods begin and end in the middle of an epoch, since a seal's own date decides near it.
 			for last := 5 * time.Second; last < 400*time.Second; last += 30 * time.Second {
 				for _, length := range []time.Duration{0, 40 * time.Second} {
-					// The finding's date may add it to a period that ended before it, or that began just after it.
+					// The finding's date may add it to a period that began just after it.
 					byDate := func() bool {
 						found := right.Now.Sub(right.Findings[0].Time)
-						dated := wrong.Now.Sub(wrong.Findings[0].Time.Add(wrong.Skew))
-						return found < last && last <= dated && dated <= last+length || found > last+length && found < last+length+25*time.Second
+						return found > last+length && found < last+length+25*time.Second
 					}
-					judge := func(in *inspection) (c standing.Claims) {
+					judge := func(in *inspection) standing.Claims {
 						from, to := in.Now.Add(-last-length), in.Now.Add(-last)
 						if length == 0 {
 							to = time.Time{}
 						}
-						c = in.standing(from, to).Claims
-						if byDate() {
-							c.Coverage.State = ""
+						return in.standing(from, to).Claims
+					}
+					got, want := judge(wrong), judge(right)
+					beforeOutage := slices.ContainsFunc(right.Epochs, func(e *evidence.Summary) bool {
+						return e.Elapsed > time.Minute && right.Now.Add(-last-length).Before(e.Time)
+					})
+					for i, c := range got.All() {
+						inDoubt := beforeOutage && c.State == standing.Unconfirmed && strings.Contains(c.Because, "dates are uncertain")
+						if inDoubt || c.Name == "coverage" && byDate() {
+							*c.Claim = *want.All()[i].Claim
 						}
-						return c
 					}
 					verdict := func(c standing.Claims) string {
 						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch)
 					}
-					got, want := judge(wrong), judge(right)
-					same := verdict(got) == verdict(want) && math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds) <= 5
-					outage := slices.IndexFunc(right.Epochs, func(e *evidence.Summary) bool {
-						return e.Elapsed > time.Minute && right.Now.Add(-last-length).Before(e.Time)
-					})
-					if !same && !(outage >= 0 && includes(got, want, right.Epochs[outage].Epoch)) {
+					if verdict(got) != verdict(want) || math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds) > 5 {
 						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s",
 							replicas, seed, last+length, length, got.Coverage.UnrecordedSeconds, verdict(got), want.Coverage.UnrecordedSeconds, verdict(want))
 					}
@@ -166,25 +167,6 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 			}
 		}
 	}
-}
-
-// includes reports whether wide is about all that narrow is about, and is judged no better. It may reach back by as much as the
-// outage lasted, which is under eight epochs, and forwards as far as the epoch after the outage's.
-func includes(wide, narrow standing.Claims, outage uint64) bool {
-	noBetter := func(x, y standing.ClaimState) bool {
-		order := []standing.ClaimState{standing.Holds, standing.Unconfirmed, standing.Violated}
-		return slices.Index(order, x) >= slices.Index(order, y)
-	}
-	const outageSeconds = 68
-	if more := wide.Coverage.UnrecordedSeconds - narrow.Coverage.UnrecordedSeconds; more < -5 || more > outageSeconds+5 {
-		return false
-	}
-	w, n := wide.Compute, narrow.Compute
-	firstAccount := narrow.Answers.Through == 1 && w.LastEpoch == 2 // Epoch 1 has none, so gaining the next gives the period one.
-	return wide.Answers.Through >= narrow.Answers.Through && wide.Answers.Through <= max(narrow.Answers.Through, outage+1) &&
-		w.FirstEpoch <= max(n.FirstEpoch, 2) && w.FirstEpoch+8 >= n.FirstEpoch && w.LastEpoch >= n.LastEpoch &&
-		noBetter(wide.Answers.State, narrow.Answers.State) && noBetter(wide.Coverage.State, narrow.Coverage.State) &&
-		(noBetter(w.State, n.State) || firstAccount)
 }
 
 // Of three replicas one is dead, and another's clock jumps. That replica may have been suspended for so long, so

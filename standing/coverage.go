@@ -64,19 +64,24 @@ type CoverageClaim struct {
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	start, end    time.Time     // of the period, as it was asked for, but by the replicas' clocks
-	skew          time.Duration // as in [CoverageEvidence]
-	atStart       epochRange    // by the replicas' watches, the period's first epoch is one of these
-	justBefore    uint64        // the first epoch whose findings may have been made in the period
-	fastest       time.Time     // the latest date that any replica's clock had shown by the end of that epoch
-	firstCounted  uint64        // the period's first epoch, which may not be sealed yet
-	misplaced     time.Duration // how far an end of the period had to be moved, if that is more than an epoch
-	fromBeginning bool          // the period begins before the first watch of this accord
-	sealWasDue    bool          // at the period's end, for the last epoch that the watches may show as open
-	ended         bool          // the period has an end, and all its epochs are sealed
-	lastEpoch     uint64        // if so, the last of them, or 0 if the inspection had not begun
-	sealedSince   time.Duration // and the total length of the epochs after that one
-	unread        uint64        // the last epoch that was not read, if the period needs it; otherwise 0
+	start, end     time.Time     // of the period, as it was asked for, but by the replicas' clocks
+	skew           time.Duration // as in [CoverageEvidence]
+	atStart        epochRange    // by the replicas' watches, the period's first epoch is one of these
+	justBefore     uint64        // the first epoch whose findings may have been made in the period
+	fastest        time.Time     // the latest date that any replica's clock had shown by the end of that epoch
+	firstCounted   uint64        // the period's first epoch, which may not be sealed yet
+	slowest        time.Time     // the earliest date that two replicas' clocks showed after its last epoch, or zero
+	fromBeginning  bool          // the period begins before the first watch of this accord
+	sealWasDue     bool          // at the period's end, for the last epoch that the watches may show as open
+	clocksDiffered bool          // and the replicas did not all agree on the date then
+	ended          bool          // the period has an end, and all its epochs are sealed
+	lastEpoch      uint64        // if so, the last of them, or 0 if the inspection had not begun
+	sealedSince    time.Duration // and the total length of the epochs after that one
+	unread         uint64        // the last epoch that was not read, if the period needs it; otherwise 0
+
+	// If the period may lie elsewhere, elsewhere has the claim for its two other placings. See placing.go.
+	elsewhere   []CoverageClaim
+	uncertainty time.Duration
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -130,9 +135,22 @@ const (
 // Only concealment violates the claim. A wrong clock or an outage of the inspection is not
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
-	c, spans, atEnd, doubts := measureCoverage(a, e)
+	t := newTimeline(a, e)
+	placings := t.placings(e)
+	c := t.assessCoverage(a, placings[0], e)
+	if len(placings) > 1 {
+		dated, both := t.assessCoverage(a, placings[1], e), t.assessCoverage(a, placings[2], e)
+		c.elsewhere, c.uncertainty = []CoverageClaim{dated, both}, uncertainty(placings[0], placings[1])
+		c.Claim, c.unread = settle(c.uncertainty, c.Claim, dated.Claim, both.Claim), max(c.unread, dated.unread, both.unread)
+	}
+	return c
+}
+
+// assessCoverage is [AssessCoverage] for one placing of the period.
+func (t *timeline) assessCoverage(a *wire.Accord, p placing, e CoverageEvidence) CoverageClaim {
+	c, atEnd, doubts := t.measureCoverage(a, p, e)
 	c.noteUnread(e)
-	c.findEnd(atEnd, e)
+	c.findEnd(a, atEnd, e)
 	doubts = append(doubts, waitingProbes(a, e)...) // The latest reports may be from after the period.
 	e.Epochs = c.epochsToEnd(e.Epochs)
 	if c.ended {
@@ -150,7 +168,7 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	doubts = slices.Concat(doubts, c.gapDoubts(), found, seen, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
-		doubts = append(doubts, unprobedStretches(a, own, c.watchedEpochs(spans))...)
+		doubts = append(doubts, unprobedStretches(a, own, c.watchedEpochs(t.spans))...)
 	}
 	switch {
 	case len(concealed) > 0:
@@ -176,18 +194,14 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	return c
 }
 
-// measureCoverage is the part of [AssessCoverage] that needs only the watches. It returns the whole timeline, and the
+// measureCoverage is the part of [AssessCoverage] that needs only the watches. It returns the
 // results of [CoverageClaim.place] and [CoverageClaim.measure].
-func measureCoverage(a *wire.Accord, e CoverageEvidence) (c CoverageClaim, spans []span, atEnd epochRange, doubts []string) {
-	all := groupWatches(e.Watches)
-	spans = all.spans(a, e.Skipped == 0)
-	_, through := all.last(a)
+func (t *timeline) measureCoverage(a *wire.Accord, p placing, e CoverageEvidence) (c CoverageClaim, atEnd epochRange, doubts []string) {
 	c.Links = []LinkCoverage{}
-	from, to := all.widen(spans, through.Add(e.Skew), e)
-	atEnd = c.place(a, spans, through.Add(e.Skew), from, to, e)
-	e.From, e.To = from, to
-	doubts = c.measure(a, slices.Clone(spans), through, e)
-	return c, spans, atEnd, doubts
+	atEnd = c.place(a, t, p, e)
+	e.From, e.To = p.from.at, p.to.at
+	doubts = c.measure(a, slices.Clone(t.spans), t.wall, e)
+	return c, atEnd, doubts
 }
 
 // EpochsSince returns the epochs in the claim's period, given the epochs that were read and the period's

@@ -2,6 +2,7 @@ package standing_test
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -43,7 +44,6 @@ func TestNoLaterFaultMovesAMismatchOutOfItsPeriod(t *testing.T) {
 		},
 		"every clock jumps forwards": func(in *inspection) { in.down(0); in.setClocks(time.Hour) },
 		"and is set back":            func(in *inspection) { in.down(0); in.setClocks(time.Hour); in.serve(1); in.setClocks(0) },
-		"every clock loses time while the replicas are stopped": func(in *inspection) { in.down(100); in.setClocks(-100 * time.Second) },
 	} {
 		in := newInspection(t, 4)
 		in.serve(30)
@@ -60,6 +60,98 @@ func TestNoLaterFaultMovesAMismatchOutOfItsPeriod(t *testing.T) {
 		if first, last, ok := standing.EpochsNeeded(in.accord, in.CoverageEvidence); !ok || first > 31 || last < 31 {
 			t.Errorf("after %s, a reader is told to read epochs %d to %d", name, first, last)
 		}
+	}
+}
+
+// periods returns the standing of each stretch of 16 s, in the minutes after a time.
+func (in *inspection) periods(began time.Time) (all []standing.Standing) {
+	for from := began.Add(12 * time.Second); from.Before(began.Add(550 * time.Second)); from = from.Add(10 * time.Second) {
+		all = append(all, in.standing(from, from.Add(16*time.Second)))
+	}
+	return all
+}
+
+// withViolations lets ten minutes pass, with a mismatch after three and a bypass after seven.
+func (in *inspection) withViolations() {
+	in.serve(18)
+	in.mismatch()
+	in.serve(23)
+	in.find(evidence.Bypassed)
+	in.Findings[0].Time = in.Now.Add(in.clocks["replica-0"])
+	in.serve(18)
+}
+
+func TestAJumpOfTheClocksChangesNoEarlierPeriod(t *testing.T) {
+	inTurn := func(to time.Duration) func(*inspection) {
+		return func(in *inspection) {
+			for i, name := range in.accord.Names(wire.Replica) {
+				in.step(name, to, 10+20*i)
+			}
+			in.Skew = -to
+		}
+	}
+	for name, jump := range map[string]func(*inspection){
+		"forwards at once":      func(in *inspection) { in.down(0); in.setClocks(2 * time.Minute) },
+		"far forwards at once":  func(in *inspection) { in.down(0); in.setClocks(time.Hour) },
+		"forwards, and back":    func(in *inspection) { in.down(0); in.setClocks(time.Hour); in.serve(1); in.setClocks(0) },
+		"forwards, one by one":  inTurn(2 * time.Minute),
+		"backwards, one by one": inTurn(-2 * time.Minute),
+	} {
+		in := newInspection(t, 4)
+		began := in.Now
+		in.withViolations()
+		want := in.periods(began)
+		jump(in)
+		in.serve(3)
+		for i, got := range in.periods(began) {
+			if got.Overall != want[i].Overall || got.Claims.Answers != want[i].Claims.Answers {
+				t.Errorf("after a jump %s, period %d ends with epoch %d and is %s: %s\nIt had ended with %d, and was %s",
+					name, i, got.Claims.Answers.Through, got.Overall, got.Because, want[i].Claims.Answers.Through, want[i].Overall)
+			}
+		}
+	}
+}
+
+// In one story the clocks lose 100 s during an outage. In the other they were 100 s slow all along. The evidence is the
+// same, but the violations are in different periods. So no period may be charged with them, and none that may have them can pass.
+func TestTimeThatClocksLostCannotBeToldFromSlowClocks(t *testing.T) {
+	const lost = 100 * time.Second
+	a := newInspection(t, 4).accord
+	losing, slow := newInspectionOf(a), newInspectionOf(a)
+	began := losing.Now
+	slow.Now = began.Add(lost)
+	slow.setClocks(-lost)
+	losing.withViolations()
+	slow.withViolations()
+	truths := [][]standing.Standing{losing.periods(began), nil}
+	for i := range truths[0] {
+		truths[1] = append(truths[1], truths[0][max(i-10, 0)])
+	}
+	losing.down(120)
+	losing.setClocks(-lost)
+	slow.down(20)
+	losing.serve(3)
+	slow.serve(3)
+	if !reflect.DeepEqual(losing.Watches, slow.Watches) || !losing.Now.Equal(slow.Now) {
+		t.Fatal("the stories have different evidence")
+	}
+	passed := 0
+	for i, got := range losing.periods(began) {
+		for _, truth := range truths {
+			if got.Overall != truth[i].Overall && got.Overall != standing.ComplianceUnconfirmed {
+				t.Errorf("period %d may be %s, and is called %s: %s", i, truth[i].Overall, got.Overall, got.Because)
+			}
+			if truth[i].Overall == standing.NotCompliant && !strings.Contains(got.Because, truth[i].Reason) {
+				t.Errorf("period %d may have a violation, and its reader is not told: %s", i, got.Because)
+			}
+		}
+		if got.Overall == standing.Compliant {
+			passed++
+		}
+	}
+	wide := losing.standing(began.Add(100*time.Second), began.Add(350*time.Second))
+	if passed < 10 || wide.Overall != standing.NotCompliant {
+		t.Errorf("%d periods passed, and one that has the mismatch either way is %s", passed, wide.Overall)
 	}
 }
 

@@ -2,6 +2,7 @@ package standing
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,9 +15,6 @@ import (
 //
 // An epoch is judged whole. A period therefore has every epoch that overlaps it, up to the one that was open at its end.
 // Two periods that meet share that epoch, and no epoch can fall between them. Time on the links is cut exactly.
-//
-// The timeline is counted back from the present, so an outage that was timed wrongly moves everything before it. A period that
-// lies before an outage therefore also has whatever the replicas' clocks dated within it at the time. No later fault changes that.
 
 // An epochRange has the epochs from first to last.
 type epochRange struct{ first, last uint64 }
@@ -24,80 +22,17 @@ type epochRange struct{ first, last uint64 }
 // FindingLag is how long after an epoch's seal replicas may still give that epoch to a new finding about a lane.
 const FindingLag = 10 * time.Second
 
-// widen returns the evidence's period by the timeline, whose spans end at through by the reader's clock. An end is moved
-// outwards if an outage comes after it, and the replicas' clocks of that time put more into the period than the timeline does.
-func (all replicaWatches) widen(spans []span, through time.Time, e CoverageEvidence) (from, to time.Time) {
-	from, to = e.From, e.To
-	ends, outages := make([]time.Time, len(spans)), make([]time.Duration, len(spans)) // outages[i] bounds those after span i
-	last, end, total := 0, through, time.Duration(0)                                  // last is the last outage
-	for i, s := range slices.Backward(spans) {
-		ends[i], outages[i], end = end, total, end.Add(-s.length)
-		if s.byWall {
-			last, total = max(last, i), evidence.SaturatingAdd(total, s.length+sealLag)
-		}
-	}
-	// ahead returns the two middle figures for how far the replicas' clocks were ahead of the timeline, at the end of a span.
-	ahead := func(i int) (lower, upper time.Duration) {
-		var figures []time.Duration
-		for _, w := range all.covering(spans[i].to) {
-			figures = append(figures, min(max(wallBefore(w, spans[i].to).Sub(ends[i]), -2*longestSpan), 2*longestSpan))
-		}
-		return lowerMedian(figures), wire.UpperMedian(figures)
-	}
-	at := func(t time.Time) int {
-		i, _ := slices.BinarySearchFunc(ends, t, time.Time.Compare)
-		return i
-	}
-
-	for i := at(from); !from.IsZero() && i >= 0 && i <= last && i < len(spans); i-- {
-		if !spans[i].watched {
-			continue
-		}
-		// Outages cannot have been overstated by more than their whole length. Clocks that say so were wrong.
-		off, _ := ahead(i)
-		if off <= lengthTolerance || off > outages[i] {
-			break
-		}
-		start := ends[i].Add(-spans[i].length)
-		from = earlier(from, later(e.From.Add(-off), start))
-		if from.After(start) {
-			break
-		}
-	}
-	for i := at(to); to.After(end) && i < last; i++ { // end is now where the timeline begins
-		if !spans[i].watched {
-			continue
-		}
-		_, off := ahead(i)
-		if off >= -lengthTolerance {
-			break
-		}
-		to = later(to, earlier(e.To.Add(-off), ends[i]))
-		if to.Before(ends[i]) {
-			break
-		}
-	}
-	return from, to
-}
-
-// place finds the period on the timeline, whose spans end at through by the reader's clock. It notes which epochs may
+// place finds the period on the timeline. It notes which epochs may
 // have been open at the period's start, and returns those that may have been open at its end. Seals' dates choose
 // among those, so a wrong date can move either end of the period only to the epoch beside it, and only near a seal.
-//
-// from and to are the period as [replicaWatches.widen] gives it.
-func (c *CoverageClaim) place(a *wire.Accord, spans []span, through, from, to time.Time, e CoverageEvidence) (atEnd epochRange) {
-	c.start, c.end, c.skew, c.atStart = e.From.Add(-e.Skew), e.To.Add(-e.Skew), e.Skew, epochRange{1, 1}
-	at := func(t time.Time) (first, last uint64) { return openAt(spans, through.Sub(t)) }
+func (c *CoverageClaim) place(a *wire.Accord, t *timeline, p placing, e CoverageEvidence) (atEnd epochRange) {
+	from, to, through := p.from.at, p.to.at, t.wall.Add(e.Skew)
+	c.start, c.end, c.skew, c.atStart = e.From.Add(-p.from.skew), e.To.Add(-p.to.skew), p.from.skew, epochRange{1, 1}
+	at := func(moment time.Time) (first, last uint64) { return openAt(t.spans, through.Sub(moment)) }
 	if !from.IsZero() {
 		c.justBefore, _ = at(from.Add(-FindingLag - sealLag))
 		c.atStart.first, _ = at(from.Add(-sealLag))
 		_, c.atStart.last = at(from)
-	}
-	if moved := max(e.From.Sub(from), to.Sub(e.To)); len(spans) > 0 && moved > max(FindingLag, spans[len(spans)-1].terms.Policy.Epoch.Duration) {
-		c.misplaced = moved
-	}
-	if from.Before(e.From) { // The timeline and the dates disagree, so the dates cannot choose.
-		c.atStart.last = c.atStart.first
 	}
 	for _, w := range e.Watches {
 		if w.Epoch <= c.justBefore {
@@ -110,11 +45,13 @@ func (c *CoverageClaim) place(a *wire.Accord, spans []span, through, from, to ti
 	// The watches show an epoch as open until its seal is published. Once that is due it may have been cut, and traffic then
 	// goes into the next epoch.
 	if open := atEnd.last; !to.IsZero() && open < math.MaxUint64 {
-		_, age := sealAge(spans, open-1)
+		_, age := sealAge(t.spans, open-1)
+		if i := t.spanAt(to); i < len(t.spans) && !t.spans[i].watched { // Nothing is cut during an outage.
+			to = t.ends[i].Add(-t.spans[i].length)
+		} else if i < len(t.spans) {
+			c.clocksDiffered = !t.allAhead(i, -p.to.skew)
+		}
 		c.sealWasDue = to.Sub(through.Add(-age)) > a.At(open).Policy.Epoch.Duration-lengthTolerance
-	}
-	if to.After(e.To) {
-		atEnd.first = atEnd.last
 	}
 	return atEnd
 }
@@ -128,12 +65,12 @@ func (c *CoverageClaim) reaches(s *evidence.Summary, t time.Time) bool {
 
 // findEnd looks for the epoch that was open at the end of the period, which is one of atEnd, or the next if the last of those
 // had been cut. If that epoch is not sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
-func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
+func (c *CoverageClaim) findEnd(a *wire.Accord, atEnd epochRange, e CoverageEvidence) {
 	if e.To.IsZero() || c.ended {
 		return
 	}
 	i := slices.IndexFunc(e.Epochs, func(s *evidence.Summary) bool {
-		if s.Epoch == atEnd.last && c.sealWasDue && !s.Unverified && s.Time.Before(c.end) {
+		if s.Epoch == atEnd.last && c.wasCut(a, s, e.Epochs) {
 			return false
 		}
 		return s.Epoch >= atEnd.last || s.Epoch >= atEnd.first && !s.Unverified && !s.Time.Before(c.end)
@@ -145,6 +82,28 @@ func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
 	for _, s := range e.Epochs[i+1:] {
 		c.sealedSince = evidence.SaturatingAdd(c.sealedSince, s.Length)
 	}
+	slowest := map[string]time.Time{}
+	for _, w := range e.Watches {
+		if shown := earlier(w.Start, w.End.Add(-w.Length)); w.Epoch > c.lastEpoch && (slowest[w.Signer].IsZero() || shown.Before(slowest[w.Signer])) {
+			slowest[w.Signer] = shown
+		}
+	}
+	if dates := slices.SortedFunc(maps.Values(slowest), time.Time.Compare); len(dates) >= 2 {
+		c.slowest = dates[1]
+	}
+}
+
+// wasCut reports whether one of the epochs, which the watches show as open at the period's end, had been cut by then. Its
+// date says so. But if the replicas' clocks differed, the next epoch must bear that out, by having the extra time.
+func (c *CoverageClaim) wasCut(a *wire.Accord, s *evidence.Summary, epochs []*evidence.Summary) bool {
+	if !c.sealWasDue || s.Unverified || !s.Time.Before(c.end) {
+		return false
+	}
+	if !c.clocksDiffered || s.Epoch == lastOf(epochs) {
+		return true
+	}
+	next := epochs[s.Epoch-skippedBefore(epochs)]
+	return next.Unverified || (next.Length-a.At(next.Epoch).Policy.Epoch.Duration).Abs() > lengthTolerance
 }
 
 // isAfter reports whether an epoch lies beyond the end of the claim's period.
@@ -159,7 +118,8 @@ func (c *CoverageClaim) epochsToEnd(epochs []*evidence.Summary) []*evidence.Summ
 }
 
 // Includes reports whether a finding with the given epoch and date belongs to the claim's period. It does if its epoch
-// is in the period. A date in the period is enough too, unless some replica's clock had already shown that date before the period.
+// is in the period. A date in the period is enough too, unless some replica's clock had already shown that date before the
+// period, or two went on to show it afterwards.
 func (c *CoverageClaim) Includes(epoch uint64, date time.Time) bool {
 	return !c.foundBefore(epoch, date) && !c.foundAfter(epoch, date)
 }
@@ -171,7 +131,8 @@ func (c *CoverageClaim) foundBefore(epoch uint64, date time.Time) bool {
 }
 
 func (c *CoverageClaim) foundAfter(epoch uint64, date time.Time) bool {
-	return c.isAfter(epoch) && (date.After(c.end) || date.Before(c.start))
+	misdated := !c.slowest.IsZero() && !date.Before(c.slowest)
+	return c.isAfter(epoch) && (misdated || date.After(c.end) || date.Before(c.start))
 }
 
 // earlierBypassDoubts returns a sentence if a bypass that was found before the period may have gone on during it.
@@ -230,12 +191,9 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.
 	return []string{"Soon after this period, something that " + evidence.ListNames(taps) + " signed was found to be off the record. The signing may have been within it."}
 }
 
-// periodDoubt returns a sentence if no claim can hold for the period as it was asked for, and otherwise "". Its dates may be too
-// uncertain, so that good epochs from outside it could dilute bad ones. Or it may reach back into an accord whose record was lost.
+// periodDoubt returns a sentence if no claim can hold for the period as it was asked for, and otherwise "". That is so if
+// it reaches back into an accord whose record was lost.
 func (c *CoverageClaim) periodDoubt(a *wire.Accord) string {
-	if c.misplaced > 0 {
-		return fmt.Sprintf("The replicas' clocks were wrong during or after this period, so its dates are uncertain by %s. It has been widened to have every epoch that may be in it.", spell(c.misplaced))
-	}
 	loss := a.Loss()
 	if loss == nil || !c.fromBeginning {
 		return ""

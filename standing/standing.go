@@ -154,14 +154,19 @@ type Evidence struct {
 // claim is unconfirmed. A claim that is not checked does not affect the standing, but [Standing.Because]
 // always names that claim.
 func Assess(a *wire.Accord, e Evidence) Standing {
-	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
 	e.Doubt = strings.TrimSpace(e.Doubt + " " + cmp.Or(e.Coverage.unreadDoubt(), e.Coverage.periodDoubt(a)))
-	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: Claims{
-		Answers:  assessAnswers(a, e),
-		Coverage: e.Coverage,
-		Compute:  assessCompute(a, e),
-		Channels: assessChannels(a, e),
-	}}
+	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: assessClaims(a, e, e.Coverage)}
+	if others := e.Coverage.elsewhere; len(others) > 0 {
+		dated, both := assessClaims(a, e, others[0]), assessClaims(a, e, others[1])
+		for i, c := range s.Claims.All() {
+			if c.Claim != &s.Claims.Coverage.Claim { // That one is settled already.
+				*c.Claim = settle(e.Coverage.uncertainty, *c.Claim, *dated.All()[i].Claim, *both.All()[i].Claim)
+			}
+		}
+		if dated.Compute.OverBudgetAt == 0 {
+			s.Claims.Compute.OverBudgetAt = 0
+		}
+	}
 	var violations, doubts, holding, unseen []string
 	for _, c := range s.Claims.All() {
 		if c.State == Holds && e.Doubt != "" {
@@ -196,6 +201,12 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	}
 	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
 	return s
+}
+
+// assessClaims computes the claims for one placing of the period, which is that of its coverage claim.
+func assessClaims(a *wire.Accord, e Evidence, coverage CoverageClaim) Claims {
+	e.Coverage, e.Epochs = coverage, coverage.epochsToEnd(e.Epochs)
+	return Claims{Answers: assessAnswers(a, e), Coverage: coverage, Compute: assessCompute(a, e), Channels: assessChannels(a, e)}
 }
 
 // assessAnswers computes the answers claim. One mismatch or missed reveal in the period violates it. It

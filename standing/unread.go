@@ -19,13 +19,18 @@ import (
 //
 // The reader also needs any earlier epochs that are not closed, because their overdue verdicts leave every later period unconfirmed.
 func EpochsNeeded(a *wire.Accord, e CoverageEvidence) (first, last uint64, ok bool) {
-	c, _, atEnd, _ := measureCoverage(a, e)
-	if e.To.IsZero() {
-		atEnd.last = math.MaxUint64
-	} else if c.sealWasDue {
-		atEnd.last++
+	t := newTimeline(a, e)
+	first, ok = math.MaxUint64, true
+	for _, p := range t.placings(e) {
+		c, atEnd, _ := t.measureCoverage(a, p, e)
+		if e.To.IsZero() {
+			atEnd.last = math.MaxUint64
+		} else if c.sealWasDue {
+			atEnd.last++
+		}
+		first, last, ok = min(first, c.firstNeeded()), max(last, atEnd.last), ok && c.watchedEnough(e)
 	}
-	return c.firstNeeded(), atEnd.last, c.watchedEnough(e)
+	return first, last, ok
 }
 
 // firstNeeded returns the epoch before the earliest that the period may have. Its seal says when the next began.

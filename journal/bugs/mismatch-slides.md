@@ -6,8 +6,8 @@
 
 **Cause.** Periods are counted back from the present. During a gap, each stretch got the upper median of the replicas' lengths, so a stall that they placed differently counted twice. Any outage that wall clocks timed wrongly moved the past in the same way.
 
-**Fix.** Gaps use the median of running totals, which cannot drift. And a period that lies before an outage also has whatever the replicas' clocks dated within it at the time, so a later error can only add epochs.
+**Fix.** Gaps use the median of running totals, which cannot drift. And a period that lies before an outage is also judged where the replicas' clocks dated it at the time.
 
-**Cost.** If most replicas' clocks were wrong before an outage, or jump at one, periods before it gain epochs. If an end moves by more than an epoch they are at best unconfirmed, since good epochs could dilute bad ones. The test of wrong clocks allows that now, and still demands the same judgement of every other period.
+**Cost.** None now. At first such a period was widened, which [caused another bug](clock-jump-charges-a-neighbour.md).
 
 **Test.** `TestNoLaterFaultMovesAMismatchOutOfItsPeriod`, in `standing`.
