@@ -20,7 +20,7 @@ import (
 // own disk too. So each checker also keeps how far the ledger has come, and reminds the replicas of that. It works without the file.
 
 const (
-	sealFile    = "seal" // a header that names the accord, the settled epoch, the seal with its cosignatures, and a checksum
+	sealFile    = "seal" // a header that names the accord, the settled epoch, the seal with its cosignatures if any, and a checksum
 	remindEvery = 500 * time.Millisecond
 )
 
@@ -28,6 +28,8 @@ const (
 type reminder struct {
 	seal    *wire.Published // the last, or nil
 	settled uint64
+
+	sawNoSeal bool // seal is nil because the ledger had none, and not because this checker has lost its disk
 }
 
 // remind keeps reminding each replica, until ctx ends.
@@ -40,7 +42,7 @@ func (c *checker) remind(ctx context.Context) {
 	for _, name := range c.self.Accord().Names(wire.Replica) {
 		wg.Go(func() {
 			for client := c.ledger.Pinned(name); ctx.Err() == nil; sleep.For(ctx, remindEvery) {
-				if r := last.Load(); client.RemindOfAudit(ctx, r.seal, r.settled) == nil {
+				if r := last.Load(); client.RemindOfAudit(ctx, r.seal, r.settled, r.sawNoSeal) == nil {
 					took.Store(name, r)
 				}
 			}
@@ -68,21 +70,31 @@ func (c *checker) remind(ctx context.Context) {
 func (c *checker) advance(ctx context.Context, r reminder) reminder {
 	if epoch := c.self.Epoch() - 1; epoch > 0 && (r.seal == nil || epoch > r.seal.Seal.Epoch) {
 		if seal, err := c.ledger.Seal(ctx, epoch); err == nil {
-			r.seal = seal
+			r.seal, r.sawNoSeal = seal, false
 		}
 	}
-	if r.seal == nil || r.settled >= r.seal.Seal.Epoch {
-		return r
-	}
-	said, err := quorum.FromMajority(ctx, quorum.New(c.self), func(ctx context.Context, replica *quorum.Client) (uint64, error) {
-		status, err := replica.Status(ctx)
-		return status.Settled, err
-	})
-	if err == nil {
-		slices.Sort(said)
-		r.settled = max(r.settled, said[len(said)-2]) // which no liar can raise
+	switch {
+	case r.seal == nil && !r.sawNoSeal: // Replicas that await reminders give no status, so they cannot make their own witness.
+		published, ok := c.agreed(ctx, func(s quorum.Status) uint64 { return s.Published })
+		r.sawNoSeal = ok && published == 0
+	case r.seal != nil && r.settled < r.seal.Seal.Epoch:
+		settled, _ := c.agreed(ctx, func(s quorum.Status) uint64 { return s.Settled })
+		r.settled = max(r.settled, settled)
 	}
 	return r
+}
+
+// agreed returns the second highest epoch in a majority's statuses, which no liar can raise.
+func (c *checker) agreed(ctx context.Context, epoch func(quorum.Status) uint64) (_ uint64, ok bool) {
+	said, err := quorum.FromMajority(ctx, quorum.New(c.self), func(ctx context.Context, replica *quorum.Client) (uint64, error) {
+		status, err := replica.Status(ctx)
+		return epoch(status), err
+	})
+	if err != nil {
+		return 0, false
+	}
+	slices.Sort(said)
+	return said[len(said)-2], true
 }
 
 func (c *checker) frame(body []byte) []byte {
@@ -98,17 +110,24 @@ func (c *checker) loadReminder() *reminder {
 		return new(reminder)
 	}
 	body, seal := data[frame-4:len(data)-4], new(wire.Published)
-	if !bytes.Equal(data, c.frame(body)) || wire.Unmarshal(body[8:], seal) != nil {
-		return new(reminder)
+	switch {
+	case !bytes.Equal(data, c.frame(body)):
+	case len(body) == 8:
+		return &reminder{sawNoSeal: true}
+	case wire.Unmarshal(body[8:], seal) == nil:
+		return &reminder{seal: seal, settled: binary.BigEndian.Uint64(body)}
 	}
-	return &reminder{seal, binary.BigEndian.Uint64(body)}
+	return new(reminder)
 }
 
 func (c *checker) saveReminder(r *reminder) {
-	folder := nodedisk.Of(c.self)
+	folder, body := nodedisk.Of(c.self), binary.BigEndian.AppendUint64(nil, r.settled)
+	if r.seal != nil {
+		body = append(body, wire.Marshal(r.seal)...)
+	}
 	err := folder.Mkdir()
 	if err == nil {
-		err = disk.Replace(folder, sealFile, c.frame(append(binary.BigEndian.AppendUint64(nil, r.settled), wire.Marshal(r.seal)...)))
+		err = disk.Replace(folder, sealFile, c.frame(body))
 	}
 	if err != nil {
 		c.self.Log.Warn("cannot save the last seal", "err", err)

@@ -12,12 +12,13 @@ import (
 // call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
 // which they cannot notice by themselves. They then stop permanently, and the error wraps [quorum.ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
-	return c.RemindOfAudit(ctx, accepted, 0)
+	return c.RemindOfAudit(ctx, accepted, 0, false)
 }
 
 // RemindOfAudit is like [Client.Remind], for a checker, which also says up to which epoch the challenges had all been revealed.
-func (c *Client) RemindOfAudit(ctx context.Context, accepted *wire.Published, settled uint64) error {
-	req := &replicapb.Reminder{Settled: settled}
+// sawNoSeal tells one that remembers a ledger without seals from one that remembers nothing.
+func (c *Client) RemindOfAudit(ctx context.Context, accepted *wire.Published, settled uint64, sawNoSeal bool) error {
+	req := &replicapb.Reminder{Settled: settled, SawNoSeal: sawNoSeal}
 	if accepted != nil {
 		req.Data = wire.Marshal(accepted)
 	}

@@ -37,7 +37,7 @@ const lossRemedy = `if the accord is new, stop each replica, empty its data fold
 
 // A reminderWait is what a replica has heard since its cold start, or since the process began.
 type reminderWait struct {
-	heard sync.Map                  // its keys name the nodes that have found nothing missing
+	heard sync.Map                  // from each node that has found nothing missing, to its rules.Memory
 	since atomic.Pointer[time.Time] // when the replica could first take reminders, or nil
 }
 
@@ -120,7 +120,12 @@ func (r *replica) awaited(state rules.State) []string {
 	if since := wait.since.Load(); since != nil {
 		waited = time.Since(*since)
 	}
-	return state.Awaited(waited, func(name string) bool { _, ok := wait.heard.Load(name); return ok }, r.laneSize)
+	said := func(name string) rules.Memory {
+		value, _ := wait.heard.Load(name)
+		memory, _ := value.(rules.Memory)
+		return memory
+	}
+	return state.Awaited(waited, said, r.laneSize)
 }
 
 func (r *replica) endWaitIfOver() {
@@ -149,13 +154,17 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 	if caller.Role == wire.Office {
 		s.observer.Called(caller.Name, time.Since(s.started))
 	}
-	err := cmp.Or(s.lost(), s.lanes.Err())
+	err, memory := cmp.Or(s.lost(), s.lanes.Err()), rules.Memory{Heard: true, Remembers: len(req.Data) > 0 || req.SawNoSeal}
 	switch {
 	case err != nil || len(req.Data) == 0:
 	case caller.Role == wire.Tap:
 		err = s.checkLane(ctx, caller.Name, req.Data)
 	default:
-		err = s.checkAccepted(ctx, req.Data)
+		accepted := new(wire.Published)
+		if err := wire.Unmarshal(req.Data, accepted); err != nil {
+			return nil, toStatus(rejected(err))
+		}
+		memory.Epoch, err = accepted.Seal.Epoch, s.checkAccepted(ctx, accepted)
 	}
 	if err == nil && caller.Role == wire.Checker {
 		err = s.checkSettled(ctx, caller.Name, req.Settled)
@@ -163,7 +172,7 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	if _, again := wait.heard.LoadOrStore(caller.Name, nil); !again {
+	if _, again := wait.heard.Swap(caller.Name, memory); !again {
 		s.change(func(state rules.State) kv.Txn { return state.NoteReminder(caller.Name) })
 		s.endWaitIfOver()
 	}
@@ -173,13 +182,9 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 	return new(pb.Empty), nil
 }
 
-// checkAccepted compares the store with an encoded seal. If they differ, it marks the store as rolled back, and returns an error
+// checkAccepted compares the store with a seal. If they differ, it marks the store as rolled back, and returns an error
 // that says so. Nobody can stop the replicas on its own word in this way: the seal must bear a majority's cosignatures.
-func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
-	accepted := new(wire.Published)
-	if err := wire.Unmarshal(data, accepted); err != nil {
-		return rejected(err)
-	}
+func (r *replica) checkAccepted(ctx context.Context, accepted *wire.Published) error {
 	if state := r.local(); accepted.Seal.Epoch <= state.LastSealed() && state.Contradiction(&accepted.Seal) == "" {
 		return nil
 	}

@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,35 +12,6 @@ import (
 )
 
 // This file shows bugs that are still open.
-
-// Two checkers have lost their disks, so their word ends the wait. The office and the third know better, but are down.
-func TestReplicasOnOldCopiesWaitForAnOfficeThatKnowsBetter(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1s")
-		c.AllowHalt()
-		c.WaitSealed(1)
-		restore := c.backUpAll("replica")
-		time.Sleep(6 * time.Second)
-		first := c.Epochs()
-		restore()
-		c.Kill("tap", "office", "checker")
-		c.Wipe("tap", "checker-0", "checker-1")
-		c.Restart("replica", "tap", "checker-0", "checker-1")
-		var broken error
-		epoch := first[len(first)-1]
-		bubble.Within(40*time.Second, func() bool {
-			if c.Ready("replica-0") != nil || c.Metric("replica-0", "replica_published_epoch") < float64(epoch.Epoch) {
-				return false
-			}
-			if again, err := c.Ledger().Seal(t.Context(), epoch.Epoch); err == nil && again.Seal.Root() != epoch.Root {
-				broken = fmt.Errorf("epoch %d has a second root", epoch.Epoch)
-			}
-			return broken != nil
-		})
-		knownbug.Shows(t, broken, "has a second root")
-	})
-}
 
 // Every disk goes back to before the tap opened its second lane, so it opens another with that number.
 func TestAReceiptFromALostLaneIsNoConcealment(t *testing.T) {

@@ -507,7 +507,8 @@ func (x *LastFrame) GetTotalBytes() uint64 {
 type Reminder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"` // from a checker: the last epoch that a majority has called settled
+	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`                        // from a checker: the last epoch that a majority has called settled
+	SawNoSeal     bool                   `protobuf:"varint,3,opt,name=saw_no_seal,json=sawNoSeal,proto3" json:"saw_no_seal,omitempty"` // from a checker that sends no seal: it has lost none, but remembers that the ledger had none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +555,13 @@ func (x *Reminder) GetSettled() uint64 {
 		return x.Settled
 	}
 	return 0
+}
+
+func (x *Reminder) GetSawNoSeal() bool {
+	if x != nil {
+		return x.SawNoSeal
+	}
+	return false
 }
 
 type Cursor struct {
@@ -1461,10 +1469,11 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04conn\x18\x02 \x01(\rR\x04conn\x12\x14\n" +
 	"\x05frame\x18\x03 \x01(\x04R\x05frame\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
-	"totalBytes\"8\n" +
+	"totalBytes\"X\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\asettled\x18\x02 \x01(\x04R\asettled\"\x95\x01\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x1e\n" +
+	"\vsaw_no_seal\x18\x03 \x01(\bR\tsawNoSeal\"\x95\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +

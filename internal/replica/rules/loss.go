@@ -85,28 +85,44 @@ func (s State) NoteReminder(name string) kv.Txn {
 	return put(reminders.named(name).entry(""))
 }
 
+// A Memory is what a node's reminder has shown. The zero value stands for a node that is silent.
+type Memory struct {
+	Heard     bool   // it has found nothing missing
+	Remembers bool   // it has not lost its disk
+	Epoch     uint64 // of the last seal that it knows
+}
+
 // Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
-// cold start, and heard says who has found nothing missing. size gives the size of a lane.
+// cold start, and said gives each node's reminder. size gives the size of a lane.
 //
-// It waits briefly for all who have ever reminded it. It then needs half of the office and the checkers, however long that takes.
+// It waits briefly for all who have ever reminded it. It then goes on without some of the office and the checkers, but only on the word of
+// two that remember something, since a node that has lost its disk finds nothing missing from any copy. Nor does one that was off when the
+// copy was made. So if only two answer, neither may lack more than the last seal, which may have come just before the stop.
+//
 // A tap cannot stand in for one of those, since it may have been off since before the disks were copied.
-func (s State) Awaited(waited time.Duration, heard func(name string) bool, size func(wire.LaneID) uint64) []string {
+func (s State) Awaited(waited time.Duration, said func(name string) Memory, size func(wire.LaneID) uint64) []string {
 	var taps, inspectors []string
-	tapsHeard, inspectorsHeard := 0, 0
+	tapsHeard, remembering, current := 0, 0, 0
 	for _, n := range s.Accord.Nodes {
+		m := said(n.Name)
 		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
 		case !reminders.named(n.Name).exists(s):
-		case n.Role != wire.Tap && heard(n.Name):
-			inspectorsHeard++
-		case n.Role != wire.Tap:
+		case n.Role != wire.Tap && !m.Heard:
 			inspectors = append(inspectors, n.Name)
-		case heard(n.Name) || !s.UnheardSinceColdStart(n.Name, size):
+		case n.Role != wire.Tap:
+			if m.Remembers {
+				remembering++
+			}
+			if m.Remembers && m.Epoch+1 >= s.LastSealed() {
+				current++
+			}
+		case m.Heard || !s.UnheardSinceColdStart(n.Name, size):
 			tapsHeard++
 		case s.IsOpen(id) && !s.HasGap(id):
 			taps = append(taps, n.Name)
 		}
 	}
-	if waited >= ReminderWait && len(inspectors) <= inspectorsHeard {
+	if waited >= ReminderWait && (current >= 2 || remembering > 2) {
 		inspectors = nil
 	}
 	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {

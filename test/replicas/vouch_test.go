@@ -1,0 +1,69 @@
+package replicas
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// The office knows better than the replicas' copies, but is down. The checkers that answer cannot know.
+func TestReplicasOnOldCopiesWaitForAnOfficeThatKnowsBetter(t *testing.T) {
+	longUnderRace(t)
+	two, all := []string{"checker-0", "checker-1"}, []string{"checker"}
+	for what, test := range map[string]struct {
+		copiedAfter         uint64 // this epoch
+		off, wiped, running []string
+	}{
+		"two checkers are wiped, and the third is down":  {1, nil, two, two},
+		"every checker is wiped, and nothing was sealed": {0, nil, all, all},
+		"two checkers were off, and the third is down":   {2, two, nil, two},
+	} {
+		t.Run(what, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s")
+				c.AllowHalt()
+				time.Sleep(time.Second)
+				if test.off != nil {
+					c.Kill(test.off...)
+				}
+				c.WaitSealed(test.copiedAfter)
+				restore := c.backUpAll("replica")
+				c.WaitSealed(test.copiedAfter + 1)
+				time.Sleep(time.Second)
+				restore()
+				c.Kill("office", "checker")
+				c.Wipe(append(test.wiped, "tap")...)
+				c.Restart(append(test.running, "replica", "tap")...)
+				time.Sleep(15 * time.Second)
+				for _, name := range c.Names("replica") {
+					if err := c.Ready(name); err == nil || !strings.Contains(err.Error(), "office-0") {
+						t.Fatalf("%s does not wait for the office: %v", name, err)
+					}
+				}
+				c.Restart("office")
+				c.wantSilentUntilStopped()
+			})
+		})
+	}
+}
+
+func TestSoundReplicasGoOnAfterAColdStartIfNobodyWhoIsSilentCanKnowBetter(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1h")
+		time.Sleep(2 * time.Second)
+
+		// Two checkers remember that there is no seal yet.
+		c.Crash("replica", "office", "checker")
+		c.Restart("replica", "office", "checker-0", "checker-1")
+		c.WaitReady("replica")
+
+		// Nobody remembers anything, and nobody is left to ask.
+		c.Kill("replica")
+		c.Wipe("office", "checker")
+		c.Restart("replica", "office", "checker")
+		c.WaitReady("replica")
+	})
+}
