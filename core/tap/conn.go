@@ -82,7 +82,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	}
 	s.mu.Lock()
 	s.lastConn++
-	c.number = s.lastConn
+	c.number = s.connBase + s.lastConn
 	s.mu.Unlock()
 
 	go func() { drop(c.send(live)) }()

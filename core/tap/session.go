@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,7 +60,8 @@ type session struct {
 	gateways  []string          // every gateway that the session has dialled, preferred first
 	conns     []*conn           // in the order of gateways
 	connected bool              // whether any gateway has answered yet
-	lastConn  uint32            // the number of the newest connection
+	connBase  uint32            // what the connections' numbers count from; see newSession
+	lastConn  uint32            // how many have been numbered
 	closed    []link.ClosedConn // recently closed connections; see announce
 	appended  bool              // whether any record was appended since the last heartbeat
 	renewal   renewal
@@ -102,6 +104,9 @@ type exchange struct {
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
 func (t *tap) newSession(ctx context.Context, id wire.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	// If the replicas and this tap have gone back to old disks, the lane's number may have been used before. The vaults would then
+	// mix the frames of the two, were their connections numbered alike.
+	s.connBase = rand.Uint32N(1 << 27)
 	if terms := t.self.Accord().Policy.Schedule; terms.On() {
 		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: quorum.New(t.self).LaneMask(id)}
 		ticking, stop := context.WithCancel(ctx)

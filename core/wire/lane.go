@@ -228,8 +228,8 @@ func (t Totals) After(r *Record) Totals {
 //	Size    bytes in all its pieces   bytes in the whole answer     (both [Padded])
 //	Digest  the root over its leaves  the [Digest] of the whole exchange
 //
-// Frames are numbered from 1 on each connection. Connections and exchanges are numbered from 1 in each
-// lane.
+// Frames are numbered from 1 on each connection. In each lane, exchanges are numbered from 1, and
+// connections from a random number.
 type Record struct {
 	Kind   RecordKind
 	Finish FinishReason // of an exchange

@@ -62,6 +62,7 @@ type prober struct {
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
+	missing sync.Map     // from a tap's name to the time.Time at which a probe's receipt was first found missing
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
@@ -235,6 +236,8 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	}
 	if release != nil {
 		switch state, refused := p.lookUp(ctx, release); {
+		case state == ledger.Missing && p.isMissingAgain(link.Tap, sent):
+			found = unreceipted
 		case state == ledger.Missing || refused: // A complaint makes a finding, but only one for each lane.
 			p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", link.Tap, "lane", release.Lane)
 			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
@@ -270,6 +273,15 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 		fact.Outcome = evidence.ProbeDark
 		save() // dark probes are only counted, so this one is not worth retrying
 	}
+}
+
+// isMissingAgain notes that a probe's receipt is missing, and reports whether another's had been found missing before that probe was sent.
+//
+// After a cold start a complaint convicts nobody, since the receipt may be from a time that the replicas have lost. That may be true of
+// the first probe too, but not of one that was sent afterwards.
+func (p *prober) isMissingAgain(tap string, sent time.Time) bool {
+	first, _ := p.missing.LoadOrStore(tap, time.Now())
+	return first.(time.Time).Before(sent)
 }
 
 // lookUp has the replicas check that a release's record is in its lane, since someone with a copy of the tap's key could sign

@@ -10,7 +10,7 @@
 
 They wait two seconds for everybody, then for as long as it takes for two of the office and the checkers, and up to ten seconds for one tap. A tap's word counts only until it has written again, so that its key cannot end the accord at will. Vaults are not asked, since the operator must not be able to.
 
-If all those disks go back too, every node is in a state that it really was in before, and gets the messages that it would have got after a power cut then. No software can tell the two apart. So a receipt beyond the end of a lane that has not grown since a cold start is `receipt-unproven`, and no concealment. One case remains: the tap had opened another lane in the lost time, and uses its number again. Only a new format of receipts could tell those two lanes apart.
+If all those disks go back too, every node is in a state that it really was in before, and gets the messages that it would have got after a power cut then. No software can tell the two apart. So a receipt beyond the end of a lane that has not grown since a cold start is `receipt-unproven`, and no concealment. [So is one from a later lane](lane-number-used-again.md).
 
 **Cost.** Replicas that start together are ready about half a second later, or two if a node is down, and not at all while three of the office and the checkers are down. A tap writes 48 bytes up to twenty times a second, off the request's path. A tap that concealed an answer at the very end of a lane that a cold start ended leaves coverage unconfirmed, and not violated. The protocol has new fields.
 

@@ -91,7 +91,7 @@ var (
 	// reminder/NODE is there if the node has ever sent this replica a reminder.
 	reminders = prefix[string]{own + "reminder/", text}
 
-	// cold/TAP/LANE holds the size that the lane had at the latest cold start at which it was open, or its tap's last.
+	// cold/TAP/LANE holds the size that the lane had at the latest cold start at which it was open, or its tap's last. That is lane 0 if the tap had none.
 	coldSizes = byLane(own+"cold/", expiredKey.codec)
 
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.

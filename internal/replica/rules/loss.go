@@ -60,7 +60,7 @@ const (
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
 	for _, tap := range s.Accord.Names(wire.Tap) {
-		if latest := s.LatestLane(tap); latest > 0 {
+		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
 		}
 	}
@@ -146,10 +146,13 @@ func (s State) UnheardSinceColdStart(tap string, size func(wire.LaneID) uint64) 
 }
 
 // MayHaveLost reports whether a proof that a record is missing could also follow from old copies that nobody noticed. That is so if it
-// rests on the end of a lane that has not grown since a cold start, or on that lane's having no successor.
+// rests on the end of a lane that has not grown since a cold start, or if it is about any later lane of that tap. The tap may have
+// opened others in the lost time, whose numbers it has since used again, and a release names its lane by nothing else.
 func (s State) MayHaveLost(p *evidence.NonInclusionProof) bool {
 	id := p.Release.Lane
 	switch {
+	case s.followsColdEnd(id):
+		return true
 	case p.Head != nil:
 		return false
 	case p.Closing != nil:
@@ -157,6 +160,14 @@ func (s State) MayHaveLost(p *evidence.NonInclusionProof) bool {
 		return noted && HeadIn(&p.Closing.Seal, id).Size <= was
 	}
 	return s.LatestLane(id.Tap) > 0 && s.UnheardSinceColdStart(id.Tap, func(wire.LaneID) uint64 { return 0 })
+}
+
+// followsColdEnd reports whether a lane's tap has an earlier one that has not grown since a cold start.
+func (s State) followsColdEnd(id wire.LaneID) bool {
+	return slices.ContainsFunc(coldSizes.lanes(s), func(cold wire.LaneID) bool {
+		closed, _ := s.Closed(cold)
+		return cold.Tap == id.Tap && cold.Number < id.Number && closed.Size <= coldSizes.at(cold).get(s)
+	})
 }
 
 // ClearGrown deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it.

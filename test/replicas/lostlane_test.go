@@ -1,0 +1,125 @@
+package replicas
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// causeOfComplaint complains about a release, and returns the cause of the finding about its lane.
+func (c *testCluster) causeOfComplaint(release wire.Release) (cause evidence.Cause) {
+	c.t.Helper()
+	_, err := c.Ledger().Complain(c.t.Context(), release)
+	c.must(err)
+	bubble.Eventually(c.t, "a finding about the receipt", func() bool {
+		return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool {
+			cause = f.Cause
+			return f.Subject == release.Lane.Tap && f.Lane == release.Lane.Number && (cause == evidence.ReceiptMissing || cause == evidence.ReceiptUnproven)
+		})
+	})
+	return cause
+}
+
+// Every disk of the inspection goes back to before the tap opened its second and third lanes, so it uses their numbers again (P7).
+func TestAReceiptFromALostLaneIsNoConcealment(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=20", "--epoch=15s")
+		restore := c.backUpAll("replica", "tap", "office", "checker")
+		var lost []wire.Release
+		for range 2 {
+			c.Restart("tap")
+			lost = append(lost, c.receipt(0).Release)
+			c.Chat(3)
+		}
+		restore()
+		c.Restart("replica", "tap", "office", "checker")
+		for _, release := range lost {
+			c.WaitAnswer("tap-0", bubble.Request("Again", 5, false))
+			c.Chat(3)
+			time.Sleep(time.Second)
+			if cause := c.causeOfComplaint(release); cause != evidence.ReceiptUnproven {
+				t.Errorf("a true receipt from lane %v gives %v", release.Lane, cause)
+			}
+			bubble.Eventually(t, "another lane", func() bool { return c.receipt(0).Release.Lane.Number > release.Lane.Number })
+		}
+		c.WantClean()
+		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
+
+// A tap whose lane went on across a cold start can have lost no later one.
+func TestAColdStartThatATapOutlivesExcusesNoReceipt(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1h")
+		c.Restart("replica")
+		if lane := c.receipt(0).Release.Lane; lane.Number != 1 {
+			t.Fatalf("the tap is on lane %v", lane)
+		}
+		time.Sleep(time.Second)
+		c.Restart("tap")
+		forged := c.receipt(0).Release
+		forged.Root[0] ^= 1
+		c.As("tap-0").Sign(&forged)
+		if cause := c.causeOfComplaint(forged); cause != evidence.ReceiptMissing {
+			t.Errorf("a false receipt gives %v", cause)
+		}
+	})
+}
+
+// Whoever has tap-0's key answers at its address, with receipts that could be from a lost lane. Probes know that they are new.
+func TestProbesConvictAForgerOfReceiptsAfterAColdStart(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=1h", "--policy=probe=500ms")
+		c.Kill("tap", "replica")
+		c.Restart("tap", "replica")
+		c.WaitReady("tap")
+		thief, receipts := c.As("tap-0"), regexp.MustCompile(`ts2\.[\w-]+`)
+		forge := func(text string) string {
+			return receipts.ReplaceAllStringFunc(text, func(text string) string {
+				r, err := evidence.ParseReceipt(text)
+				if err != nil {
+					return text
+				}
+				r.Release.Lane = wire.LaneID{Tap: "tap-0", Number: 9}
+				thief.Sign(&r.Release)
+				return string(r.Append(nil))
+			})
+		}
+		listener, err := c.Machine("front").Listen("127.0.0.1:9999")
+		c.must(err)
+		behind := c.Node("tap-1").Public // which makes well-formed answers
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			request, _ := io.ReadAll(r.Body)
+			reply, err := c.HTTP.Post(behind+r.URL.Path, "application/json", bytes.NewReader(request))
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
+			defer reply.Body.Close()
+			body, _ := io.ReadAll(reply.Body)
+			w.Header().Set("Content-Type", reply.Header.Get("Content-Type"))
+			if receipt := reply.Header.Get("Tapseal-Receipt"); receipt != "" {
+				w.Header().Set("Tapseal-Receipt", forge(receipt))
+			}
+			w.WriteHeader(reply.StatusCode)
+			io.WriteString(w, forge(string(body)))
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		c.Redirect(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), "127.0.0.1:9999")
+		bubble.Eventually(t, "a finding of concealment", func() bool {
+			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == "concealment" && f.Subject == "tap-0" })
+		})
+	})
+}
