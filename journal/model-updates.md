@@ -22,7 +22,7 @@ A tap already refused to record an answer that named another profile than it exp
 The profile is fixed at admission and hashed before any draw, so the operator never chooses. A profile still cannot be declared after it was used. All four rules went.
 
 The tap changes over when it verifies the seal before the stated epoch. A lying replica could hold seals back, but a running tap then stops within two epochs and `overdue`.
-A restarted tap would have believed an old seal, so it first waits for the one that a majority calls published. A liar, a second replica cut off and a restart every few epochs together defeat that.
+A restarted tap would have believed an old seal, so it first waits for the one that a majority calls published. A liar, a second replica cut off and a restart every few epochs together defeated that. A tap now [asks a majority which epoch is open](bugs/liar-keeps-withdrawn-weights.md).
 
 Gateways keep one pool of servers for each profile that a tap may ask for, and the known answers sort the servers into the pools. Replayers do the same. So nobody needs to know when a tap changes over, and no node restarts.
 

@@ -23,9 +23,8 @@ var errUnattested = &openai.Error{
 // provedTerms returns the terms of the epoch after the seal, which is the last that the tap has verified, or nil. If the seal
 // does not prove them, it returns known, the terms that it returned last.
 //
-// The open epoch and the amendments are one replica's word, and so decide nothing. A replica could also hold seals back, to
-// keep old weights in service. A running tap then stops (see [sealCheck.round]). One that has just started believes no
-// seal before the one that a majority calls published.
+// A replica could hold seals back, to keep old weights in service. The tap then refuses the models that may have changed (see
+// [sightings.vouchFor]). One that has just started believes no seal before the one that a majority calls published.
 func provedTerms(a *wire.Accord, seal *wire.Seal, known *wire.Accord, published uint64, inTouch bool) *wire.Accord {
 	sealed := uint64(0)
 	if seal != nil {

@@ -80,7 +80,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		policy := t.self.Accord().At(t.self.Epoch()).Policy
 		round, cancel := context.WithTimeout(ctx, sealCheckTimeout)
 		published, inTouch := t.relay.Published()
-		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
+		unsealed := t.seals.round(round, agreedSource{client}, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
 		t.lastSeal.Store(t.seals.last)
 		t.terms.Store(provedTerms(t.self.Accord(), t.seals.last, t.terms.Load(), published, inTouch))
@@ -99,12 +99,40 @@ type sealSource interface {
 	Seal(ctx context.Context, epoch uint64) (*wire.Published, error)
 }
 
+// An agreedSource asks a majority how far the seals have come. One liar could otherwise hide that an epoch has begun, and so keep a
+// withdrawn model in service.
+type agreedSource struct{ *quorum.Client }
+
+// Status returns the second highest of the majority's figures, which one liar can neither raise nor lower.
+func (s agreedSource) Status(ctx context.Context) (quorum.Status, error) {
+	all, err := quorum.FromMajority(ctx, s.Client, func(ctx context.Context, replica *quorum.Client) (quorum.Status, error) { return replica.Status(ctx) })
+	if err != nil {
+		return quorum.Status{}, err
+	}
+	var sealed, published []uint64
+	for _, status := range all {
+		sealed, published = append(sealed, status.Sealed), append(published, status.Published)
+	}
+	slices.Sort(sealed)
+	slices.Sort(published)
+	second := max(0, len(all)-2)
+	return quorum.Status{Sealed: sealed[second], Published: published[second]}, nil
+}
+
+func (s agreedSource) Seal(ctx context.Context, epoch uint64) (*wire.Published, error) {
+	p, err := s.Client.Seal(ctx, epoch)
+	if err != nil {
+		s.AskAnother() // This replica may be holding it back.
+	}
+	return p, err
+}
+
 // round makes new promises, and checks the old ones against any new seals.
 //
 // If epoch n is the last one sealed when a record has been released, then the seal of epoch n+2 must cover it. The head
 // reports for n+1 may be older than the record, but those for n+2 cannot be.
 //
-// A lying replica could hide every seal from the tap. So the tap also refuses requests while it has served for longer
+// The replicas could hide every seal from the tap. So the tap also refuses requests while it has served for longer
 // than limit with a promise that no seal has kept.
 func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Duration) *unsealedError {
 	c.mu.Lock()

@@ -97,6 +97,41 @@ func TestATapThatHasNotReadTheSealsDoesNotServeAWithdrawnModel(t *testing.T) {
 	})
 }
 
+// The liar says that no more epochs are sealed. The others fail for a moment, so that the tap turns to it.
+func TestALyingReplicaCannotKeepAWithdrawnModelInService(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--replicas=4", "--models=nano,small", "--taps=1", "--vaults=3", "--policy=overdue=1m")
+		var luring atomic.Bool
+		var claimed atomic.Uint64
+		c.SetHooks("tap-0", rpc.Hooks{Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+			func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				p, isStatus := reply.(*replicapb.Progress)
+				lies := strings.HasSuffix(conn.Target(), "replica-0")
+				if isStatus && !lies && luring.Load() {
+					return status.Error(codes.Unavailable, "not now")
+				}
+				err := call(ctx, method, request, reply, conn, options...)
+				if epoch := claimed.Load(); isStatus && lies && epoch > 0 {
+					p.Sealed, p.Published = epoch, epoch
+				}
+				return err
+			})}})
+		c.Restart("tap-0")
+		c.WaitSealed(c.Progress().Sealed + 2)
+		c.WaitAnswer("tap-0", greedy("small"))
+		claimed.Store(c.Progress().Published)
+		luring.Store(true)
+		time.Sleep(2 * time.Second)
+		luring.Store(false)
+		c.WaitSealed(c.Amend(c.SetModels("nano")) - 1)
+		time.Sleep(3 * time.Second)
+		if a := c.Post("tap-0", greedy("small")); a.Status != 404 {
+			t.Errorf("the withdrawn model gives the status %d", a.Status)
+		}
+		textOf(t, c, "nano")
+	})
+}
+
 // An answer can go on for max_age after the change, and each of its later pieces can be drawn.
 func TestStatusSaysForHowLongCheckersNeedTheOldWeights(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
