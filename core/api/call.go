@@ -32,6 +32,7 @@ type Backend interface {
 	// returns.
 	//
 	// If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or SlowReader.
+	// If it has no memory for the answer, it does so with Uncommitted.
 	// The cancellation may race with the end of the answer. But cancel is never called from inside Release
 	// or Fail, so the backend may hold its own locks while it calls those two.
 	Start(*Call) (cancel func(wire.FinishReason), err error)
@@ -49,7 +50,7 @@ type Call struct {
 	wake         func()     // tells the connection that there is output; must not block
 	encoder      openai.Encoder
 	EveryRelease bool     // the answer is streamed, and the client wants a receipt with every call of Release
-	caughtUp     bool     // a stream without receipts has begun and not ended, and the connection has taken all of it
+	caughtUp     bool     // a chat stream without receipts has begun and not ended, and the connection has taken all of it
 	tokenSize    uint8    // how much of token is in use; if any is, output is empty
 	token        [29]byte // the text of a release, which is left for the connection to encode
 
@@ -66,8 +67,13 @@ type Call struct {
 	begun  bool   // some of a stream has been encoded, so it is too late for an error status
 	output output // what the connection has not yet taken
 	ended  bool
-	slow   bool                    // the call ended because the client read too slowly
+	cutFor wire.FinishReason       // why Release ended the call early, if it did
 	cancel func(wire.FinishReason) // nil until Start returns
+
+	// For memory.go.
+	server                *server
+	keeper                *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
+	backendHolds, charged int
 }
 
 // An output is the next part of a response.
@@ -102,14 +108,14 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		return false
 	}
 	out := c.pending()
-	if len(out.body)-out.largest > maxUnread {
-		c.breakOff(openai.ErrSlow)
-		c.slow = true
-		if c.cancel != nil {
-			go c.cancel(wire.SlowReader)
-		}
+	if len(out.body)-out.largest > c.mayLeaveUnread() {
+		c.cut(openai.ErrSlow, wire.SlowReader)
+		return false
+	} else if !c.fitsPiece(p) {
+		c.cut(openai.ErrUnavailable, wire.Uncommitted)
 		return false
 	}
+	defer c.charge()
 	complete, last := p.Finish.Complete(), p.Finish != wire.Open
 	if complete || !c.begun {
 		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+jsonOverhead)
@@ -136,6 +142,15 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		c.wake()
 	}
 	return true
+}
+
+// cut ends the call with an error, and cancels it in the backend. The caller holds c.mu.
+func (c *Call) cut(e *openai.Error, why wire.FinishReason) {
+	c.breakOff(e)
+	c.cutFor = why
+	if c.cancel != nil {
+		go c.cancel(why)
+	}
 }
 
 // Fail ends the call with an error. The client gets an error status if no text has been sent yet, and
@@ -196,21 +211,21 @@ func (c *Call) take(spare []byte) output {
 		return output{body: c.takeToken(spare[:0])}
 	}
 	out := c.output
-	c.output, c.caughtUp = output{}, c.begun && !c.ended && !c.EveryRelease
+	c.output, c.caughtUp = output{}, c.begun && !c.ended && !c.EveryRelease && c.keeper == nil
 	if cap(out.body) <= 4<<10 { // an open stream should not hold a large buffer
 		c.output.body, out.body = out.body[:0], append(spare[:0], out.body...)
 	}
 	return out
 }
 
-// started stores the cancel function that the backend's Start returned. Release may already have found the
-// client too slow, when there was no cancel function to call. In that case started calls it now.
+// started stores the cancel function that the backend's Start returned. Release may already have cut the
+// call, when there was no cancel function to call. In that case started calls it now.
 func (c *Call) started(cancel func(wire.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cancel = cancel
-	if c.slow {
-		go cancel(wire.SlowReader)
+	if c.cutFor != wire.Open {
+		go cancel(c.cutFor)
 	}
 }
 

@@ -147,6 +147,7 @@ func (st *stream) startInTurn() {
 		switch {
 		case st.closed && e == nil:
 			call.abandon(wire.ClientGone)
+			call.free()
 		case st.closed:
 		case e != nil:
 			st.answer(nil, e)
@@ -298,6 +299,7 @@ func (st *stream) close(why wire.FinishReason) {
 	st.setDeadline(time.Time{})
 	if st.call != nil {
 		st.call.abandon(why)
+		st.call.free()
 	}
 	if st.gone != nil {
 		close(st.gone)

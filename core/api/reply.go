@@ -89,6 +89,7 @@ func (r *reply) finishWrite(seen int64, last bool) {
 		r.disown(seen)
 		return
 	}
+	r.call.free()
 	r.reservation.release()
 	r.conn.reply.Store(nil)
 	close(r.done)

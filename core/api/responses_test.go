@@ -157,7 +157,7 @@ func TestTheEndOfLongReasoningDoesNotMakeAClientSlow(t *testing.T) {
 	call.take(nil)
 	call.Release(&link.Piece{Text: []byte("\xf8so")}, nil)
 	call.Release(&link.Piece{Finish: wire.Stop}, nil) // before the connection has had its turn
-	if call.slow {
+	if call.cutFor != wire.Open {
 		t.Error("the stream was aborted")
 	}
 }

@@ -64,7 +64,7 @@ type Options struct {
 
 	MaxConns      int           // the most open connections; default: see maxConns
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
-	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
+	MaxBytes      int64         // the total size of their bodies, and also of their answers, beyond the first 32 KiB of each; default 512 MiB
 	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
 
 	Drain  time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
@@ -85,6 +85,7 @@ type server struct {
 
 	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
+	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
 	stopping     atomic.Bool
 
 	rejected, abandoned func(why string) // each adds one to a metric
@@ -109,9 +110,10 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_waiting_steps", "Clients' work that is held back because the process is behind.", monitor.Of(s.turns.queued))
 	o.Metrics.Gauge("http_calls", "Requests being uploaded or answered.", monitor.Of(s.calls.Load))
 	o.Metrics.Gauge("http_large_body_bytes", "Bytes that large requests hold.", monitor.Of(s.bytes.Load))
+	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
 	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.writers.waiting))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.")
-	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total", "Calls cancelled because their client left or read too slowly.")
+	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total", "Calls cancelled because their client left or read too slowly, or for lack of memory.")
 	return s
 }
 
@@ -259,7 +261,9 @@ func (s *server) start(h *head, body []byte, wake func()) (*Call, *openai.Error)
 		stream:       request.Stream,
 		wake:         wake,
 		encoder:      d.NewEncoder(request, salt),
+		server:       s,
 	}
+	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)
 	cancel, err := s.backend.Start(call)
 	if err != nil {
 		return nil, clientError(err)

@@ -29,6 +29,7 @@ type ResponseHeader struct {
 type ResponsesEncoder struct {
 	ResponseHeader
 	Stream   bool
+	Kept     int // about how many bytes items holds
 	events   link.Decoder
 	sequence int         // the number of the next server-sent event
 	items    []item      // the output so far
@@ -36,6 +37,9 @@ type ResponsesEncoder struct {
 	address  []byte      // the members by which an event names the last item and its part
 	last     *link.Piece // how the answer ended, once it is complete
 }
+
+// itemSize is about how many bytes an item takes, without its name and text.
+const itemSize = 160
 
 // An item is one element of a response's output.
 type item struct {
@@ -99,6 +103,7 @@ func (e *ResponsesEncoder) Part(b []byte, p link.Piece) []byte {
 			b = e.openItem(e.closeItem(b, "completed"), event.Kind, "")
 		}
 		e.current().text = append(e.current().text, event.Text...)
+		e.Kept += len(event.Text)
 		b = e.textEvent(b, ".delta", "delta", event.Text)
 	}
 	if !p.Finish.Complete() {
@@ -142,6 +147,7 @@ func (e *ResponsesEncoder) openItem(b []byte, kind link.Kind, name string) []byt
 	id := fmt.Sprintf("%s_%s%04x", ItemKinds[kind].idPrefix, e.Id, len(e.items))
 	e.address = fmt.Appendf(e.address[:0], `,"item_id":"%s","output_index":%d%s`, id, len(e.items), ItemKinds[kind].partIndex)
 	e.items, e.open = append(e.items, item{kind: kind, id: id, status: "in_progress", name: name}), true
+	e.Kept += itemSize + len(name)
 	return e.partEvent(e.itemEvent(b, ".added"), ".added")
 }
 
@@ -157,6 +163,7 @@ func (e *ResponsesEncoder) closeItem(b []byte, status string) []byte {
 	if e.Memos && it.kind != link.Arguments {
 		id := MemoPrefix + it.id + "." + memoEncoding.EncodeToString(it.text)
 		e.items = append(e.items, item{kind: link.Reasoning, id: id, status: "completed", isMemo: true})
+		e.Kept += itemSize + len(id)
 		b = e.itemEvent(e.itemEvent(b, ".added"), ".done")
 	}
 	return b

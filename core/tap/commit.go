@@ -35,6 +35,7 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
+	size       int64       // its share of conn.room
 	admitted   uint64      // the lane's highest exchange number when the frame was recorded
 	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
 	frame      link.Frame  // with no pieces, for a connection's end
@@ -121,7 +122,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 		if x.scheduled != nil {
-			x.scheduled.answer.Add(p)
+			x.buffer(p)
 		}
 	}
 	// The order of the pieces is the operator's choice, and must not show in the lane.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -25,6 +26,8 @@ const (
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
+	maxWaiting    = 64 << 20 // and the bytes that they hold
+	pieceSize     = 400      // about what each piece adds to those, besides its text
 	maxLacks      = 32 << 10 // bytes of conn.lacks, which every admission searches
 )
 
@@ -42,6 +45,7 @@ type conn struct {
 	drop       context.CancelCauseFunc // closes the connection
 	pending    chan struct{}           // signalled when batch has something to send
 	committing chan *commit            // frames that wait for the replicas, in order
+	room       *semaphore.Weighted     // of maxWaiting
 
 	heard    atomic.Int64           // when the gateway last spoke, as time since the session started
 	awaited  atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
@@ -78,7 +82,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	}
 	c := &conn{
 		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
-		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
+		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting), room: semaphore.NewWeighted(maxWaiting),
 	}
 	s.mu.Lock()
 	s.lastConn++
@@ -93,6 +97,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	}()
 	for m := range c.committing {
 		c.release(ctx, m)
+		c.room.Release(m.size)
 		m.recycle()
 	}
 	if c.heard.Load() != 0 {
@@ -181,6 +186,8 @@ func (c *conn) receive(ctx context.Context) error {
 			return err
 		}
 		c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, m.admitted, msg.Stored, msg.Checkpoint)
+		m.size = int64(min(len(msg.Data)+len(m.pieces)*pieceSize, maxWaiting))
+		_ = c.room.Acquire(context.Background(), m.size) // It waits only for release, which a recorded frame must reach.
 		c.committing <- m
 	}
 }

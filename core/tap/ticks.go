@@ -63,6 +63,15 @@ func (s *session) enqueue(x *exchange, r *link.Request, profile *wire.Profile) {
 	s.ticker.answers = append(s.ticker.answers, x)
 }
 
+// buffer keeps a piece until it is due. If there is no room for it, the answer ends with an error. The caller holds session.mu.
+func (x *exchange) buffer(p *link.Piece) {
+	if len(p.Text) > 0 && !x.call.Hold(len(p.Text)) {
+		x.scheduled.answer.Cut()
+		x.cancelLocked(wire.Uncommitted)
+	}
+	x.scheduled.answer.Add(p)
+}
+
 // refuseOnSchedule turns a request away at a tick, and counts that. The operator can make the tap refuse requests from any
 // moment on, for example by saying that it is full. So a refusal that came at once would be a way to signal.
 func (s *session) refuseOnSchedule(call *api.Call, refusal error) (cancel func(wire.FinishReason), err error) {
@@ -222,6 +231,7 @@ func (s *session) takeDue() *commit {
 	m := commits.Get().(*commit)
 	t.answers = slices.DeleteFunc(t.answers, func(x *exchange) bool {
 		if x.scheduled.gone {
+			x.scheduled.answer.Cut() // Its gateway may keep the exchange open for much longer.
 			return true
 		}
 		p, due := x.scheduled.answer.Tick()

@@ -90,7 +90,7 @@ const (
 	Disconnected // the connection to the gateway ended
 	ClientGone   // the client closed its connection
 	SlowReader   // the client did not read the answer fast enough
-	Uncommitted  // no majority of replicas took a piece in time, or the tap was stopped
+	Uncommitted  // no majority of replicas took a piece in time, or the tap was stopped or had no memory for it
 	OverAge      // the exchange ran for longer than Policy.MaxAge
 
 	// Worked ends a seed of idle work whose results the gateway has returned.

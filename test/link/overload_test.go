@@ -2,10 +2,13 @@ package link
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +91,36 @@ func TestALinkGetsItsRateAndTheRestIsRefusedUnread(t *testing.T) {
 			t.Errorf("%d requests were admitted in %v", burst+rate*seconds, took)
 		}
 		r.sealedHead(func(c wire.Counters) bool { return c.TurnedAway[wire.ByClient] > 0 })
+	})
+}
+
+func TestAGatewayCannotPileUpLargeFramesThatWaitForTheReplicas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const frames, size = 24, 4 << 20
+		r := newRig(t)
+		var open []exchange
+		for range frames {
+			_, x := r.askFor(32768, true)
+			open = append(open, x)
+		}
+		for _, stop := range r.stopReplicas {
+			stop()
+		}
+		go func() {
+			for _, x := range open {
+				p := x.piece("x", wire.Open)
+				p.Text = bytes.Repeat(p.Text, size)
+				_ = x.conn.send(x.conn.frame(p))
+			}
+		}()
+		time.Sleep(time.Second)
+		var metrics strings.Builder
+		var waiting int
+		r.nodes["tap-0"].Metrics.Write(&metrics)
+		_, gauge, _ := strings.Cut(metrics.String(), "\ntapseal_tap_committing_frames ")
+		_, _ = fmt.Sscan(gauge, &waiting)
+		if waiting < 8 || waiting*size > 64<<20 {
+			t.Errorf("%v frames of 4 MiB are waiting", waiting)
+		}
 	})
 }

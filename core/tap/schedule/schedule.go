@@ -55,6 +55,7 @@ type Answer struct {
 	admitted, due, hold uint64 // in ticks
 	begun               bool   // the client has had text
 	decided             bool   // no choice is left, and rest is released when it is due
+	cut                 bool   // later pieces are only counted
 }
 
 // NewAnswer begins the answer to a request that has just come.
@@ -73,7 +74,9 @@ func (a *Answer) Add(p *link.Piece) {
 		a.clock.Choices.OwnBits += a.owed
 	}
 	a.owed = 0
-	a.rest.Text, a.rest.Finish, a.rest.Usage = append(a.rest.Text, p.Text...), p.Finish, p.Usage
+	if !a.cut {
+		a.rest.Text, a.rest.Finish, a.rest.Usage = append(a.rest.Text, p.Text...), p.Finish, p.Usage
+	}
 	if p.Size() == 0 {
 		return
 	}
@@ -91,6 +94,9 @@ func (a *Answer) Add(p *link.Piece) {
 		a.due = min(a.due, end) // This is no new choice: the client sees the same as if it had come at once.
 	}
 }
+
+// Cut drops the text that is buffered, and all that is still to come. The answer then fails when it is next due.
+func (a *Answer) Cut() { a.rest, a.cut = link.Piece{Finish: wire.Uncommitted}, true }
 
 // tokens returns how many tokens have come. A tap has no tokenizer, but a token's metadata never comes after its text.
 func (a *Answer) tokens() uint64 { return a.metadata / uint64(a.profile.MetadataPerToken) }

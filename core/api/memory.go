@@ -1,0 +1,80 @@
+package api
+
+import "github.com/tapseal/tapseal/core/link"
+
+// This file bounds the memory that answers hold. A gateway decides how long they are, and could make each of thousands 8 MiB.
+//
+// A call is charged for the most that it has held at once, beyond its first smallBody bytes, until its response has been written.
+// All those charges must fit in Options.MaxBytes. An answer that needs more is cut, and short ones go on.
+
+// What one release can add to a response is at most this much for each byte of its text, and for each of its events. A stream of the
+// Responses API repeats its text several times.
+const (
+	encodedByte  = 6 // as in \u0001
+	encodedEvent = 2 << 10
+	repeats      = 5
+)
+
+// Hold charges the call for n bytes of its answer that the backend is keeping. It returns false if there is no room for them, or
+// if the call has ended. The backend must then drop them, and end the call.
+func (c *Call) Hold(n int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended || !c.fits(n) {
+		return false
+	}
+	c.backendHolds += n
+	c.charge()
+	return true
+}
+
+// fitsPiece reports whether there is room to encode a piece. The caller holds c.mu.
+func (c *Call) fitsPiece(p *link.Piece) bool {
+	text, events := len(p.Text), 1
+	for range new(link.Decoder).Events(p.Text) {
+		events++
+	}
+	if c.keeper != nil {
+		text = repeats * (text + c.keeper.Kept)
+	}
+	return c.fits(text*encodedByte + events*encodedEvent)
+}
+
+// fits reports whether the call may hold n bytes more. The caller holds c.mu.
+func (c *Call) fits(n int) bool {
+	return c.holds()+n <= smallBody || c.server.answerBytes.Load()+int64(n) <= c.server.MaxBytes
+}
+
+// mayLeaveUnread returns how far the call's client may fall behind. Slow readers get only half of the memory, so that they cannot
+// have other clients' answers cut.
+func (c *Call) mayLeaveUnread() int {
+	if c.server.answerBytes.Load() > c.server.MaxBytes/2 {
+		return smallBody
+	}
+	return maxUnread
+}
+
+func (c *Call) holds() int {
+	if c.keeper != nil {
+		return c.backendHolds + len(c.output.body) + c.keeper.Kept
+	}
+	return c.backendHolds + len(c.output.body)
+}
+
+// charge brings the call's charge up to date. The caller holds c.mu.
+func (c *Call) charge() {
+	if more := c.holds() - smallBody - c.charged; more > 0 {
+		c.charged += more
+		c.server.answerBytes.Add(int64(more))
+	}
+}
+
+// free lets go of a call that has ended, and of which nothing more will be written. Its backend may keep it for much longer.
+func (c *Call) free() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.charged > 0 {
+		c.server.answerBytes.Add(-int64(c.charged))
+	}
+	c.charged, c.encoder, c.keeper, c.output = 0, nil, nil, output{}
+}
