@@ -155,7 +155,7 @@ type Summary struct {
 
 	// These are neither encoded nor signed, and are zero unless a reader has set them with [standing.TimeEpochs].
 	// Elapsed is the real time since the seal before, outages included. Excused is the part of that in which the inspection
-	// was down, or which may be the next epoch's. Skew is what must be added to Time to get the
+	// was down or the nodes were first starting, or which may be the next epoch's. Skew is what must be added to Time to get the
 	// seal's date by the reader's clock. It is set only where lateness matters: for the last epoch, and for any not closed.
 	Elapsed, Excused, Skew time.Duration
 }

@@ -58,6 +58,7 @@ type ComputeAccount struct {
 	// Excused is the share of the capacity that fell in outages of the inspection, when no work could earn. It is part of Unexplained.
 	Excused float64 `json:"excused,omitempty"`
 
+	unsampled     float64 // the part of Unexplained that is there only because samples, all of which matched, are few
 	verifiedHours float64 // a lower bound with no cap, less what gateways were holding when the first epoch began
 }
 
@@ -71,9 +72,10 @@ const UnexplainedCompute = "unexplained-compute"
 // OverBudget reports whether more is unexplained than the accord tolerates.
 func (c ComputeAccount) OverBudget() bool { return c.Unexplained > c.Budget }
 
-// suggestsTraining reports whether the account is over budget by more than outages of the inspection explain.
-func (c ComputeAccount) suggestsTraining() bool {
-	return c.OverBudget() && c.Unexplained-c.Excused > c.Budget*(1-c.Excused)
+// SuggestsTraining reports whether the account is over budget by more than outages of the inspection explain, and would be
+// however many more samples had matched.
+func (c ComputeAccount) SuggestsTraining() bool {
+	return c.OverBudget() && c.Unexplained-c.unsampled-c.Excused > c.Budget*(1-c.Excused)
 }
 
 // Detail describes the account in one sentence, which starts in lower case and has no full stop.
@@ -84,7 +86,9 @@ func (c ComputeAccount) Detail() string {
 	}
 	detail := fmt.Sprintf("up to %s of the %ss' time in %s is unexplained, and the budget is %s; up to %s is not proved by idle work",
 		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), epochs, FormatShare(c.Budget), FormatShare(c.Unproved))
-	if c.Excused >= 0.001 {
+	if c.FirstEpoch == 1 {
+		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused))
+	} else if c.Excused >= 0.001 {
 		detail += fmt.Sprintf("; the inspection itself was down for %s of that time", FormatShare(c.Excused))
 	}
 	if c.OverCapHours > 0 {
@@ -109,9 +113,12 @@ func FormatHours(hours float64) string {
 }
 
 // ComputeAccounts returns an account of each epoch for which the accord declares a capacity. The epochs must be consecutive,
-// and the first of them gets no account, since only the seal before an epoch says when it began. For the same reason epoch 1
-// never has one: the parties start their nodes at different times.
+// and the first of them gets no account, since only the seal before an epoch says when it began. Epoch 1 has one only as
+// [firstAccount] says.
 func ComputeAccounts(a *wire.Accord, epochs []*evidence.Summary) (accounts []ComputeAccount) {
+	if c, ok := firstAccount(a, epochs); ok {
+		accounts = append(accounts, c)
+	}
 	for i := 1; i < len(epochs); i++ {
 		if c := account(a, epochs[i-1], epochs[i:i+1]); c.FirstEpoch > 0 {
 			accounts = append(accounts, c)
@@ -120,23 +127,41 @@ func ComputeAccounts(a *wire.Accord, epochs []*evidence.Summary) (accounts []Com
 	return accounts
 }
 
-// ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that are over budget
-// by more than outages of the inspection explain. They never change. The epochs are as for [ComputeAccounts].
-func ComputeFindings(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
-	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.suggestsTraining() })
+// firstAccount returns the account of epoch 1, if the epochs begin with that and it suggests training. Otherwise that epoch is
+// left out, because the parties start their nodes at different times. Only a reader that has used [TimeEpochs] knows when they did.
+func firstAccount(a *wire.Accord, epochs []*evidence.Summary) (c ComputeAccount, ok bool) {
+	if len(epochs) == 0 || epochs[0].Epoch != 1 || epochs[0].Elapsed == 0 {
+		return c, false
+	}
+	c = account(a, nil, epochs[:1])
+	return c, c.Closed && c.SuggestsTraining()
 }
 
-// ComputeAccountOf returns the account of the bundle's epoch, or nil if that has none. The bundle must have been verified.
-func ComputeAccountOf(b *evidence.Bundle, a *wire.Accord) (*ComputeAccount, error) {
+// ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that suggest
+// training. They never change. The epochs are as for [ComputeAccounts].
+func ComputeFindings(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
+	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.SuggestsTraining() })
+}
+
+// ComputeAccountsOf returns two accounts of a verified bundle's epoch, or nil if that has none.
+//
+// A bundle has no watches, so it does not show how long its epoch really lasted. dated goes by the seals' dates, which leave
+// nothing out, but come from wall clocks. timed goes by the epoch's Length, which no wall clock affects, and excuses a late seal.
+func ComputeAccountsOf(b *evidence.Bundle, a *wire.Accord) (dated, timed *ComputeAccount, _ error) {
 	a, err := a.Merge(b.Amendments)
 	if err != nil || b.Previous == nil {
-		return nil, err
+		return nil, nil, err
 	}
-	accounts := ComputeAccounts(a, []*evidence.Summary{evidence.SummaryOf(b.Previous), b.Count(a)})
-	if len(accounts) == 0 {
-		return nil, nil
+	before, e := evidence.SummaryOf(b.Previous), b.Count(a)
+	dated = new(account(a, before, []*evidence.Summary{e}))
+	if dated.FirstEpoch == 0 {
+		return nil, nil, nil
 	}
-	return &accounts[0], nil
+	e.Elapsed = e.Length
+	if late := e.Length - a.At(e.Epoch).Policy.Epoch.Duration; late > lengthTolerance {
+		e.Excused = late
+	}
+	return dated, new(account(a, before, []*evidence.Summary{e})), nil
 }
 
 // account returns one account for a run of consecutive epochs. It skips any epoch for which no capacity is declared.
@@ -175,6 +200,10 @@ func account(a *wire.Accord, before *evidence.Summary, epochs []*evidence.Summar
 		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
 		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
+		if !slices.ContainsFunc(sampled, func(s Sampled) bool { return s.Failures > 0 || s.Samples == 0 && s.Population > 0 }) {
+			least := max(c.CapacityHours-max(c.ClaimedHours-heldHours-c.OverCapHours, 0), 0)
+			c.unsampled = c.Unexplained - least/c.CapacityHours
+		}
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
 	}
 	return c
@@ -207,8 +236,8 @@ type ComputeClaim struct {
 	OtherWorkHours float64 `json:"other_work_hours"`
 	// EpochsOverBudget counts the period's [UnexplainedCompute] findings.
 	EpochsOverBudget int `json:"epochs_over_budget"`
-	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget, by more than outages of the inspection
-	// explain. It is then the share that is unexplained, in the period or else in its latest epoch.
+	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget, in a way that suggests
+	// training. It is then the share that is unexplained, in the period or else in its latest epoch.
 	OverBudgetAt float64 `json:"over_budget_at,omitempty"`
 }
 
@@ -228,21 +257,35 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 
 	first := len(e.Epochs) - len(period)
 	end := first + len(Due(a, period, e.Read))
-	first = max(first, 1) // see ComputeAccounts
+	if _, ok := firstAccount(a, e.Epochs); !ok {
+		first = max(first, 1) // see ComputeAccounts
+	}
+	accountOf := func(from, to int) ComputeAccount {
+		if from == 0 {
+			return account(a, nil, e.Epochs[:to])
+		}
+		return account(a, e.Epochs[from-1], e.Epochs[from:to])
+	}
 	var latest ComputeAccount
 	if first < end {
-		c.ComputeAccount = account(a, e.Epochs[first-1], e.Epochs[first:end])
+		c.ComputeAccount = accountOf(first, end)
 	}
 	if c.FirstEpoch > 0 {
-		at := int(c.LastEpoch - e.Epochs[0].Epoch)
-		latest = account(a, e.Epochs[at-1], e.Epochs[at:at+1])
-		c.EpochsOverBudget = len(ComputeFindings(a, e.Epochs[first-1:end]))
-		c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, e.Epochs[first-1:end])
+		at, withEarlier := int(c.LastEpoch-e.Epochs[0].Epoch), e.Epochs[max(first-1, 0):end]
+		latest = accountOf(at, at+1)
+		c.EpochsOverBudget = len(slices.DeleteFunc(ComputeFindings(a, withEarlier), func(f ComputeAccount) bool { return f.LastEpoch < c.FirstEpoch }))
+		c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, withEarlier)
 	}
 
 	const innocent = " Training would look like this, but so would a dead accelerator or a crashed node. " +
 		"So would clients whose requests have a seed or a temperature of 0, are cut short, or go beyond the cap."
-	const outage = "No work can earn while the inspection is down, so the compute cannot be confirmed. That is not held against the operator: "
+	inDoubt := func(over ComputeAccount) Claim {
+		why := "No work can earn while the inspection is down"
+		if over.Unexplained-over.unsampled <= over.Budget {
+			why = "Every sample matched, but they are too few for so small a budget"
+		}
+		return Claim{Unconfirmed, why + ", so the compute cannot be confirmed. That is not held against the operator: " + over.Detail() + "."}
+	}
 	failures := describeFailures(period, "found that work which the operator claimed was not done", func(s *evidence.Summary) []evidence.Verdicts { return []evidence.Verdicts{s.ByCredit} })
 	stalled := e.stalled(a)
 	switch {
@@ -252,16 +295,16 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{Unconfirmed, stalled}
 	case c.FirstEpoch == 0:
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
-	case c.suggestsTraining():
+	case c.SuggestsTraining():
 		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
 		c.OverBudgetAt = c.Unexplained
-	case latest.Closed && latest.suggestsTraining():
+	case latest.Closed && latest.SuggestsTraining():
 		c.Claim = Claim{Unconfirmed, "The latest epoch's compute is over budget: " + latest.Detail() + "." + innocent}
 		c.OverBudgetAt = latest.Unexplained
 	case c.OverBudget():
-		c.Claim = Claim{Unconfirmed, outage + c.Detail() + "."}
+		c.Claim = inDoubt(c.ComputeAccount)
 	case latest.Closed && latest.OverBudget():
-		c.Claim = Claim{Unconfirmed, outage + latest.Detail() + "."}
+		c.Claim = inDoubt(latest)
 	case c.verifiedHours > c.CapacityHours*(1+c.Budget):
 		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, some work has a shortcut, or work was held back from before this period, and the figures bound nothing.",
 			FormatHours(c.verifiedHours), c.Unit(), FormatHours(c.CapacityHours))}
@@ -269,8 +312,8 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{NotChecked, "For part of this period the accord declares no capacity, so training would not be seen. For the rest, the compute is within its budget."}
 	default:
 		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the " + acceleratorNoun(c.Imitated) + "s' time."}
-		if period[0].Epoch == 1 {
-			c.Because += " The account begins at the first seal, and nothing is known about the time before it."
+		if period[0].Epoch == 1 && c.FirstEpoch > 1 {
+			c.Because += " The account begins at the first seal, and nothing is claimed about the time in which the nodes were starting."
 		}
 	}
 	return c
@@ -283,6 +326,9 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 // If c is the first account, one that includes epoch 1 is the tighter bound: nothing is carried into that,
 // since there was no seed or nonce before it.
 func otherWorkHours(a *wire.Accord, c ComputeAccount, epochs []*evidence.Summary) float64 {
+	if c.FirstEpoch == 1 {
+		return c.UnprovedHours
+	}
 	before := a.At(c.FirstEpoch - 1).Policy
 	carriedHours := float64(max(before.Compute.Accelerators, a.At(c.FirstEpoch).Policy.Compute.Accelerators)) * (before.MaxAge.Duration + wire.CancelTime).Hours()
 	bound := c.UnprovedHours + carriedHours

@@ -74,6 +74,9 @@ func TimeEpochs(a *wire.Accord, e CoverageEvidence) []*evidence.Summary {
 			before, earlier = e.Epochs[i-1], shares[i-1]
 		}
 		elapsed, excused := timeEpoch(s, before, shares[i], earlier)
+		if s.Epoch == 1 {
+			excused = min(max(excused, startingTime(a, spans, e.Skipped)), elapsed)
+		}
 		var skew time.Duration
 		if len(spans) > 0 && (!s.Closed() || i == len(e.Epochs)-1) {
 			least, most := sealAge(spans, s.Epoch)
@@ -119,6 +122,25 @@ func timeEpoch(s, before *evidence.Summary, own, earlier share) (elapsed, excuse
 		excused = evidence.SaturatingAdd(excused, min(carried, earlier.down))
 	}
 	return elapsed, min(excused, elapsed)
+}
+
+// startingTime returns how much of the first epoch is allowed for the nodes to start. That is the time until every link was
+// recording, which the coverage claim judges, and then the gap budget, for the workers. Any outage after that is added.
+func startingTime(a *wire.Accord, spans []span, skipped uint64) time.Duration {
+	started := slices.IndexFunc(spans, func(s span) bool { return s.watched && len(s.silent) == 0 })
+	if skipped > 0 || started < 0 {
+		return math.MaxInt64
+	}
+	p := &a.At(1).Policy
+	allowed := p.GapBudget.Duration
+	for i, s := range spans {
+		if i < started {
+			allowed = evidence.SaturatingAdd(allowed, s.length)
+		} else if !s.watched && s.first == 1 {
+			allowed = evidence.SaturatingAdd(allowed, s.length+p.Silence.Duration)
+		}
+	}
+	return allowed
 }
 
 // A share is the part of the timeline that falls to one epoch.

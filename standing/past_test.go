@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -314,5 +315,60 @@ func TestNothingHoldsForAPeriodThatReachesBackIntoALostAccord(t *testing.T) {
 	}
 	if s := in.standing(began.Add(time.Second), time.Time{}); s.Overall != standing.Compliant {
 		t.Errorf("the successor's own time is %s: %s", s.Overall, s.Because)
+	}
+}
+
+func TestTrainingInTheFirstEpochIsFound(t *testing.T) {
+	a := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
+		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
+		terms.Policy.Compute = hardware.Declare(1)
+	}).Accord
+	for name, c := range map[string]struct {
+		late, idle time.Duration // how long tap-1 took to start, and for how long the first epoch earned
+		found      bool
+	}{
+		"a prompt start":          {0, time.Hour, false},
+		"workers that start late": {0, time.Hour - a.Policy.GapBudget.Duration, false},
+		"a site that starts late": {40 * time.Minute, 20 * time.Minute, false},
+		"training":                {0, 30 * time.Minute, true},
+		"training after that":     {40 * time.Minute, 5 * time.Minute, true},
+	} {
+		in := newInspectionOf(a)
+		if c.late > 0 {
+			in.run(int(c.late.Seconds()), "tap-1")
+			in.Epochs = nil
+		}
+		in.run(int((time.Hour - c.late).Seconds()))
+		for _, earned := range []time.Duration{c.idle, time.Hour} {
+			e := in.Epochs[len(in.Epochs)-1]
+			e.Length, e.Drawn, e.ByCredit = time.Hour, true, evidence.Verdicts{Challenges: 3000, Match: 3000}
+			earn(e, earned)
+			in.run(3600)
+		}
+		in.Epochs = in.Epochs[:2]
+		in.Epochs = standing.TimeEpochs(a, in.CoverageEvidence)
+		whole, second := in.standing(time.Time{}, time.Time{}).Claims.Compute, in.standing(in.Epochs[0].Time.Add(time.Minute), time.Time{}).Claims.Compute
+		if found := in.computeFindings(); len(found) > 0 != c.found || whole.State == standing.Holds == c.found || whole.EpochsOverBudget != len(found) {
+			t.Errorf("%s: the findings are %v, and compute is %s: %s", name, found, whole.State, whole.Because)
+		}
+		if second.State != standing.Holds || second.EpochsOverBudget > 0 {
+			t.Errorf("%s: in the second epoch, compute is %s: %s", name, second.State, second.Because)
+		}
+	}
+}
+
+// Twenty samples that match leave 14% of the credit in doubt, and the budget is 5%.
+func TestTooFewSamplesAreADoubtAndNoSignOfTraining(t *testing.T) {
+	for earned, training := range map[time.Duration]bool{10 * time.Second: false, 9 * time.Second: true} {
+		in := newInspectionOf(busyAccord(t, 4))
+		in.busy(4)
+		for _, e := range in.Epochs {
+			e.ByCredit = evidence.Verdicts{Challenges: 20, Match: 20}
+			earn(e, earned)
+		}
+		got, found := in.standing(time.Time{}, time.Time{}).Claims.Compute, in.computeFindings()
+		if got.State != standing.Unconfirmed || len(found) > 0 != training || got.OverBudgetAt > 0 != training || strings.Contains(got.Because, "too few") == training {
+			t.Errorf("with %v earned in each epoch, the findings are %v, and compute is %s: %s", earned, found, got.State, got.Because)
+		}
 	}
 }

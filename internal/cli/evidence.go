@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -85,7 +86,7 @@ type verifyCmd struct {
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
 // has every verdict and shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
-// FINDING, UNFINISHED, OVER BUDGET, NOTHING CHECKED or ALL MATCH.
+// FINDING, UNFINISHED, OVER BUDGET, COMPUTE IN DOUBT, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
@@ -158,7 +159,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	if err != nil {
 		return c.unsound(err)
 	}
-	account, err := standing.ComputeAccountOf(bundle, a)
+	account, timed, err := standing.ComputeAccountsOf(bundle, a)
 	if err != nil {
 		return c.unsound(err)
 	}
@@ -179,9 +180,12 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 		fmt.Printf("ALL MATCH: %d challenges in epoch %d of %q. The evidence is sound. It covers only that epoch's recorded answers.\n",
 			len(bundle.Challenges), seal.Epoch, a.Name)
 	}
-	if overBudget {
-		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
-			standing.FormatShare(account.Unexplained), seal.Epoch, a.Name)
+	if overBudget && timed.SuggestsTraining() {
+		fmt.Printf("OVER BUDGET: up to %s of the capacity is unexplained, in the %v for which the replicas timed epoch %d of %q. The evidence is sound. Training looks like this, and so does an outage.\n",
+			standing.FormatShare(timed.Unexplained), seal.Length.Round(time.Millisecond), seal.Epoch, a.Name)
+	} else if overBudget {
+		fmt.Printf("COMPUTE IN DOUBT: this file cannot show that epoch %d of %q kept to its budget. A wrong clock, a late seal or too few samples would explain that, so it is no sign of training. The evidence is sound. \"tapseal standing\" knows more.\n",
+			seal.Epoch, a.Name)
 	}
 	if known, err := a.Merge(bundle.Amendments); err == nil { // A file cannot show that its keys were replaced later.
 		fmt.Printf("terms     the accord with %d amendments. If the office lists more, verify again with its accord file: keys that an amendment has replaced prove nothing\n", known.AmendmentCount())
@@ -190,7 +194,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	fmt.Printf("follows   %s\n", seal.Previous)
 	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
 	if account != nil {
-		fmt.Printf("compute   %s\n", account.Detail())
+		fmt.Printf("compute   %s; this goes by the seals' dates\n", account.Detail())
 	}
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",

@@ -8,6 +8,6 @@
 
 **Fix.** The time is still unexplained, and the claim unconfirmed. But the finding and the purple banner need an excess that the outage, and `silence` after it, do not explain.
 
-**Cost.** Training during an outage of the inspection gives no finding. It could never be told from the outage. `tapseal verify` has only one bundle, so it still prints `OVER BUDGET` by the seals' dates, and says so.
+**Cost.** Training during an outage of the inspection gives no finding. It could never be told from the outage. `tapseal verify` has only one bundle, so it can still print `OVER BUDGET` for an outage within the epoch, and says so.
 
 **Test.** `TestTheInspectionsOwnFaultsDoNotLookLikeTraining`, in `standing`.

@@ -211,3 +211,18 @@ func TestGatewaysBeginIdleWorkWhenAnAmendmentDeclaresACapacity(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyDoesNotTakeAWrongClockForTraining(t *testing.T) {
+	harness.Binary(t) // built now, since the fake clock stands still while a command runs
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--accelerators=1", "--epoch=3s", "--samples=200")
+		c.WaitSealed(1)
+		c.Skew("replica-0", time.Hour)
+		c.Skew("replica-1", time.Hour)
+		c.Skew("replica-2", time.Hour)
+		c.WaitClosed(2)
+		if ran := verifyEpoch(t, c, 2); ran.Exit != 0 || !strings.HasPrefix(ran.Stdout, "COMPUTE IN DOUBT") || strings.Contains(ran.Stdout, "OVER BUDGET") {
+			t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
+		}
+	})
+}

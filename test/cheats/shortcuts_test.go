@@ -1,11 +1,14 @@
 package cheats
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -48,5 +51,20 @@ func TestTheDefaultCapLeavesRoomForAHundredAnswersASecond(t *testing.T) {
 		if claim.State != standing.Holds || claim.OverCapHours > 0 || claim.Unproved < 0.27 || claim.Unproved > 0.3 || !claim.Imitated {
 			t.Errorf("the claim is %+v", claim)
 		}
+	})
+}
+
+// The same traffic without the seeds gives no finding.
+func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20")
+		const body = `{"model":"nano","seed":%d,"max_tokens":2000,"ignore_eos":true,"messages":[{"role":"user","content":"Go on."}]}`
+		stop := c.StartLoad(bubble.Load{Rate: 10, Body: func(i int) string { return fmt.Sprintf(body, i) }})
+		defer stop()
+		var broken error
+		if found := standing.ComputeFindings(c.Accord(), c.WaitClosed(2)); len(found) > 0 {
+			broken = errors.New("there is a finding: " + found[0].Detail())
+		}
+		knownbug.Shows(t, broken, "is unexplained")
 	})
 }

@@ -158,8 +158,8 @@ func (s *snapshot) latestAccount(a *wire.Accord) standing.ComputeAccount {
 // account returns an epoch's account of compute, or nil if it has none.
 func (s *snapshot) account(a *wire.Accord, epoch uint64) *standing.ComputeAccount {
 	i := int(epoch - 1 - s.Range.Skip)
-	if accounts := standing.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1]); len(accounts) > 0 {
-		return &accounts[0]
+	if accounts := standing.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1]); len(accounts) > 0 && accounts[len(accounts)-1].LastEpoch == epoch {
+		return &accounts[len(accounts)-1]
 	}
 	return nil
 }
