@@ -50,4 +50,4 @@ We first took that for an election, and let the test wait. A profile showed the 
 A liar could still fence a healthy lane, which was then truly reported as a restart. [That took a change to the lane protocol](fences.md).
 The [threat model](../docs/inspect/threat-model.md#a-lying-replica) lists all that is left.
 
-A finding now appears up to two ticks later, and up to a few seconds if the coordinator lies. Observations are in memory. If all replicas but one restart during a delay, its finding may never be made, and a gap's length is understated.
+A finding now appears up to two ticks later, and up to a few seconds if the coordinator lies. Observations were in memory alone, [until restarts were seen to hide delays](bugs/restarts-hide-delays.md).

@@ -23,6 +23,7 @@ func (r *replica) measure(_ context.Context, state rules.State) error {
 	for _, m := range r.observer.Follow(state, time.Since(r.started)) {
 		facts = append(facts, m)
 	}
+	r.change(r.observer.Save) // The task copying syncs it.
 	if r.options.Invent != nil {
 		facts = append(facts, r.options.Invent(state)...)
 	}

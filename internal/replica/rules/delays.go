@@ -31,7 +31,7 @@ type observedEpoch struct {
 }
 
 // A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
-type stage int
+type stage uint8
 
 const (
 	awaitingDraw stage = iota

@@ -31,8 +31,8 @@ const (
 	observedFor = 2 * time.Minute
 )
 
-// An Observer is one replica's own record of gaps and delays. It is in memory, so after a restart it knows only what has
-// happened since. Set Name and Stopwatch before the first call. It is safe for concurrent use.
+// An Observer is one replica's own record of gaps and delays. It is in memory, and observed.go says what
+// outlasts a restart. Set Name and Stopwatch before the first call. It is safe for concurrent use.
 type Observer struct {
 	Name      string // of the replica
 	Stopwatch interface {
@@ -47,6 +47,8 @@ type Observer struct {
 	ledgerTime time.Duration // at the last look
 	realTime   time.Duration // at the last look
 	beganReal  time.Duration // the real time of the first look, or of the last one before the first epoch began
+
+	resumed bool // see [Observer.resume]
 
 	copied, spread contact // see [Observer.Copied] and [Observer.Spread]
 
@@ -118,7 +120,7 @@ type observedLane struct {
 	heardAt    time.Duration
 	heardWall  time.Time     // heardAt by the wall clock
 	rumouredAt time.Duration // a later time at which the tap may have been heard
-	closed     bool          // by a seal that the observer has verified
+	closed     bool          // by a seal that the observer has verified, or else an earlier process knew that the lane had ended
 	succeeded  bool          // the tap has claimed the next lane, so the gap is over
 	endedAt    time.Duration // when that was first seen
 
@@ -199,10 +201,11 @@ func (o *Observer) Hear(s State, ids []wire.LaneID, silences []time.Duration) {
 		if at <= l.heardAt {
 			continue
 		}
-		// A replica that restarts reports a short silence, once. So the tap of a lane with a gap must be heard twice running.
+		// A replica that restarts reports a short silence, once. So the tap of a lane with a gap must be heard twice running. Several
+		// that restart in turn do so too, so the tap must also be calling.
 		if s.HasGap(id) || l.succeeded {
-			before := max(l.rumouredAt, l.heardAt)
-			if at < before+silentAfter/2 {
+			before, c := max(l.rumouredAt, l.heardAt), o.caller(id.Tap)
+			if at < before+silentAfter/2 || c.calledReal == 0 || c.absence > awayAfter {
 				continue
 			}
 			l.rumouredAt = at
@@ -249,6 +252,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measureme
 		o.measureGap(s, id, l)
 	}
 	o.followEpochs(s)
+	o.resume(s)
 	o.dateExhibits(s)
 	if loss := s.Accord.Loss(); loss != nil {
 		o.measure(s, evidence.Measurement{Topic: evidence.Topic{Cause: evidence.HistoryLost, Subject: "replicas", Number: 1}, Epoch: 1, Count: loss.Epoch}, final)
