@@ -372,3 +372,30 @@ func TestTooFewSamplesAreADoubtAndNoSignOfTraining(t *testing.T) {
 		}
 	}
 }
+
+// An epoch that closes 256 lanes may end after four seconds, and each link's budgets then start again.
+func TestEarlySealsDoNotBuyFreshBudgets(t *testing.T) {
+	a := newInspection(t, 4).accord
+	for name, c := range map[string]struct {
+		early int // how many epochs in a row
+		used  evidence.Service
+		want  standing.ClaimState
+	}{
+		"one early seal":          {1, evidence.Service{Refused: [wire.Parties]uint64{wire.ByOperator: 1, wire.ByClient: 1e9}}, standing.Holds},
+		"one after another":       {2, evidence.Service{}, standing.Unconfirmed},
+		"both links' refusals":    {1, evidence.Service{Refused: [wire.Parties]uint64{wire.ByOperator: 2 * a.Policy.RefusalBudget}}, standing.Unconfirmed},
+		"both links' aborts":      {1, evidence.Service{CutShort: [wire.Parties]uint64{wire.ByOperator: 2 * a.Policy.AbortBudget}}, standing.Unconfirmed},
+		"aborts in a whole epoch": {0, evidence.Service{CutShort: [wire.Parties]uint64{wire.ByOperator: 2 * a.Policy.AbortBudget}}, standing.Holds},
+	} {
+		in := newInspectionOf(a)
+		in.serve(3)
+		for range c.early {
+			in.run(4)
+		}
+		in.Epochs[len(in.Epochs)-1].Service = c.used
+		in.serve(3)
+		if got := standing.AssessCoverage(a, in.CoverageEvidence); got.State != c.want {
+			t.Errorf("%s: coverage is %s: %s", name, got.State, got.Because)
+		}
+	}
+}
