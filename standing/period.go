@@ -191,6 +191,24 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.
 	return []string{"Soon after this period, something that " + evidence.ListNames(taps) + " signed was found to be off the record. The signing may have been within it."}
 }
 
+// redatedDoubts returns a sentence if concealment may once have been listed in the period, and has left it since. More
+// measurements can make a finding's date a moment earlier, and so move it over a seal.
+func (c *CoverageClaim) redatedDoubts(findings []*evidence.Finding) []string {
+	var taps []string
+	for _, f := range findings {
+		within := func(m evidence.Measurement) bool {
+			return m.Time.Sub(f.Time) <= FindingLag && m.Epoch <= f.Epoch+1 && c.Includes(m.Epoch, m.Time)
+		}
+		if f.Kind() == "concealment" && c.foundBefore(f.Epoch, f.Time) && slices.ContainsFunc(f.Measurements, within) {
+			taps = append(taps, f.Subject)
+		}
+	}
+	if len(taps) == 0 {
+		return nil
+	}
+	return []string{"Concealment on " + evidence.ListNames(taps) + " was found just as this period began, and the replicas differ on whether it is within it."}
+}
+
 // periodDoubt returns a sentence if no claim can hold for the period as it was asked for, and otherwise "". That is so if
 // it reaches back into an accord whose record was lost.
 func (c *CoverageClaim) periodDoubt(a *wire.Accord) string {

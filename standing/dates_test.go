@@ -1,0 +1,50 @@
+package standing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/knownbug"
+)
+
+// aroundASeal returns the finding of a bypass that is listed first, and that which is listed once a third replica's measurement
+// has spread. Two replicas saw the proof just before the present seal, and one just after.
+func (in *inspection) aroundASeal() (first, later *evidence.Finding) {
+	topic, sealed := evidence.Topic{Cause: evidence.Bypassed, Subject: "tap-1", Number: 1}, uint64(len(in.Epochs))
+	measure := func(replica string, epoch uint64, after time.Duration) wire.Fact {
+		return &evidence.Measurement{Topic: topic, Epoch: epoch, Time: in.Now.Add(after), Signed: wire.Signed{Signer: replica}}
+	}
+	known := evidence.Incidents{}.With(&evidence.Exhibit{Topic: topic}, measure("replica-0", sealed, -200*time.Millisecond), measure("replica-1", sealed+1, 200*time.Millisecond))
+	return evidence.Findings(known, nil)[0], evidence.Findings(known.With(measure("replica-2", sealed, -100*time.Millisecond)), nil)[0]
+}
+
+func TestAPeriodDoesNotPassOnceItsFindingIsDatedEarlier(t *testing.T) {
+	in := newInspection(t, 4)
+	in.serve(3)
+	first, later := in.aroundASeal()
+	seal := in.Now
+	in.serve(3)
+	for f, want := range map[*evidence.Finding]standing.Compliance{first: standing.NotCompliant, later: standing.ComplianceUnconfirmed} {
+		in.Findings = []*evidence.Finding{f}
+		if s := in.standing(seal.Add(3*time.Second), time.Time{}); s.Overall != want {
+			t.Errorf("with the finding in epoch %d, the period is %s: %s", f.Epoch, s.Overall, s.Because)
+		}
+		if s := in.standing(seal.Add(13*time.Second), time.Time{}); s.Overall != standing.Compliant {
+			t.Errorf("with the finding in epoch %d, a later period is %s: %s", f.Epoch, s.Overall, s.Because)
+		}
+	}
+}
+
+func TestAFindingKeepsTheDateWithWhichItWasListed(t *testing.T) {
+	in := newInspection(t, 4)
+	in.serve(3)
+	var broken error
+	if first, later := in.aroundASeal(); !first.Time.Equal(later.Time) || first.Epoch != later.Epoch {
+		broken = fmt.Errorf("its date moved by %v, and from epoch %d to %d", later.Time.Sub(first.Time), first.Epoch, later.Epoch)
+	}
+	knownbug.Shows(t, broken, "its date moved")
+}
