@@ -144,6 +144,14 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	return true
 }
 
+// Backlogged reports whether several releases are waiting for the connection. A backend that holds the text anyway should then
+// release no more for now.
+func (c *Call) Backlogged() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.output.body)-c.output.largest > 4<<10
+}
+
 // cut ends the call with an error, and cancels it in the backend. The caller holds c.mu.
 func (c *Call) cut(e *openai.Error, why wire.FinishReason) {
 	c.breakOff(e)

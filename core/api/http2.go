@@ -65,6 +65,7 @@ type http2Conn struct {
 	encoder  *hpack.Encoder     // writes to block
 	block    bytes.Buffer
 	window   int64 // how much DATA may still be sent on the connection
+	sent     int64 // how much has been
 	initial  int64 // the window with which a stream begins
 	received int   // how much of receiveWindow the client has used
 	idle     *time.Timer

@@ -36,15 +36,17 @@ type stream struct {
 	gone        chan struct{} // for a large request, which waits to be parsed; closed with the stream
 
 	// The response.
-	call   *Call
-	woken  atomic.Bool // it is in conn.woken, or needs no waking because it has closed
-	known  bool        // it has been in conn.woken before; guarded by conn.wokenMu
-	early  bool        // it was woken before it had its call
-	queued bool        // it is in conn.ready
-	begun  bool        // its headers have been sent
-	unsent []byte      // the part of the body that has been taken from the call, and not yet sent
-	last   bool        // the body ends with unsent
-	credit int64       // what the client has added to its window, less what has been sent
+	call     *Call
+	woken    atomic.Bool // it is in conn.woken, or needs no waking because it has closed
+	known    bool        // it has been in conn.woken before; guarded by conn.wokenMu
+	early    bool        // it was woken before it had its call
+	queued   bool        // it is in conn.ready
+	begun    bool        // its headers have been sent
+	unsent   []byte      // the part of the body that has been taken from the call, and not yet sent
+	last     bool        // the body ends with unsent
+	credit   int64       // what the client has added to its window, less what has been sent
+	sent     int64       // bytes of DATA since the deadline was set
+	connSent int64       // what conn.sent was then
 
 	// The client must have sent more of the body, or made room for all of unsent, by the deadline, unless that is zero.
 	deadline time.Time
@@ -242,13 +244,14 @@ func (st *stream) send(w *writer) {
 		if len(st.unsent) > 0 && (n == 0 || len(c.out) >= maxWrite) {
 			if st.deadline.IsZero() {
 				st.unsent = bytes.Clone(st.unsent) // it may be in the writer's memory
-				st.setDeadline(time.Now().Add(c.server.ClientTimeout))
+				st.awaitWindow()
 			}
 			st.enqueue()
 			return
 		}
 		data := st.unsent[:n]
 		st.unsent, c.window, st.credit = st.unsent[n:], c.window-n, st.credit-n
+		st.sent, c.sent = st.sent+n, c.sent+n
 		if st.last && len(st.unsent) == 0 {
 			c.frame(http2.FrameData, http2.FlagDataEndStream, st.id, data)
 			// Any more of the request is ignored. The protocol allows a reset here, but curl would report that in place of the response.
@@ -262,6 +265,23 @@ func (st *stream) send(w *writer) {
 		st.setDeadline(time.Time{})
 		st.wake()
 	}
+}
+
+// awaitWindow gives the client some time to make room for all that is unsent.
+func (st *stream) awaitWindow() {
+	st.sent, st.connSent = 0, st.conn.sent
+	st.setDeadline(time.Now().Add(st.conn.server.ClientTimeout))
+}
+
+// waitsForTicks reports whether a stream is behind although its client is reading. Under a release schedule, room that a client
+// makes is used only at the next tick. The excuse is limited, so that nobody can tie up calls or memory by trickling.
+func (st *stream) waitsForTicks() bool {
+	const leastRate, longest = 1 << 10, time.Hour // bytes a second, and the stream's age
+	c, s, sent := st.conn, st.conn.server, st.sent
+	if c.initial+st.credit > 0 { // It is waiting for its turn at the connection's window.
+		sent = c.sent - st.connSent
+	}
+	return s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() && time.Since(st.began) < longest && !s.shortOfMemory()
 }
 
 func (st *stream) setDeadline(t time.Time) {
@@ -285,6 +305,8 @@ func (st *stream) expire() {
 	case st.deadline.IsZero() || time.Now().Before(st.deadline):
 	case st.uploading:
 		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
+	case st.waitsForTicks():
+		st.awaitWindow()
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
 		st.close(wire.SlowReader)

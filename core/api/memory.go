@@ -45,10 +45,12 @@ func (c *Call) fits(n int) bool {
 	return c.holds()+n <= smallBody || c.server.answerBytes.Load()+int64(n) <= c.server.MaxBytes
 }
 
-// mayLeaveUnread returns how far the call's client may fall behind. Slow readers get only half of the memory, so that they cannot
-// have other clients' answers cut.
+// shortOfMemory reports whether half of the memory is used. Slow readers get no more, so that they cannot have other clients' answers cut.
+func (s *server) shortOfMemory() bool { return s.answerBytes.Load() > s.MaxBytes/2 }
+
+// mayLeaveUnread returns how far the call's client may fall behind.
 func (c *Call) mayLeaveUnread() int {
-	if c.server.answerBytes.Load() > c.server.MaxBytes/2 {
+	if c.server.shortOfMemory() {
 		return smallBody
 	}
 	return maxUnread

@@ -234,6 +234,10 @@ func (s *session) takeDue() *commit {
 			x.scheduled.answer.Cut() // Its gateway may keep the exchange open for much longer.
 			return true
 		}
+		// An HTTP/2 connection carries one window a tick, which may be too little for all its streams. They go slower then.
+		if x.call.Backlogged() && time.Since(x.admitted) < s.self.Accord().Policy.MaxAge.Duration {
+			return false
+		}
 		p, due := x.scheduled.answer.Tick()
 		if due {
 			m.frame.Pieces, m.exchanges = append(m.frame.Pieces, p), append(m.exchanges, x)
