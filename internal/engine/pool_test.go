@@ -29,7 +29,7 @@ func withKnownAnswer(t *testing.T, engine string, o Options, first, later http.H
 		switch body, _ := io.ReadAll(r.Body); {
 		case hadClient.Load():
 			later(w, r)
-		case bytes.Contains(body, []byte("a known prompt")), bytes.Contains(body, []byte("_backend")):
+		case bytes.Contains(body, []byte("a known prompt")), bytes.Contains(body, []byte("Which library?")):
 			answering(w, r)
 		default:
 			hadClient.Store(true)

@@ -1,16 +1,16 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
-
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -20,6 +20,20 @@ import (
 // doubtedRounds is how often a server must give all the known answers at once, if it has ever been right about some and wrong
 // about others. One round could pass by luck, and a server that fails is soon tried again.
 const doubtedRounds = 32
+
+// knownAnswerTime is what an amendment allows for each known answer: three times what a small real model takes on one core.
+const knownAnswerTime = 3 * time.Second
+
+// CheckingTime returns how long nodes may need to vet their servers for those of the models that an accord lacks.
+func CheckingTime(a *wire.Accord, models []wire.Model) (longest time.Duration) {
+	for _, m := range models {
+		profile := m.Digest()
+		if Serves(&m.Profile) && !slices.ContainsFunc(a.Models, func(old wire.Model) bool { return old.Digest() == profile }) {
+			longest = max(longest, time.Duration(len(m.KnownAnswers))*knownAnswerTime)
+		}
+	}
+	return longest
+}
 
 // Vet implements [inference.Vetter].
 func (r replayer) Vet(ctx context.Context) error {
@@ -76,33 +90,30 @@ func (r replayer) checkTogether(ctx context.Context) error {
 var errAnyGrammarLibrary = fmt.Errorf(`%w: it chooses its grammar library by the first schema that it gets, so a client can make it differ from other servers; `+
 	`restart it with --structured-outputs-config '{"backend":"xgrammar"}'`, inference.ErrWrongAnswer)
 
-// checkGrammarLibrary returns an error if the server is a vLLM that was not told which grammar library to use. It asks for
-// a library that does not exist. vLLM refuses that before its model sees the request, and names its own setting.
+// checkGrammarLibrary returns an error if the server is a vLLM that was not told which grammar library to use. Such a server
+// hands a schema that xgrammar cannot take to guidance, unless it has patternProperties. So guidance, which its words give away,
+// refuses the first of these schemas and not the second. No other setting does that.
 func (r replayer) checkGrammarLibrary(ctx context.Context) error {
 	if !dialects[r.model.Engine].choosesGrammarLibrary {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	st, err := r.status(ctx, r.model.Name)
-	if err != nil {
+	const unique = `{"type":"array","uniqueItems":true}`
+	if refused, err := r.refusedByGuidance(ctx, unique); err != nil || !refused {
 		return err
 	}
-	body, _ := jsontext.AppendQuote([]byte(`{"model":`), st.modelID) // it came from JSON, so it is UTF-8
-	body = append(body, `,"max_tokens":1,"structured_outputs":{"choice":["a"],"_backend":"none-such"},"messages":[{"role":"user","content":"Which library?"}]}`...)
-	response, err := r.send(ctx, http.MethodPost, "/v1/chat/completions", r.ownHeader(), body)
-	if err != nil {
-		return withoutResponse(err)
+	if refused, err := r.refusedByGuidance(ctx, `{"type":"object","patternProperties":{"^a$":`+unique+`}}`); err != nil || refused {
+		return err
 	}
-	defer response.Body.Close()
-	message, err := io.ReadAll(io.LimitReader(response.Body, maxMessage))
-	switch status := response.StatusCode; {
-	case err != nil:
-		return withoutResponse(err)
-	case bytes.Contains(message, []byte("initialised with 'auto'")):
-		return errAnyGrammarLibrary
-	case status == http.StatusTooManyRequests || status > http.StatusInternalServerError: // The question may not have reached it.
-		return dialects[r.model.Engine].classify(status, response.Header.Get("Retry-After"), message)
+	return errAnyGrammarLibrary
+}
+
+// refusedByGuidance sends a schema, and reports whether that library refused it.
+func (r replayer) refusedByGuidance(ctx context.Context, schema string) (bool, error) {
+	x := &link.Exchange{Request: link.Request{Model: r.model.Name, MaxTokens: 1, TopP: 1, Stream: true, Prompt: []byte(
+		`{"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":` + schema + `}},"messages":[{"role":"user","content":"Which library?"}]}`)}}
+	_, err := r.Replay(ctx, x, nil, func(*link.Piece) bool { return true })
+	if rejection, ok := errors.AsType[*refusal](err); ok && rejection.reason == wire.Rejected {
+		return strings.HasPrefix(rejection.detail, "Grammar error: Unimplemented keys"), nil
 	}
-	return nil
+	return false, err
 }

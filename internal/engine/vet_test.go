@@ -86,18 +86,26 @@ func TestAServerWithRoomForOneRequestPassesItsCheck(t *testing.T) {
 
 func TestAVLLMThatLetsClientsChooseItsGrammarLibraryIsNotUsed(t *testing.T) {
 	_, m := knowing(t, VLLM, 1)
-	withBackend := func(backend string) *Server {
+	// These are the words of vLLM 0.32.0.
+	const guidance, xgrammar = `400,"message":"Grammar error: Unimplemented keys: [\"uniqueItems\"]"`,
+		`400,"message":"The provided JSON schema contains features not supported by xgrammar."`
+	refusing := func(unique, withPattern string) *Server {
 		return scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
-			if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"_backend"`)) {
-				respond(400, `{"error":{"message":"The request specified 'none-such', but vLLM was initialised with '`+backend+`'."}}`)(w, r)
-			} else {
+			switch body, _ := io.ReadAll(r.Body); {
+			case bytes.Contains(body, []byte("patternProperties")):
+				io.WriteString(w, `data: {"error":{"code":`+withPattern+"}}\n\n")
+			case bytes.Contains(body, []byte("uniqueItems")):
+				io.WriteString(w, `data: {"error":{"code":`+unique+"}}\n\n")
+			default:
 				answering(w, r)
 			}
 		})
 	}
-	wantUnused(t, withBackend("auto"), m, "grammar library")
-	if newPool(t, m, 0, withBackend("xgrammar")).InService() != 1 {
-		t.Error("a server with the recipe's flag is not used")
+	wantUnused(t, refusing(guidance, `500,"message":"Internal server error"`), m, "grammar library")
+	for _, chosen := range []string{xgrammar, guidance} {
+		if newPool(t, m, 0, refusing(chosen, chosen)).InService() != 1 {
+			t.Errorf("a server that always says %s is not used", chosen)
+		}
 	}
 }
 

@@ -16,7 +16,8 @@
 | Flash attention, 2 slots | 2 |
 
 A server that fails is tried again, and would in time pass by luck. So one that has been both right and wrong must pass 32 rounds, until it is seen down.
-A vLLM is also asked for a grammar library that does not exist. Its refusal names its setting, and `auto` keeps it out of use.
+A vLLM is also sent one or two schemas, whose refusals show whether it chooses its library by the schema. If so, it is not used.
+Our first try asked for a library that does not exist, since vLLM's source has an error that names its setting. The real server ignores that field.
 
 **Cost.** One more known answer at each start, and one more request on vLLM. A server that was wrong and is mended with no visible restart takes 32 times as long to return. A vLLM without the flag gives 503, with the remedy in the log. [A rare difference still passes](server-wrong-between-checks.md).
 
