@@ -92,7 +92,7 @@ func (e Engines) flags(name string) (flags []string) {
 			peers := slices.DeleteFunc(slices.Clone(e.Replay), func(other engine.Address) bool { return other.Model != at.Model })
 			for i := range peers {
 				flag := "--replay-engine=" + peers[(number+i)%len(peers)].String()
-				if (len(peers) < wire.Checkers || (number+i)%len(peers)%wire.Checkers == number) && !slices.Contains(flags, flag) {
+				if (len(peers) < wire.Checkers || (number+i)%len(peers)%wire.Checkers == number%wire.Checkers) && !slices.Contains(flags, flag) {
 					flags = append(flags, flag)
 				}
 			}
