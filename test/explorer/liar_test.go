@@ -119,7 +119,7 @@ func (r *liarRun) amendMeanwhile(seed uint64) (wait func()) {
 		case 1:
 			_, err = r.TryAmend(r.SetPolicy("samples=7")) // The liar may keep it from being taken.
 		case 2:
-			err = r.Misinform(r.name, 1+rng.Uint64N(2*r.lastPublished(time.Now())+1), r.SetPolicy("deadline=1s"))
+			err = r.Misinform(r.name, 1+rng.Uint64N(2*r.lastPublished(time.Now())+1), r.SetPolicy("samples=1", "deadline=1s"))
 		}
 		if err != nil {
 			r.note("no amendment: %v", err)

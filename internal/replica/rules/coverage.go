@@ -59,6 +59,9 @@ func (s State) ObservationsPage(wanted func(wire.Fact) bool, after uint64, limit
 	})
 }
 
+// longestLife is more ledger time than can have passed, and leaves room to add any wait to it.
+const longestLife = math.MaxInt64 / 2
+
 // WatchedUntil returns the latest ledger time that the saved watches prove to have been reached, or beyond if that is later.
 // It takes the word of the named replica, which is this one, or of any two. A key that has been replaced proves nothing.
 func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
@@ -69,7 +72,7 @@ func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
 			continue
 		}
 		w := watches.parse(e)
-		if w.To <= beyond || s.Accord.CheckSigned(w, math.MaxUint64, wire.Replica) != nil {
+		if w.To <= beyond || w.To > longestLife || s.Accord.CheckSigned(w, math.MaxUint64, wire.Replica) != nil {
 			continue
 		}
 		ends = append(ends, w.To)

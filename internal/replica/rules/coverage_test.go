@@ -2,10 +2,13 @@ package rules_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -51,5 +54,18 @@ func TestAGapStaysUnexplainedWhileTwoCheckersGetNoReceipts(t *testing.T) {
 	w.Pass(time.Second)
 	if f := w.WantFindings(evidence.TapSilent, evidence.TapReturned)[1]; f.Count != 0 {
 		t.Error(f.Detail())
+	}
+}
+
+// Only whoever holds the replica's key can sign such a watch. The next deadline would not fit in a number, and the replica would panic.
+func TestAWatchFromTheEndOfTimeProvesNothing(t *testing.T) {
+	w := rulestest.New(t, 1)
+	for _, to := range []time.Duration{time.Hour, math.MaxInt64} {
+		watch := &evidence.Watch{Epoch: 1, To: to}
+		w.SignAs(watch, "replica-0")
+		w.Commit(kv.Txn{Put: []kv.Entry{{Key: watch.Key(), Value: wire.Marshal(watch)}}})
+		if got := w.State().WatchedUntil("replica-0", 0); (got == to) != (to == time.Hour) {
+			t.Errorf("a watch until %v proves %v", to, got)
+		}
 	}
 }
