@@ -196,7 +196,7 @@ func review(a *wire.Accord, m *wire.Amendment, status *quorum.Status) error {
 		return err
 	}
 	sealed := cmp.Or(status, new(quorum.Status)).Sealed
-	earliest := accord.Earliest(a, &m.Terms, sealed)
+	earliest := max(accord.Earliest(a, &m.Terms, sealed), accord.EpochAfter(a, sealed, engine.CheckingTime(a, m.Terms.Models)))
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)

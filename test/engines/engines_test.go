@@ -256,7 +256,7 @@ func TestAnAmendmentAddsAnEnginesModel(t *testing.T) {
 	c.Must("accord", "terms", "--out", terms)
 	harness.Must(t, "engine", "profile", name+"="+replay.URL, "--terms", terms, "--flags=-fa off -no-kvu", "--hardware=x86-64 with AVX2")
 	harness.Eventually(t, "the amendment to come before its epoch", func() bool {
-		result := c.Run("accord", "propose", terms, "--out", proposal, "--in=15s") // the checkers must first attest the model
+		result := c.Run("accord", "propose", terms, "--out", proposal, "--in=27s") // the least that it takes for nine known answers
 		if result.Exit == 0 {
 			result = c.Run("accord", "enact", proposal, "--sign")
 		}
