@@ -75,7 +75,7 @@ No run lost data or accused anybody. Three did not recover, and the eighth machi
 | 587, and 2185 of an earlier batch | The office came back with its first accord, after every node that it may call had moved | Nobody calls the office, so only a person can help, as the runbook says. The bubble now does that |
 | 719 | The clock stopped | Each paused node with an old address set a timer that set one for each again, so they doubled every two seconds |
 
-The first two are still limits of the product: such a node waits for a person. On 27a6e02 those five seeds passed, and so did 561 to 660 and 701 to 840, with 24,314 faults.
+The first [has since been fixed](bugs/stranded-by-a-change-of-address.md), and [the second is open](bugs/nobody-calls-a-stranded-node.md). On 27a6e02 those five seeds passed, and so did 561 to 660 and 701 to 840, with 24,314 faults.
 
 ## Cost
 

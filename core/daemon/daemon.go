@@ -55,6 +55,9 @@ func Following(role Role) Role {
 		reportStopping(running, self)
 		go func() { stop(quorum.Follow(running, self)) }()
 		err := role(running, self)
+		if errors.Is(err, syscall.EADDRINUSE) && self.RPC.LearnAmendments(running) && self.Current().Err() != nil {
+			<-running.Done() // An amendment has taken that address from this node, and Follow saves it for the next start.
+		}
 		return cmp.Or(context.Cause(running), err)
 	}
 }

@@ -129,11 +129,26 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
 	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.HoldsOpeningKeys(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
+	g.Go(func() error { return c.serve(ctx) })
 	for _, stage := range []func(context.Context){c.draw, c.remind, c.take, c.retryAside, c.submit, c.followAttestations, c.attest, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()
+}
+
+// serve answers the replayers until ctx ends. If an amendment has moved the checker, it goes on until they have had time to
+// ask for that. They may call nobody else, so they could not hear of it later.
+func (c *checker) serve(ctx context.Context) error {
+	began := c.self.Node()
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		if now := c.self.Node(); now.Addr != began.Addr && now.Key == began.Key {
+			sleep.For(serving, 2*quorum.PollHold)
+		}
+		stop()
+	})()
+	return c.self.RPC.Serve(serving, c.pool.server())
 }
 
 func (c *checker) registerMetrics() {

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests run the adapter against scripted servers, so they need no engine.
@@ -219,8 +220,14 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 
 // An honest answer that ended in a rejection replays, since the replay stops before it. One more token is impossible.
 func TestOutputBeyondARejectionIsImpossible(t *testing.T) {
-	m, x := declared(LlamaCpp), exchange(true)
-	declaredEngine := scripted(t, Options{}, respond(200, hello+`data: {"error":{"code":500,"message":"`+deadEnd+`"}}`+"\n\n"))
+	wantImpossibleBeyond(t, LlamaCpp, `"code":500,"message":"`+deadEnd+`"`)
+	wantImpossibleBeyond(t, VLLM, `"code":400,"message":"Invalid JSON grammar specification."`)
+}
+
+func wantImpossibleBeyond(t *testing.T, engine, rejection string) {
+	t.Helper()
+	m, x := declared(engine), exchange(true)
+	declaredEngine := scripted(t, Options{}, respond(200, hello+`data: {"error":{`+rejection+"}}\n\n"))
 	otherEngine := scripted(t, Options{}, respond(200, hello+event(`"content":" secret"`, 2)+ending("stop", 2)))
 	for s, want := range map[*Server]error{declaredEngine: nil, otherEngine: inference.ErrImpossible} {
 		answer := serve(t, m, x, nil, s)
@@ -229,6 +236,20 @@ func TestOutputBeyondARejectionIsImpossible(t *testing.T) {
 			t.Errorf("%q gives %v, want %v", answer.Text, err, want)
 		}
 	}
+}
+
+// vLLM has the same words for a grammar that leads nowhere as for one that it has no memory to compile.
+func TestAnAnswerToAGrammarThatLeadsNowhereOnVLLMIsImpossible(t *testing.T) {
+	s := scripted(t, Options{}, respond(200, event(`"content":""`)+`data: {"error":{"code":500,"message":"Internal server error"}}`+"\n\n"))
+	x := exchange(true)
+	x.Prompt = []byte(`{"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"$ref":"#"}}},"messages":[{"role":"user","content":"Hello"}]}`)
+	err := replayError(t, s, declared(VLLM), x)
+	if err == nil {
+		t.Fatal("the replay did not fail")
+	} else if errors.Is(err, inference.ErrImpossible) {
+		err = nil
+	}
+	knownbug.Shows(t, err, "rejects the request with status 500")
 }
 
 // Older releases of vLLM refuse any max_tokens that does not fit beside the prompt, and newer ones any that is above the context.

@@ -156,20 +156,16 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	undo()
 
 	wantRecovery(t, c, from, stop)
-	// Two replicas may be out at once only if the amendment was forced, or if the office could not see the fault. It still
-	// reaches a replica that the others cannot.
-	unseen := f.name == "unreachable" && strings.HasPrefix(victim, "replica-")
-	displaced := first.Displaced(c.Accord().Terms, wire.Replica)
-	noMajority := strings.Contains(refusal, "the ledger cannot spare") || unseen && len(displaced) > 0 && displaced[0] != victim
+	noMajority := strings.Contains(refusal, "the ledger cannot spare") // and the amendment was forced
 	for _, found := range c.Findings() {
-		if !(noMajority && found.Cause == evidence.SealOverdue) && !follows(found, victim, first, c.Accord()) {
+		if !(noMajority && found.Cause == evidence.SealOverdue) && !follows(found, victim, f, first, c.Accord()) {
 			t.Errorf("%s: %s", found.Key(), found.Detail())
 		}
 	}
 }
 
 // follows reports whether a finding is the plain truth about the fault, or about the restart of a node that the amendment changed.
-func follows(f *evidence.Finding, victim string, before, after *wire.Accord) bool {
+func follows(f *evidence.Finding, victim string, struck fault, before, after *wire.Accord) bool {
 	was, _ := before.LastListed(f.Subject)
 	is, _ := after.LastListed(f.Subject)
 	disturbed := f.Subject == victim || was.Key != is.Key || was.Addr != is.Addr || was.Public != is.Public
@@ -177,7 +173,9 @@ func follows(f *evidence.Finding, victim string, before, after *wire.Accord) boo
 	case evidence.TapSilent, evidence.TapReturned, evidence.TapRetired, evidence.GapsOverBudget, evidence.DrawOverdue:
 		return disturbed
 	case evidence.RevealsOverdue:
-		return slices.Equal(after.Names(wire.Tap), []string{victim}) // no other tap was left to take the openings
+		// No other tap was left to take the openings, which is no fault of the vaults'. But a tap that only they cannot
+		// reach sees just what it would if they kept silent.
+		return slices.Equal(after.Names(wire.Tap), []string{victim}) && (f.Subject != "vaults" || struck.name == "unreachable")
 	case evidence.CheckerAbsent:
 		return disturbed || victim == "replayer-0" && f.Subject == "checker-0"
 	}

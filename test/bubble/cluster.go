@@ -262,7 +262,8 @@ func (c *Cluster) start(h *host) {
 		return
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
-	if displacedSince(h.accord, c.latest(), h.Name) || stranded(quorum.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
+	was, _ := lastEntry(h.accord, h.Name)
+	if !samePlace(was, entry) || stranded(quorum.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
 		c.Note("give %s the amended accord", h.Name)
 		h.accord = c.latest()
 	}
@@ -309,15 +310,6 @@ func (c *Cluster) start(h *host) {
 			time.Sleep(sim.LastTimeout)
 			r.self.Close()
 		}
-	})
-}
-
-// displacedSince reports whether an amendment after old has changed a node's key or address, even if another undid that.
-func displacedSince(old, now *wire.Accord, name string) bool {
-	was, _ := lastEntry(old, name)
-	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m wire.Amendment) bool {
-		is, _ := lastEntry(now.At(m.From), name)
-		return !samePlace(was, is)
 	})
 }
 
