@@ -4,12 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/disktest"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -150,12 +148,18 @@ func TestWithOneOfFourDeadTwoOthersComeBackFromCleanStops(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s")
 		c.Kill("replica-3")
+		answers := c.Chat(2)
 		c.Stop("replica-0")
 		c.Stop("replica-1")
 		c.Restart("replica-0", "replica-1")
-		bubble.Within(15*time.Second, func() bool { return c.Ready("replica-0") == nil })
-		knownbug.Shows(t, c.Ready("replica-0"), "own disk may be an old copy")
-		c.Restart("replica-3")
-		c.wantServing()
+		c.WaitReady("replica-0", "replica-1")
+		answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+
+		c.Stop("replica-1", "replica-2") // at the same moment
+		c.Restart("replica-1", "replica-2")
+		c.WaitReady("replica-1", "replica-2")
+		answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+		c.WantClean()
+		c.WantSealed(answers...)
 	})
 }

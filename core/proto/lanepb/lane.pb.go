@@ -1127,6 +1127,7 @@ type Answer struct {
 	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
 	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
 	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"` // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
+	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`      // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1295,66 @@ func (x *Answer) GetHalted() bool {
 	return false
 }
 
+func (x *Answer) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// A Stop describes the clean stop that left a replica's disk.
+type Stop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        uint32                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`                    // the replica that has redeemed the token
+	Incarnations  []uint64               `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"` // as the disk had them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Stop) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Stop) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type LaneID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tap           string                 `protobuf:"bytes,1,opt,name=tap,proto3" json:"tap,omitempty"`
@@ -1304,7 +1365,7 @@ type LaneID struct {
 
 func (x *LaneID) Reset() {
 	*x = LaneID{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1377,7 @@ func (x *LaneID) String() string {
 func (*LaneID) ProtoMessage() {}
 
 func (x *LaneID) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1390,7 @@ func (x *LaneID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneID.ProtoReflect.Descriptor instead.
 func (*LaneID) Descriptor() ([]byte, []int) {
-	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LaneID) GetTap() string {
@@ -1360,7 +1421,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1433,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1446,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lane) GetHead() []byte {
@@ -1436,7 +1497,7 @@ type RecordRange struct {
 
 func (x *RecordRange) Reset() {
 	*x = RecordRange{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1509,7 @@ func (x *RecordRange) String() string {
 func (*RecordRange) ProtoMessage() {}
 
 func (x *RecordRange) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1522,7 @@ func (x *RecordRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
 func (*RecordRange) Descriptor() ([]byte, []int) {
-	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordRange) GetFrom() uint64 {
@@ -1503,7 +1564,7 @@ type BlobSummary struct {
 
 func (x *BlobSummary) Reset() {
 	*x = BlobSummary{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1576,7 @@ func (x *BlobSummary) String() string {
 func (*BlobSummary) ProtoMessage() {}
 
 func (x *BlobSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1589,7 @@ func (x *BlobSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobSummary.ProtoReflect.Descriptor instead.
 func (*BlobSummary) Descriptor() ([]byte, []int) {
-	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlobSummary) GetEpoch() uint64 {
@@ -1556,7 +1617,7 @@ type Survey_Item struct {
 
 func (x *Survey_Item) Reset() {
 	*x = Survey_Item{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1629,7 @@ func (x *Survey_Item) String() string {
 func (*Survey_Item) ProtoMessage() {}
 
 func (x *Survey_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1677,7 @@ type Hold_Item struct {
 
 func (x *Hold_Item) Reset() {
 	*x = Hold_Item{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1689,7 @@ func (x *Hold_Item) String() string {
 func (*Hold_Item) ProtoMessage() {}
 
 func (x *Hold_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1737,7 @@ type Copy_Item struct {
 
 func (x *Copy_Item) Reset() {
 	*x = Copy_Item{}
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1749,7 @@ func (x *Copy_Item) String() string {
 func (*Copy_Item) ProtoMessage() {}
 
 func (x *Copy_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1870,7 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\xf6\x04\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\x9e\x05\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1830,7 +1891,11 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
 	"\bredeemed\x18\x1f \x01(\bR\bredeemed\x12\x16\n" +
-	"\x06halted\x18  \x01(\bR\x06haltedJ\x04\b\x10\x10\x11\"2\n" +
+	"\x06halted\x18  \x01(\bR\x06halted\x12&\n" +
+	"\x04stop\x18! \x01(\v2\x12.tapseal.lane.StopR\x04stopJ\x04\b\x10\x10\x11\"B\n" +
+	"\x04Stop\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"y\n" +
@@ -1870,7 +1935,7 @@ func file_core_proto_lanepb_lane_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_lanepb_lane_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_core_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_core_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_core_proto_lanepb_lane_proto_goTypes = []any{
 	(HeadStatus)(0),     // 0: tapseal.lane.HeadStatus
 	(Ack_Status)(0),     // 1: tapseal.lane.Ack.Status
@@ -1890,13 +1955,14 @@ var file_core_proto_lanepb_lane_proto_goTypes = []any{
 	(*ListBlobs)(nil),   // 15: tapseal.lane.ListBlobs
 	(*Handover)(nil),    // 16: tapseal.lane.Handover
 	(*Answer)(nil),      // 17: tapseal.lane.Answer
-	(*LaneID)(nil),      // 18: tapseal.lane.LaneID
-	(*Lane)(nil),        // 19: tapseal.lane.Lane
-	(*RecordRange)(nil), // 20: tapseal.lane.RecordRange
-	(*BlobSummary)(nil), // 21: tapseal.lane.BlobSummary
-	(*Survey_Item)(nil), // 22: tapseal.lane.Survey.Item
-	(*Hold_Item)(nil),   // 23: tapseal.lane.Hold.Item
-	(*Copy_Item)(nil),   // 24: tapseal.lane.Copy.Item
+	(*Stop)(nil),        // 18: tapseal.lane.Stop
+	(*LaneID)(nil),      // 19: tapseal.lane.LaneID
+	(*Lane)(nil),        // 20: tapseal.lane.Lane
+	(*RecordRange)(nil), // 21: tapseal.lane.RecordRange
+	(*BlobSummary)(nil), // 22: tapseal.lane.BlobSummary
+	(*Survey_Item)(nil), // 23: tapseal.lane.Survey.Item
+	(*Hold_Item)(nil),   // 24: tapseal.lane.Hold.Item
+	(*Copy_Item)(nil),   // 25: tapseal.lane.Copy.Item
 }
 var file_core_proto_lanepb_lane_proto_depIdxs = []int32{
 	1,  // 0: tapseal.lane.Ack.status:type_name -> tapseal.lane.Ack.Status
@@ -1911,26 +1977,27 @@ var file_core_proto_lanepb_lane_proto_depIdxs = []int32{
 	14, // 9: tapseal.lane.Question.get_blobs:type_name -> tapseal.lane.GetBlobs
 	15, // 10: tapseal.lane.Question.list_blobs:type_name -> tapseal.lane.ListBlobs
 	16, // 11: tapseal.lane.Question.handover:type_name -> tapseal.lane.Handover
-	22, // 12: tapseal.lane.Survey.items:type_name -> tapseal.lane.Survey.Item
-	23, // 13: tapseal.lane.Hold.items:type_name -> tapseal.lane.Hold.Item
-	24, // 14: tapseal.lane.Copy.items:type_name -> tapseal.lane.Copy.Item
-	18, // 15: tapseal.lane.Tile.lane:type_name -> tapseal.lane.LaneID
+	23, // 12: tapseal.lane.Survey.items:type_name -> tapseal.lane.Survey.Item
+	24, // 13: tapseal.lane.Hold.items:type_name -> tapseal.lane.Hold.Item
+	25, // 14: tapseal.lane.Copy.items:type_name -> tapseal.lane.Copy.Item
+	19, // 15: tapseal.lane.Tile.lane:type_name -> tapseal.lane.LaneID
 	2,  // 16: tapseal.lane.Prove.by:type_name -> tapseal.lane.Prove.By
-	19, // 17: tapseal.lane.Answer.lanes:type_name -> tapseal.lane.Lane
-	18, // 18: tapseal.lane.Answer.retired:type_name -> tapseal.lane.LaneID
-	21, // 19: tapseal.lane.Answer.blob_summaries:type_name -> tapseal.lane.BlobSummary
+	20, // 17: tapseal.lane.Answer.lanes:type_name -> tapseal.lane.Lane
+	19, // 18: tapseal.lane.Answer.retired:type_name -> tapseal.lane.LaneID
+	22, // 19: tapseal.lane.Answer.blob_summaries:type_name -> tapseal.lane.BlobSummary
 	0,  // 20: tapseal.lane.Answer.head_statuses:type_name -> tapseal.lane.HeadStatus
-	20, // 21: tapseal.lane.Answer.ranges:type_name -> tapseal.lane.RecordRange
-	18, // 22: tapseal.lane.Survey.Item.lane:type_name -> tapseal.lane.LaneID
-	3,  // 23: tapseal.lane.Lanes.Append:input_type -> tapseal.lane.Batch
-	5,  // 24: tapseal.lane.Lanes.Ask:input_type -> tapseal.lane.Question
-	4,  // 25: tapseal.lane.Lanes.Append:output_type -> tapseal.lane.Ack
-	17, // 26: tapseal.lane.Lanes.Ask:output_type -> tapseal.lane.Answer
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 21: tapseal.lane.Answer.ranges:type_name -> tapseal.lane.RecordRange
+	18, // 22: tapseal.lane.Answer.stop:type_name -> tapseal.lane.Stop
+	19, // 23: tapseal.lane.Survey.Item.lane:type_name -> tapseal.lane.LaneID
+	3,  // 24: tapseal.lane.Lanes.Append:input_type -> tapseal.lane.Batch
+	5,  // 25: tapseal.lane.Lanes.Ask:input_type -> tapseal.lane.Question
+	4,  // 26: tapseal.lane.Lanes.Append:output_type -> tapseal.lane.Ack
+	17, // 27: tapseal.lane.Lanes.Ask:output_type -> tapseal.lane.Answer
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_lanepb_lane_proto_init() }
@@ -1957,7 +2024,7 @@ func file_core_proto_lanepb_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_lanepb_lane_proto_rawDesc), len(file_core_proto_lanepb_lane_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -52,6 +52,10 @@ const Timeout = 3 * time.Second
 // replicas that overlaps any (n+1)/2 of them: one in a cluster of three, two in one of four or five, and three in one of six.
 func Holders(n int) int { return n / 2 }
 
+// Pairs reports whether a note in a cluster of n replicas may have a single token, which is one too few. Such a note counts only together
+// with another replica's: see resumeInPair in package lanes.
+func Pairs(n int) bool { return n == 4 }
+
 // File is the name of the note, in the folder of the store that it describes.
 const File = "handover"
 
@@ -100,7 +104,7 @@ func Read(d disk.Disk, n int, digest func() wire.Hash) (Note, error) {
 		return Note{}, err
 	}
 	var note Note
-	if json.Unmarshal(data, &note) != nil || note.Version != version || len(note.Tokens) != Holders(n) {
+	if json.Unmarshal(data, &note) != nil || note.Version != version || len(note.Tokens) != Holders(n) && !(Pairs(n) && len(note.Tokens) == 1) {
 		return Note{}, ErrChanged
 	}
 	for holder := range note.Tokens {

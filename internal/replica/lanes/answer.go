@@ -106,6 +106,9 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 	case *pb.Question_Hello:
 		inc.serveHello(from, q.Hello, a)
 		a.Halted = inc.Halted != nil && inc.Halted()
+		if !a.CaughtUp {
+			a.Stop = inc.redeemed.Load()
+		}
 	case *pb.Question_Inventory:
 		if q.Inventory.GetCold() && !a.CaughtUp {
 			inc.cold.Store(true) // By the time that this replica asks, the caller will seem to have been running.

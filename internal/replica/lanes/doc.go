@@ -60,6 +60,7 @@
 //     some other replicas, the holders, each gave it a token and kept a copy in memory. It wrote the tokens to its
 //     disk, with a digest of its state. If the holders now redeem (accept) the tokens, the disk holds the very last
 //     state of the previous incarnation. The replica keeps that incarnation's number, so to the others this too is a pause.
+//     Of four, one that found only a single holder may resume together with another that had stopped (resumeInPair).
 //
 //   - At a start that can do neither, in a cluster of four or six, it may catch up from ready replicas that are only half of the
 //     cluster. Every quorum includes one of them, so the argument for catching up holds as it is, however old the disk. But

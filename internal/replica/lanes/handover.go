@@ -57,14 +57,17 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 			tokens[r.from] = r.Token
 		}
 		if len(tokens) == handover.Holders(inc.replicas) {
-			lanes, err := inc.logStore.Close()
-			if err != nil {
-				return err
-			}
-			return handover.Write(inc.disk, inc.digest(lanes), tokens)
+			break
 		}
 	}
-	return handover.ErrTooFew
+	if len(tokens) == 0 || len(tokens) < handover.Holders(inc.replicas) && !handover.Pairs(inc.replicas) {
+		return handover.ErrTooFew
+	}
+	lanes, err := inc.logStore.Close()
+	if err != nil {
+		return err
+	}
+	return handover.Write(inc.disk, inc.digest(lanes), tokens)
 }
 
 // digest returns the digest that a note holds. It combines lanes, the log store's own digest, with the hashes of all blobs and of the facts.
@@ -83,6 +86,7 @@ func (inc *incarnation) digest(lanes wire.Hash) wire.Hash {
 // A predecessor is what an incarnation found on the disk about the one before it.
 type predecessor struct {
 	number  uint64    // its incarnation number
+	numbers []uint64  // those that it knew of every replica
 	digest  wire.Hash // of the state that the disk held
 	damaged bool      // some full tile was damaged, which the digest would not show
 }
@@ -92,6 +96,7 @@ type predecessor struct {
 func (inc *incarnation) readPredecessor() predecessor {
 	return predecessor{
 		number:  inc.logStore.Metadata().Incarnations[inc.me],
+		numbers: inc.logStore.Metadata().Incarnations,
 		digest:  inc.digest(inc.logStore.OpenedAs()),
 		damaged: len(inc.damagedTiles()) > 0,
 	}
@@ -113,6 +118,11 @@ func (inc *incarnation) resume(ctx context.Context) error {
 	if err := inc.redeem(ctx); err != nil {
 		return err
 	}
+	return inc.takeOver()
+}
+
+// takeOver makes the incarnation ready, under its predecessor's number.
+func (inc *incarnation) takeOver() error {
 	if err := inc.logStore.Sync(); err != nil {
 		return err
 	}
@@ -130,20 +140,68 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(note.Tokens) < handover.Holders(inc.replicas) {
+		return handover.ErrNoNote
+	}
 	for _, holder := range slices.Sorted(maps.Keys(note.Tokens)) {
-		redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: note.Tokens[holder]}
-		r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
-		if err != nil {
-			return handover.ErrSilent
-		}
-		if !r.Redeemed || r.Incarnations[inc.me] > inc.predecessor.number {
-			return handover.ErrVoid
+		if err := inc.redeemWith(ctx, holder, note.Tokens[holder]); err != nil {
+			return err
 		}
 	}
-	if inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number { // this run has tried to catch up
+	return inc.checkUntried()
+}
+
+func (inc *incarnation) redeemWith(ctx context.Context, holder int, token uint64) error {
+	redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: token}
+	r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
+	if err != nil {
+		return handover.ErrSilent
+	}
+	if !r.Redeemed || r.Incarnations[inc.me] > inc.predecessor.number {
 		return handover.ErrVoid
 	}
 	return nil
+}
+
+// checkUntried returns an error if this run has tried to catch up, and so has given up the right to resume.
+func (inc *incarnation) checkUntried() error {
+	if inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number {
+		return handover.ErrVoid
+	}
+	return nil
+}
+
+// resumeInPair is for one of four replicas that finds only one other running, the holder. It reports whether the incarnation is ready.
+//
+// Say that this is A, that B is starting too, and that D is dead. The holder's word alone does not show that A's disk is recent, since
+// A may have caught up from B and D behind its back. So A resumes only if the holder has redeemed a token of each, and A and B
+// each stopped knowing the other's last incarnation number.
+//
+// That is enough. Take the first of the two to have served again after its stop, say A. To resume, or to catch up from three, it needed
+// the holder, which would have noticed. So it caught up from D and from B, which had not yet stopped. A knew B's last number, so B had
+// already begun its last incarnation, and would have kept A's higher number until its stop.
+//
+// Only a replica with a single token resumes in this way, so that one note never has two ways to be used. The other can then catch up.
+func (inc *incarnation) resumeInPair(ctx context.Context, holder int) bool {
+	note, err := inc.readNote()
+	if err != nil || note.Tokens[holder] == 0 || inc.redeemWith(ctx, holder, note.Tokens[holder]) != nil {
+		return false
+	}
+	own := &pb.Stop{Holder: uint32(holder), Incarnations: inc.predecessor.numbers}
+	inc.redeemed.Store(own)
+	if len(note.Tokens) > 1 {
+		return false
+	}
+	for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
+		theirs := r.Stop.GetIncarnations()
+		if r.from == holder || len(theirs) != inc.replicas || r.Stop.Holder != own.Holder {
+			continue
+		}
+		if theirs[inc.me] == own.Incarnations[inc.me] && theirs[r.from] == own.Incarnations[r.from] {
+			return inc.checkUntried() == nil && inc.takeOver() == nil
+		}
+	}
+	return false
 }
 
 // serveHandover issues a token or redeems one. Only a replica that is ready issues tokens, because one that is

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -81,8 +82,9 @@ type incarnation struct {
 
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
-	predecessor predecessor     // set by open, and then constant
-	tokens      handover.Keeper // the tokens given to other replicas when they stopped (handover.go)
+	predecessor predecessor             // set by open, and then constant
+	redeemed    atomic.Pointer[pb.Stop] // set by resumeInPair
+	tokens      handover.Keeper         // the tokens given to other replicas when they stopped (handover.go)
 
 	mu        sync.Mutex                    // guards the fields below
 	uptime    time.Duration                 // for how long it has been ready and not paused

@@ -46,7 +46,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 	sources, err := inc.findSources(ctx)
 	if err != nil {
 		resuming := inc.resume(ctx)
-		if resuming == nil {
+		if resuming == nil || handover.Pairs(inc.replicas) && len(sources) == 1 && inc.resumeInPair(ctx, sources[0].from) {
 			return nil
 		}
 		if !inc.meetEveryQuorum(len(sources)) || !inc.isWhole() || len(inc.damagedTiles()) > 0 {
