@@ -168,7 +168,7 @@ func (c *conn) receive(ctx context.Context) error {
 				if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {
 					return errDisplaced
 				}
-				c.noteRenewed(msg.Renew)
+				c.noteRenewed(msg)
 			}
 			continue
 		}

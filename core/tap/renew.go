@@ -1,6 +1,11 @@
 package tap
 
-import "time"
+import (
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
+)
 
 // This file keeps long answers from holding up the vaults' pruning.
 //
@@ -41,10 +46,12 @@ func (s *session) renew() {
 // noteRenewed takes the gateway's word that it has done the renewal that was asked for.
 //
 // An answer that has begun counts as renewed only from its next piece. If the connection ended before that, the answer's
-// record would name its last frame so far, and the opening would need what that frame rests on.
-func (c *conn) noteRenewed(below uint64) {
+// record would name its last frame so far, and the opening would need what that frame rests on. For an answer that has stalled,
+// the gateway stores an empty piece in a frame of its own. That frame has no output, and so gets no record.
+func (c *conn) noteRenewed(msg *linkpb.Message) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
+	below := msg.Renew
 	if below != c.renewing {
 		return
 	}
@@ -52,6 +59,16 @@ func (c *conn) noteRenewed(below uint64) {
 	for _, x := range c.open {
 		if x.first == 0 {
 			x.retainedAs = below
+		}
+	}
+	if len(msg.Stalled) == 0 {
+		return
+	}
+	c.frames++
+	c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, c.session.counters.Admitted, msg.Stored, msg.Checkpoint)
+	for _, number := range msg.Stalled {
+		if x := c.open[number]; x != nil && x.first > 0 {
+			x.last, x.retainedAs = c.frames, below
 		}
 	}
 }

@@ -230,6 +230,7 @@ func (t Totals) After(r *Record) Totals {
 //
 // Frames are numbered from 1 on each connection. In each lane, exchanges are numbered from 1, and
 // connections from a random number.
+// The last piece of an answer that stalled and was then cut off may be empty, and its frame have no record.
 type Record struct {
 	Kind   RecordKind
 	Finish FinishReason // of an exchange

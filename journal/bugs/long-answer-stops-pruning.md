@@ -10,7 +10,7 @@
 
 We weighed giving each lane its own files. The long answer's own link would still have filled the vaults. Nor can a vault copy forward what is needed, since a seal does not say which exchanges are open.
 
-Clients could make renewals expensive, so those add at most a quarter to what a gateway writes, and 256 KiB a second. Beyond that they come later. A stream that sends nothing more still holds up pruning, until `max_age`.
+Clients could make renewals expensive, so those add at most a quarter to what a gateway writes, and 256 KiB a second. Beyond that they come later. A stream that sends nothing more needed [a further fix](stalled-stream-holds-up-pruning.md).
 
 **Cost.** Those writes, for which a connection's frames wait, 2 MiB or one exchange at a time. A gateway keeps each open exchange's text in memory. The counter `oldest` keeps its encoding, but can now pass an open exchange. The messages between tap and gateway have a new field, and a segment for a large request may also hold an answer.
 

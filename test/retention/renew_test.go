@@ -11,7 +11,6 @@ import (
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func longRequest(tokens int, stream bool) string {
@@ -50,15 +49,16 @@ func TestAStreamThatSendsNothingMoreDoesNotHoldUpPruning(t *testing.T) {
 		stop := c.StartLoad(bubble.Load{Rate: 1, Body: func(int) string { return bubble.Request(noise(100_000), 1, false) }})
 		time.Sleep(40 * time.Second)
 		stop()
-		var broken error
 		if held, written := total(c, "vault", "vault_bytes"), total(c, "gateway", "retention_shard_bytes_total"); held > written*4/5 {
-			broken = fmt.Errorf("the vaults hold %.0f bytes of the %.0f that were written", held, written)
+			t.Errorf("the vaults hold %.0f bytes of the %.0f that were written", held, written)
 		}
-		knownbug.Shows(t, broken, "the vaults hold")
+		time.Sleep(20 * time.Second) // in which the answer goes on, from its empty piece
+		c.Kill("gateway")
+		c.WantClean()
 	})
 }
 
-// The record of an answer whose connection ends names its last frame, which was written before the answer was renewed.
+// The record of an answer whose connection ends names its last frame. The one with its last text has been pruned by then.
 func TestAStreamThatStallsIsStillOpenedAfterItsConnectionEnds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=3s", "--samples=10", "--pace=0.02", "--policy=probe=1000h")

@@ -33,7 +33,10 @@ type Message struct {
 	Checkpoint bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // from the gateway: the note before this one is worth keeping too
 	// From the tap: retain afresh every open exchange with a lower number, so that the vaults can prune what is older.
 	// From the gateway, in a message without data: that is done, and no later frame rests on anything older.
-	Renew         uint64 `protobuf:"varint,10,opt,name=renew,proto3" json:"renew,omitempty"`
+	Renew uint64 `protobuf:"varint,10,opt,name=renew,proto3" json:"renew,omitempty"`
+	// From the gateway, with renew: these answers have begun and stalled. It has stored a frame of the next number, which has an
+	// empty piece of each, and which it does not send.
+	Stalled       []uint64 `protobuf:"varint,11,rep,packed,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,11 +134,18 @@ func (x *Message) GetRenew() uint64 {
 	return 0
 }
 
+func (x *Message) GetStalled() []uint64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
 var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xf1\x01\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x8b\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
@@ -150,7 +160,8 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"checkpoint\x18\b \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05renew\x18\n" +
-	" \x01(\x04R\x05renew2C\n" +
+	" \x01(\x04R\x05renew\x12\x18\n" +
+	"\astalled\x18\v \x03(\x04R\astalled2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 

@@ -94,9 +94,10 @@ type pendingFrame struct {
 	flushed   time.Time // when its flush began
 	due       time.Time // as in conn
 	confirmed *retention.Confirmation
-	terms     uint64 // how many amendments the gateway had before it chose the vaults
-	endsRound bool   // it is the last frame of its flush, and so releases the slot
-	renewed   uint64 // if it is not 0, there is no data, and confirmed is that of this renewal
+	terms     uint64   // how many amendments the gateway had before it chose the vaults
+	endsRound bool     // it is the last frame of its flush, and so releases the slot
+	renewed   uint64   // if it is not 0, there is no data, and confirmed is that of this renewal
+	stalled   []uint64 // with renewed, the exchanges of the frame that ended the renewal
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -310,7 +311,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 		if below := c.renew.Load(); below > 0 && time.Since(triedRenewal) >= renewalRetry {
 			triedRenewal = time.Now()
-			c.tryRenewal(ctx, below)
+			number = c.tryRenewal(ctx, below, number)
 		}
 		select {
 		case c.slots <- struct{}{}:
@@ -349,20 +350,26 @@ func (c *conn) flushFrames(ctx context.Context) {
 }
 
 // tryRenewal goes on with the renewal that the tap has asked for. Once all of it is written, the word of that follows the frames so far
-// to the tap. Only flushFrames calls it.
-func (c *conn) tryRenewal(ctx context.Context, below uint64) {
+// to the tap. It takes and returns the number of the last frame, since it may add one. Only flushFrames calls it.
+func (c *conn) tryRenewal(ctx context.Context, below, frames uint64) uint64 {
 	terms := c.self.Accord().AmendmentCount()
 	confirmed := c.writer.Renew(below)
 	if confirmed == nil {
 		time.AfterFunc(renewalRetry, c.markDue)
-		return
+		return frames
 	}
 	c.renew.CompareAndSwap(below, 0)
+	done := pendingFrame{terms: terms, confirmed: confirmed, renewed: below}
+	stalled, framed := c.writer.FrameStalled(frames + 1)
+	if framed != nil {
+		frames, done.stalled, done.confirmed = frames+1, stalled, framed
+	}
 	select {
-	case c.frames <- pendingFrame{terms: terms, confirmed: confirmed, renewed: below}:
+	case c.frames <- done:
 		c.retaining.Add(1)
 	case <-ctx.Done():
 	}
+	return frames
 }
 
 // nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
@@ -412,7 +419,10 @@ func (c *conn) send(ctx context.Context) error {
 				return err
 			}
 			if f.renewed > 0 {
-				m = &linkpb.Message{Renew: f.renewed, Amendments: f.terms}
+				m = &linkpb.Message{Renew: f.renewed, Amendments: f.terms, Stalled: f.stalled}
+				if len(f.stalled) > 0 {
+					m.Stored, m.Checkpoint = c.writer.Stored()
+				}
 				continue
 			}
 			c.observeRetained(f.flushed)

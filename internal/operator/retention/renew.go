@@ -1,9 +1,11 @@
 package retention
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -72,6 +74,28 @@ func (w *Writer) Renew(below uint64) *Confirmation {
 	conf.resolve(nil)
 	w.client.flush() // Earlier blocks of requests may be waiting for a frame.
 	return conf
+}
+
+// FrameStalled retains a frame with an empty piece of each renewed answer that has begun, and has had no piece for some time. If
+// the connection ends, such an answer can be opened from that frame, and needs nothing from before its renewal. It returns their
+// exchanges, and a confirmation that covers the renewal too. If there are none, it retains nothing, and returns nil.
+func (w *Writer) FrameStalled(number uint64) (stalled []uint64, _ *Confirmation) {
+	w.framesMu.Lock()
+	for _, x := range w.open {
+		if x.at.Kind == shard.Bulk && x.answer.Size() > 0 && w.client.now.Load()-x.lastPiece > idleTicks {
+			stalled = append(stalled, x.number)
+		}
+	}
+	w.framesMu.Unlock()
+	if len(stalled) == 0 {
+		return nil, nil
+	}
+	slices.Sort(stalled)
+	f := link.Frame{Number: number, Pieces: make([]link.Piece, len(stalled))}
+	for i, exchange := range stalled {
+		f.Pieces[i].Exchange = exchange
+	}
+	return stalled, w.Frame(&f)
 }
 
 // A renewalBudget limits the bytes of a gateway's renewals. The zero value is ready to use.

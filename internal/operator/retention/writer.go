@@ -105,6 +105,7 @@ type exchange struct {
 	request   *link.Exchange
 	answer    link.Piece // its pieces so far, joined
 	renewedAs uint64     // see renew.go
+	lastPiece int64      // Client.now at its latest piece
 
 	once       sync.Once
 	transcript *link.Transcript
@@ -336,6 +337,7 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 // block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	w.encoder.reset()
+	now := w.client.now.Load()
 	if start == f.Number {
 		clear(w.unsaved)
 	}
@@ -378,7 +380,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		}
 		w.encoder.add(p, from)
 		w.framed = max(w.framed, p.Exchange+1)
-		x.at = origin{Kind: shard.Frames, Block: f.Number}
+		x.at, x.lastPiece = origin{Kind: shard.Frames, Block: f.Number}, now
 		if p.Finish == wire.Open {
 			x.add(w.client.self.Accord(), p)
 		} else {
