@@ -60,6 +60,7 @@ type prober struct {
 	sent      func(found string) // adds one to a metric
 	counters  *probeCounters
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
+	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
 	missing sync.Map     // from a tap's name to the time.Time at which a probe's receipt was first found missing
@@ -159,10 +160,37 @@ func (p *prober) watch(ctx context.Context) {
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
 			p.counters.noteGaps(links, asked, time.Now())
+			p.noteAddresses(ctx, links, asked)
 		}
 		p.counters.pass(links, time.Now())
 		sleep.For(ctx, watchEvery)
 	}
+}
+
+// noteAddresses remembers that the links were at their addresses when the replicas were asked, if a slow probe may need that.
+func (p *prober) noteAddresses(ctx context.Context, links []quorum.Link, asked time.Time) {
+	if !p.counters.isWaiting(asked) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, watchEvery)
+	defer cancel()
+	if p.ledger.CatchUp(ctx) != nil {
+		return
+	}
+	for _, link := range links {
+		tap, _ := p.self.Accord().LastListed(link.Tap)
+		p.listed.Store(linkAddress{link.Tap, tap.Public}, asked)
+	}
+}
+
+// A linkAddress is a link, at one of the URLs that it has had.
+type linkAddress struct{ tap, url string }
+
+// beganInTime reports whether a probe's answer is known to have begun while its link still had the URL that it has in a.
+func (p *prober) beganInTime(a *wire.Accord, tap string, x probeResult) bool {
+	was, _ := a.LastListed(tap)
+	listed, ok := p.listed.Load(linkAddress{tap, was.Public})
+	return ok && !x.firstBytes.IsZero() && x.firstBytes.Before(listed.(time.Time))
 }
 
 // retired reports whether a link may have been retired by now, after which anything may answer at its address.
@@ -373,7 +401,7 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 		probed := a
 		a = p.self.Accord()
 		found, release = x.examine(a, tap)
-		if found.mayBeUnrecorded() && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
+		if found.mayBeUnrecorded() && !p.beganInTime(probed, tap, x) && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
 			return found, nil, false
 		}
 	}

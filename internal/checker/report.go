@@ -139,6 +139,13 @@ func (c *probeCounters) longestWait(now time.Time) (longest time.Duration) {
 	return longest
 }
 
+// isWaiting reports whether some probe has been under way for a second or more.
+func (c *probeCounters) isWaiting(now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.longestWait(now) > 0
+}
+
 // begin notes that a probe is sent. It returns the open report, which may be nil, and which only methods of c may use. Call
 // end once all that the probe found has been counted.
 func (c *probeCounters) begin(now time.Time) (whenSent *report, end func()) {

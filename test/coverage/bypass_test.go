@@ -298,3 +298,30 @@ func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
 		}
 	})
 }
+
+// Anything may answer at an address that the accord no longer has. But these answers began before that.
+func TestABypassIsNotForgottenWhenItsLinkIsThenRetiredOrMoved(t *testing.T) {
+	for name, change := range map[string]func(*bubble.Cluster) bubble.Change{
+		"retired": func(c *bubble.Cluster) bubble.Change { return c.Retire("tap-0") },
+		"moved":   func(c *bubble.Cluster) bubble.Change { return c.MovePublic("tap-0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=2s", "--samples=2", "--policy=probe=1s")
+				serveAround(t, c, 3*time.Second, func(w http.ResponseWriter, r *http.Request) {
+					if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"stream":true`)) {
+						io.WriteString(w, bareChunk)
+						http.NewResponseController(w).Flush()
+						<-r.Context().Done()
+					}
+				})
+				time.Sleep(2 * time.Second)
+				c.Amend(change(c))
+				time.Sleep(20 * time.Second)
+				if got := c.Standing().Claims.Coverage; !strings.Contains(got.Because, "the word of checker-") {
+					t.Errorf("coverage is %s: %s", got.State, got.Because)
+				}
+			})
+		})
+	}
+}

@@ -95,8 +95,8 @@ type event struct {
 	what     string
 }
 
-func explore(t *testing.T, seed uint64) {
-	rng := rand.New(rand.NewPCG(seed, 0))
+// startRun starts a cluster of a random shape. Close its checker when the run is over.
+func startRun(t *testing.T, rng *rand.Rand, flags ...string) *run {
 	r := &run{t: t, held: map[string]bool{}, touched: map[string]bool{}, numbers: 19, reading: new(recount.Reading)}
 	r.healthy, r.fail = context.WithCancel(t.Context())
 	r.deadline = oneOf(rng, 10*time.Second, 10*time.Second, 3*time.Second, 2*time.Second) // the first is the default
@@ -108,6 +108,7 @@ func explore(t *testing.T, seed uint64) {
 		fmt.Sprint("--deadline=", r.deadline), "--epoch=" + oneOf(rng, "2s", "4s"), "--samples=6", "--pace=50",
 		"--policy=max_age=20s", "--models=" + oneOf(rng, "nano", "nano,small"),
 	}
+	r.flags = append(r.flags, flags...)
 	r.Cluster = bubble.Start(t, r.flags...)
 	text, err := accord.Encode(r.Accord())
 	if err == nil {
@@ -116,13 +117,19 @@ func explore(t *testing.T, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return r
+}
+
+func explore(t *testing.T, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	r := startRun(t, rng)
 	defer r.checker.Close()
 	defer r.report(seed)
 
 	stopLoad, stopWatching := r.startLoad(fork(rng)), r.startWatching(fork(rng))
 	defer stopWatching()
 	defer stopLoad()
-	r.rage(rng)
+	r.rage(rng, tasks)
 	for _, check := range []func(){r.checkRecovery, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
 		if r.healthy.Err() == nil {
 			check()
@@ -130,8 +137,8 @@ func explore(t *testing.T, seed uint64) {
 	}
 }
 
-// rage starts faults, and has the administrator work, until the storm is over and all is undone.
-func (r *run) rage(rng *rand.Rand) {
+// rage starts faults, and has the administrator work at some of the tasks, until the storm is over and all is undone.
+func (r *run) rage(rng *rand.Rand, tasks []func(*action)) {
 	var end context.CancelFunc
 	r.storm, end = context.WithTimeout(r.healthy, *storm)
 	defer end()
