@@ -8,8 +8,10 @@
 
 **Fix.** Each store tells its peers how long its last write took. All stretch their ticks so that a timeout is at least four of the slowest write, up to sixteen times the usual. Callers that wait share one sync.
 
-**Still open:** the audit now moves, but slowly. The first slow write still costs an election, and a decision takes five to ten seconds. The check that found this asks for two epochs of 20 s to be settled in 70 s, and gets one. Writing outside Raft's loop would save the election, and was not built.
+That left the first slow write, which cost up to three elections, since nobody knew of it until it was over. A store now tells its peers of a write as soon as that has taken 0.1 s, and goes on doing so. It stops after two seconds, so that a leader whose disk hangs is still replaced.
 
-**Cost.** While one disk is slow, or a liar says so, a dead leader takes up to 16 s to replace. No request waits for that.
+A decision needs over a dozen syncs one after another, so at 0.3 s each it still takes some five seconds. That costs time and nothing else.
 
-**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`, and `TestCallersThatWaitShareOneSync`, in `internal/replica/saved`. `TestALeaderOutlastsTheFirstSlowWrite` is expected to fail.
+**Cost.** While one disk is slow, or a liar says so, a dead leader takes up to 16 s to replace. One whose disk hangs is replaced after about three seconds instead of one. No request waits for either. Raft's stream has a new, empty message, in version 3 of the protocol.
+
+**Test.** `TestALeaderLastsOnSlowDisks`, in `internal/replica/raftkv`, and `TestCallersThatWaitShareOneSync`, in `internal/replica/saved`. `TestALeaderOutlastsTheFirstSlowWrite` and `TestALeaderWhoseDiskHangsIsSoonReplaced`, in `internal/replica/raftkv`.

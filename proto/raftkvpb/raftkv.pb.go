@@ -137,7 +137,7 @@ func (x *StateReply) GetVoting() bool {
 
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                       // a raftpb.Message
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                       // a raftpb.Message, or nothing during a slow write
 	WriteNs       int64                  `protobuf:"varint,2,opt,name=write_ns,json=writeNs,proto3" json:"write_ns,omitempty"` // how long the sender's last write took or, if it leads, the slowest that it knows of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

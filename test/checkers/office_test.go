@@ -97,9 +97,11 @@ func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
 		c.Kill("office-0")
 		c.Restart("checker-0")
 		time.Sleep(time.Second)
-		c.Restart("replica")
-		c.Restart("office-0") // without which the replicas would wait for a second reminder
-		c.WaitReady("replica")
+		for _, name := range c.Names("replica") { // in turn, since a cold start would need the office or a second checker
+			c.Restart(name)
+			c.WaitReady(name)
+		}
+		c.Restart("office-0")
 		c.await("the draws", func(s quorum.Status) bool { lie(); return s.Drawn >= waiting.Published })
 		c.Restart("checker-1", "checker-2")
 		c.WantClean()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -27,20 +26,36 @@ func TestALeaderLastsOnSlowDisks(t *testing.T) {
 	})
 }
 
-// The stores learn that a disk is slow only from a write, by which time the followers have given the leader up.
 func TestALeaderOutlastsTheFirstSlowWrite(t *testing.T) {
+	for _, slow := range []string{"all", "the leader", "the followers"} {
+		t.Run(slow, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c := startCluster(t, 4)
+				leader, followers := c.roles()
+				c.create(leader, "before", "value")
+				term := leader.store.Load().state.Load().term
+				for _, h := range map[string][]*host{"all": c.hosts, "the leader": {leader}, "the followers": followers}[slow] {
+					h.slow.Store(int64(1200 * time.Millisecond))
+				}
+				c.create(leader, "k", "value")
+				time.Sleep(5 * time.Second)
+				if later := leader.store.Load().state.Load().term; later > term {
+					t.Errorf("it took %d elections", later-term)
+				}
+			})
+		})
+	}
+}
+
+func TestALeaderWhoseDiskHangsIsSoonReplaced(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 4)
-		leader, _ := c.roles()
-		term := leader.store.Load().state.Load().term
-		for _, h := range c.hosts {
-			h.slow.Store(int64(1200 * time.Millisecond))
+		leader, followers := c.roles()
+		leader.slow.Store(int64(20 * time.Second))
+		began := time.Now()
+		c.create(followers[0], "k", "value")
+		if took := time.Since(began); took > 6*time.Second {
+			t.Errorf("a write took %v", took)
 		}
-		c.create(leader, "k", "value")
-		var broken error
-		if later := leader.store.Load().state.Load().term; later > term {
-			broken = fmt.Errorf("it took %d elections", later-term)
-		}
-		knownbug.MayShow(t, broken, "elections")
 	})
 }

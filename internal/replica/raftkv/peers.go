@@ -67,11 +67,14 @@ func (svc service) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raft
 		if err != nil {
 			return err
 		}
+		s.pace.heard(from, time.Duration(m.WriteNs))
+		if len(m.Data) == 0 {
+			continue
+		}
 		msg, err := decodeMessage(m.Data)
 		if err != nil {
 			return grpcstatus.Error(codes.InvalidArgument, err.Error())
 		}
-		s.pace.heard(from, time.Duration(m.WriteNs))
 		if msg.GetFrom() != from || msg.GetTo() != s.id {
 			continue // a proposal that a former leader forwarded; its origin will retry
 		}
@@ -144,7 +147,7 @@ func (s *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.
 			return
 		}
 		d := sendReport{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: send(msg) != nil}
-		if d.lost || d.snapshot {
+		if msg != nil && (d.lost || d.snapshot) {
 			select {
 			case report <- d:
 			case <-ctx.Done():

@@ -25,6 +25,10 @@ const (
 	longElection  = 3 * electionTicks // ticks
 	diskRetry     = 250 * time.Millisecond
 	keptEntries   = 16 // of those applied, so that a peer that is a little behind needs no snapshot
+
+	// longestLeap is how far a peer can raise this store's term between two writes. A liar could otherwise use up the terms with
+	// one message. A store that is truly so far behind gets there in several leaps.
+	longestLeap = 1 << 24
 )
 
 // A loop drives the Raft library. Run's goroutine owns all of it.
@@ -119,6 +123,7 @@ func (s *Store) runLoop(ctx context.Context) (err error) {
 			senders.Go(func() { s.sendLoop(ctx, name, queue, deliveries) })
 		}
 	}
+	senders.Go(func() { l.reportSlowWrites(ctx) })
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()
 	for err == nil {
@@ -232,6 +237,9 @@ func (l *loop) persist(ctx context.Context, rd raft.Ready) (state, error) {
 // A request for a vote therefore carries the candidate's run id, which is new at each start, and the response repeats
 // it. Both use the Vote field, which the library leaves unused in messages between peers.
 func (l *loop) step(msg *raftpb.Message) {
+	if most := l.state.Load().term + longestLeap; msg.GetTerm() > most {
+		msg = &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: msg.From, To: msg.To, Term: &most}
+	}
 	switch msg.GetType() {
 	case raftpb.MsgVote:
 		l.candidateRuns[msg.GetFrom()] = msg.GetVote()

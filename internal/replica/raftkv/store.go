@@ -130,7 +130,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) write(data []byte) error {
-	defer func(began time.Time) { s.pace.wrote(time.Since(began)) }(time.Now())
+	defer s.pace.begin()()
 	return cmp.Or(s.disk.Mkdir(), disk.Replace(s.disk, fileName, data))
 }
 

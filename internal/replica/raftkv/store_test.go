@@ -208,6 +208,24 @@ func TestAMessageThatMakesRaftPanicCostsOnlyAPause(t *testing.T) {
 	})
 }
 
+func TestALiarCannotUseUpTheTerms(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		c.lies = true
+		c.start(c.hosts...)
+		c.serving(c.hosts...)
+		liar, honest := c.hosts[0], c.hosts[1:]
+		c.kill(liar)
+		for _, h := range honest {
+			s := h.store.Load()
+			s.inbox <- &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(liar.store.Load().id), To: new(s.id), Term: new(^uint64(0))}
+		}
+		time.Sleep(time.Second)
+		c.create(honest[0], "after", "1")
+		c.expect("after", "1", honest...)
+	})
+}
+
 func TestOnlyReplicasMayCall(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
