@@ -134,7 +134,7 @@ func firstAccount(a *wire.Accord, epochs []*evidence.Summary) (c ComputeAccount,
 		return c, false
 	}
 	c = account(a, nil, epochs[:1])
-	return c, c.Closed && c.SuggestsTraining()
+	return c, c.FirstEpoch == 1 && c.Closed && c.SuggestsTraining()
 }
 
 // ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that suggest

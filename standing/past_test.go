@@ -399,3 +399,12 @@ func TestEarlySealsDoNotBuyFreshBudgets(t *testing.T) {
 		}
 	}
 }
+
+func TestWithNoCapacityTheFirstEpochHasNoFindingOfCompute(t *testing.T) {
+	in := newInspection(t, 4)
+	in.serve(3)
+	in.Epochs = standing.TimeEpochs(in.accord, in.CoverageEvidence)
+	if found := in.computeFindings(); len(found) > 0 {
+		t.Errorf("the findings are %v", found)
+	}
+}
