@@ -70,7 +70,7 @@ Another reading took `node`, `load`, `bench` and `bare`. Each of these has a tes
 
 Figures that were measured before these fixes were not measured again for them. What is left: `load --pace` takes the pace on trust, so against a faster server its total
 latency is too low. Noise in a bare trial, short of 100 ms, still counts in the audit's favour, which is why both trials are printed. And the audit "keeps up" by its count of
-published epochs that lack verdicts, which would not show seals that come late.
+published epochs that lack verdicts, which would not show seals that come late. [Those were fixed later](bugs/benchmark-can-flatter.md).
 
 ## The replicas again
 

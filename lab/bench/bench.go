@@ -144,16 +144,33 @@ func (t *Trial) near(bare *Trial) bool {
 	return bare.within(maxBare) && t.Answered() >= MinAnswered && t.P99().Over(bare.P99()).Worst() <= MaxAdded
 }
 
+// baseline runs the bare trial that an audited one is compared with. Noise in it counts in the audit's favour. So if the audited
+// trial would pass only thanks to it, baseline runs a second, and returns the one that leaves more added.
+func (t *Trial) baseline(run func() (*Trial, error)) (*Trial, error) {
+	bare, err := run()
+	if err != nil || t.P99().Worst() <= MaxAdded || !t.near(bare) {
+		return bare, err
+	}
+	again, err := run()
+	if err == nil && t.P99().Over(again.P99()).Worst() > t.P99().Over(bare.P99()).Worst() {
+		return again, nil
+	}
+	return bare, err
+}
+
 // Compare sends a plan to both clusters, and checks the audit.
 func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) {
 	c = new(Comparison)
+	if err := b.Audited.noteEpochs(ctx); err != nil {
+		return nil, err
+	}
 	if c.Audited, err = b.Run(ctx, b.Audited, p); err != nil {
 		return nil, err
 	}
 	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
 		return nil, err
 	}
-	if c.Bare, err = b.Run(ctx, b.Bare, p); err != nil {
+	if c.Bare, err = c.Audited.baseline(func() (*Trial, error) { return b.Run(ctx, b.Bare, p) }); err != nil {
 		return nil, err
 	}
 	return c, errors.Join(b.Audited.CheckNoneEnded(), b.Bare.CheckNoneEnded())

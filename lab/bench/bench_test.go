@@ -136,3 +136,37 @@ func TestAnswersThatCameTooLateDoNotLowerTheCost(t *testing.T) {
 		t.Errorf("%v µs", got)
 	}
 }
+
+func TestOneNoisyBareTrialExcusesNothing(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		audited   time.Duration
+		bare      []time.Duration // all the trials that may be run
+		sustained bool
+	}{
+		"the first was noisy": {80 * ms, []time.Duration{70 * ms, 5 * ms}, false},
+		"both agree":          {80 * ms, []time.Duration{70 * ms, 75 * ms}, true},
+		"none is needed":      {20 * ms, []time.Duration{70 * ms}, true},
+		"it would not help":   {80 * ms, []time.Duration{5 * ms}, false},
+	} {
+		audited := trial(t, 100, c.audited)
+		bare, _ := audited.baseline(func() (*Trial, error) {
+			took := c.bare[0]
+			c.bare = c.bare[1:]
+			return trial(t, 100, took), nil
+		})
+		if got := audited.near(bare); got != c.sustained {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAnAuditWhoseSealsComeLateDoesNotKeepUp(t *testing.T) {
+	closed := Epoch{State: "closed", Exchanges: 500, Challenges: 5, Match: 5}
+	for published, keptUp := range map[int]bool{12: true, 7: false} { // in all, after a trial as long as ten epochs
+		j := auditProgress{due: 2 + 10}
+		if j.see(slices.Repeat([]Epoch{closed}, published)); j.KeptUp != keptUp {
+			t.Errorf("with %d epochs published: %v", published, j.Audit)
+		}
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/prometheus/procfs"
 
 	"github.com/tapseal/tapseal/internal/site"
@@ -46,6 +47,11 @@ type Cluster struct {
 	binary, generator string
 	up                *cluster.Process
 	answered          int64 // over all trials
+
+	// These are set by noteEpochs.
+	published int
+	noted     time.Time
+	epoch     time.Duration
 }
 
 // Start starts a cluster, with any further flags for "tapseal up", and waits until it serves.
@@ -122,6 +128,24 @@ func (c *Cluster) Epochs(ctx context.Context) ([]Epoch, error) {
 	return epochs, nil
 }
 
+// noteEpochs remembers how many epochs are published before a trial, so that [Cluster.Audit] knows how many are due after it.
+func (c *Cluster) noteEpochs(ctx context.Context) error {
+	var terms struct{ Policy struct{ Epoch string } } // The rest of the file differs between versions.
+	text, err := os.ReadFile(c.Dir.Accord())
+	if err == nil {
+		err = toml.Unmarshal(text, &terms)
+	}
+	if err == nil {
+		c.epoch, err = time.ParseDuration(terms.Policy.Epoch)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the length of an epoch: %w", err)
+	}
+	epochs, err := c.Epochs(ctx)
+	c.published, c.noted = len(epochs), time.Now()
+	return err
+}
+
 // ErrUnsound is wrapped by the errors that make a measurement worthless.
 var ErrUnsound = errors.New("the run does not count")
 
@@ -130,7 +154,7 @@ const maxOpenEpochs = 2
 
 // An Audit is the state of the audit after a trial.
 type Audit struct {
-	KeptUp   bool  // at most maxOpenEpochs epochs lacked verdicts at any time
+	KeptUp   bool  // at most maxOpenEpochs epochs lacked verdicts at any time, or seals at the trial's end
 	Verdicts int64 // how many there have been; all were matches
 }
 
@@ -138,6 +162,9 @@ type Audit struct {
 // ends. It returns an error if any verdict is not a match.
 func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 	j := auditProgress{answered: c.answered}
+	if !c.noted.IsZero() {
+		j.due = c.published + int(time.Since(c.noted)/(c.epoch+c.epoch/10)) // A tenth is for the seals themselves.
+	}
 	err := c.await(ctx, "the audit to cover every answer", func() (bool, error) {
 		epochs, err := c.Epochs(ctx)
 		if err != nil {
@@ -153,6 +180,7 @@ func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 type auditProgress struct {
 	Audit
 	answered int64 // how many requests the cluster has answered, in all trials
+	due      int   // how many epochs would be published at the trial's end, had no seal been late
 	last     int   // the last epoch to wait for, or 0 before the first look
 }
 
@@ -162,7 +190,7 @@ type auditProgress struct {
 // published at its first call.
 func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	if j.last == 0 {
-		j.last, j.KeptUp = len(epochs)+2, true // two, because the next epoch may have ended already, unpublished
+		j.last, j.KeptUp = len(epochs)+2, j.due-len(epochs) <= maxOpenEpochs // two, because the next epoch may have ended already, unpublished
 	}
 	var open, covered int64
 	j.Verdicts, done = 0, len(epochs) >= j.last

@@ -275,6 +275,10 @@ func (c *client) judge(h head) error {
 	s.tokens = tokens
 	if c.Pace > 0 {
 		s.total -= time.Duration(float64(s.tokens-1) / c.Pace * float64(time.Second))
+		// A paced server sends a few tokens together, and so may be that much early.
+		if early := 2/c.Pace + 0.05; s.total.Seconds() < -early {
+			return fault("an answer that came faster than the stated pace")
+		}
 	}
 	return nil
 }

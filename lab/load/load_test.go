@@ -383,3 +383,12 @@ func FuzzReadResponse(f *testing.F) {
 		}
 	})
 }
+
+// The time that the pace should have taken would otherwise be left out of the latency, and hide a delay.
+func TestAServerThatIsFasterThanItsPaceFailsTheRun(t *testing.T) {
+	c := serve(t, honest)
+	c.Pace = 1
+	if r := run(t, c); r.Counts().Wrong == 0 || r.Group(Ordinary).Reasons["an answer that came faster than the stated pace"] == 0 {
+		t.Errorf("%+v: %v", r.Counts(), r.Group(Ordinary).Reasons)
+	}
+}

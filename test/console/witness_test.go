@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -43,7 +44,8 @@ func installLitewitness(t *testing.T) (folder string) {
 	install := exec.Command("go", "install", "filippo.io/torchwood/cmd/litewitness@v0.6.1", "filippo.io/torchwood/cmd/witnessctl@v0.6.1")
 	install.Env = append(os.Environ(), "GOBIN="+folder, "GOFLAGS=")
 	output, err := install.CombinedOutput()
-	if err != nil && os.Getenv("CI") == "" {
+	offline := regexp.MustCompile(`dial tcp|GOPROXY=off|proxyconnect`).Match(output)
+	if err != nil && offline && os.Getenv("CI") == "" {
 		t.Skipf("this test needs a Go module proxy, to build litewitness: %v\n%s", err, output)
 	} else if err != nil {
 		t.Fatalf("building litewitness: %v\n%s", err, output)

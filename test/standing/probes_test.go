@@ -1,11 +1,15 @@
 package standing
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // An operator could serve its customers elsewhere, and answer only the probes through its taps. So matching
@@ -35,5 +39,37 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 
 		c.StartReferenceLoad(referenceLoad(50))
 		waitStanding(t, c, standing.Compliant)
+	})
+}
+
+// The operator has no customers on its link, and sends a few dozen requests of its own.
+func TestAFewRequestsOfTheOperatorsOwnConfirmNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=5")
+		c.Chat(40)
+		c.WantClean()
+		var broken error
+		if answers := c.Standing().Claims.Answers; answers.State == standing.Holds {
+			broken = fmt.Errorf("the answers claim holds, with %d requests", answers.Requests)
+		}
+		knownbug.Shows(t, broken, "the answers claim holds")
+	})
+}
+
+func TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=500ms",
+			"--policy=volume_requests=10", "--policy=volume_bytes=1000000", "--policy=max_samples=2")
+		stop := c.StartLoad(bubble.Load{Rate: 50})
+		defer stop()
+		var broken error
+		bubble.Within(30*time.Second, func() bool {
+			time.Sleep(2 * time.Second)
+			if coverage := c.Standing().Claims.Coverage; strings.Contains(coverage.Because, "Probes failed") {
+				broken = errors.New(coverage.Because)
+			}
+			return broken != nil
+		})
+		knownbug.MayShow(t, broken, "Probes failed to get receipts") // Probes come at random.
 	})
 }

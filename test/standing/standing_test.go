@@ -32,10 +32,13 @@ type overview struct {
 func overviewThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (o overview) {
 	t.Helper()
 	bubble.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
-		covered := json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Claims.Answers.Through >= epoch
-		// An office that has just started reads the newest epochs first.
-		return covered && !strings.Contains(c.Page(fmt.Sprint("/api/v1/epochs/", epoch)), "has yet to read")
+		// An office that has just started reads the newest epochs first, and its overview says which it lacks.
+		o = overview{}
+		return json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Claims.Answers.Through >= epoch && o.UnreadThrough < epoch
 	})
+	if page := c.Page(fmt.Sprint("/api/v1/epochs/", epoch)); strings.Contains(page, "has yet to read") {
+		t.Errorf("the overview covers epoch %d, whose page says %s", epoch, page)
+	}
 	return o
 }
 

@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,6 +18,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -161,4 +164,35 @@ func FuzzWitnessAnswer(f *testing.F) {
 			t.Errorf("kept %q: %v", c.signature, err)
 		}
 	})
+}
+
+// The witness was given the log's key once, as a real one is.
+func TestAWitnessGoesOnSigningAfterTheOfficesKeyIsReplaced(t *testing.T) {
+	c, signer := nodetest.New(t, nodetest.Counts{}), newCosigner(1)
+	l := New(c.Self("office-0"))
+	must(0, l.Extend(history(5, 0)))
+	known := note.VerifierList(must(note.NewVerifier(must(l.Key()))))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, checkpoint, _ := bytes.Cut(must(io.ReadAll(r.Body)), []byte("\n\n"))
+		n, err := note.Open(checkpoint, known)
+		if err != nil {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		_, line := splitNote(must(note.Sign(&note.Note{Text: n.Text}, signer)))
+		fmt.Fprint(w, line)
+	}))
+	defer server.Close()
+	witness := signer.Verifier().String() + "@" + server.URL
+	must(0, must(NewWitness(l, witness)).Submit(t.Context()))
+
+	secrets := c.Secrets["office-0"]
+	secrets.Signing[0]++
+	c.Amend(func(terms *wire.Terms) {
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })].Key = secrets.Public()
+	})
+	c.Secrets["office-0"] = secrets
+	l = New(c.Self("office-0"))
+	must(0, l.Extend(history(5, 0)))
+	knownbug.Shows(t, must(NewWitness(l, witness)).Submit(t.Context()), "give its operator the log's origin and key")
 }

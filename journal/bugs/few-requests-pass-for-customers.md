@@ -1,0 +1,13 @@
+# A few requests from anybody make the answers claim hold (open)
+
+**Found by** a reading of the limits.
+
+**How it showed.** A link had no customers. Forty requests were sent to it, and the answers claim held.
+
+**Cause.** The claim is withheld only if the checkers' probes can account for all the traffic.
+
+**Fix.** None is possible. The office cannot see who sent a request, and the operator can send as many as any higher threshold would ask for. The claim is true of the traffic that was recorded, and states its amount. Only an inspection on site can find customers who are served elsewhere.
+
+**Cost.** None.
+
+**Test.** `TestAFewRequestsOfTheOperatorsOwnConfirmNothing`, in `test/standing`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Clients that keep a link at its quota leave coverage unconfirmed (open)
+
+**Found by** a reading of the limits.
+
+**How it showed.** Clients sent far more than the declared volume allows. The tap refused most requests, probes among them, and the standing said that probes were failing. Nobody is accused.
+
+**Cause.** A probe is an ordinary request, so that nobody can pick it out.
+
+**Fix.** None is safe. If taps let probes past the quota, an operator could pick them out: it would keep its tap at the quota, and serve around it whatever the tap refused. If refusals by quota were excused, an operator could refuse probes at will. Two checkers that get no answers really cannot see a bypass, so the doubt is true. The parties can declare a larger volume.
+
+**Cost.** None.
+
+**Test.** `TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding`, in `test/standing`, which is expected to fail.
