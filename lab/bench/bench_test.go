@@ -165,7 +165,8 @@ func TestAnAuditWhoseSealsComeLateDoesNotKeepUp(t *testing.T) {
 	closed := Epoch{State: "closed", Exchanges: 500, Challenges: 5, Match: 5}
 	for published, keptUp := range map[int]bool{12: true, 7: false} { // in all, after a trial as long as ten epochs
 		j := auditProgress{due: 2 + 10}
-		if j.see(slices.Repeat([]Epoch{closed}, published)); j.KeptUp != keptUp {
+		j.see(slices.Repeat([]Epoch{closed}, published))
+		if j.KeptUp != keptUp {
 			t.Errorf("with %d epochs published: %v", published, j.Audit)
 		}
 	}
