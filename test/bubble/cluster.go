@@ -156,7 +156,7 @@ func (c *Cluster) Accord() *wire.Accord {
 func (c *Cluster) latest() *wire.Accord {
 	for _, name := range c.accord.Names(wire.Replica) {
 		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil && name != c.misinformed {
-			if a := h.run.self.Accord(); len(a.Amendments()) > len(c.accord.Amendments()) {
+			if a := h.run.self.Accord(); a.ID() == c.accord.ID() && len(a.Amendments()) > len(c.accord.Amendments()) {
 				c.accord = a
 			}
 		}

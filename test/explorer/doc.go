@@ -10,6 +10,7 @@
 // Keys and the order of goroutines are not seeded, so a seed that failed may need a few runs to fail again: use -count.
 //
 // liar_test.go has runs of another kind, for P9: there is no fault, but one replica lies in its messages.
+// In those of successor_test.go, the hosts switch to a successor accord.
 //
 // Read explorer_test.go first. faults_test.go and admin_test.go have the actions, and watch_test.go the checks.
 package explorer

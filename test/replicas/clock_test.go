@@ -3,6 +3,7 @@ package replicas
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -82,6 +83,46 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 			t.Logf("the longest of %d epochs lasted %v", len(epochs), longest)
 		})
 	}
+}
+
+// The test above needs more than four busy cores just to run its processes. This is its case on the fake clock, where a shortage of
+// processors cannot delay anything.
+func TestSixtyFourTapsWithWildClocksSealOnTimeOnTheFakeClock(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		const epoch, slack = 2 * time.Second, time.Second
+		c := start(t, shape{replicas: 4, taps: 64}, "--vaults=3", "--samples=4", fmt.Sprint("--epoch=", epoch))
+		pass := func(d time.Duration) {
+			for range 2 * d / time.Second {
+				for _, name := range c.Names() {
+					c.Skew(name, rand.N(24*time.Hour)-12*time.Hour)
+				}
+				time.Sleep(time.Second / 2)
+			}
+		}
+		first, taps := c.Progress().Published+1, c.Names("tap")
+		stop := c.StartLoad(bubble.Load{Rate: 30})
+		pass(5 * time.Second)
+		history := stop()
+		if failed := history.Failed(); len(failed) > 0 {
+			t.Errorf("%d requests failed", len(failed))
+		}
+		c.wantNoGap()
+
+		stop = c.StartLoad(bubble.Load{Rate: 30, Timeout: 2 * time.Second})
+		c.Kill(taps[:8]...)
+		c.Pause(taps[8:24]...)
+		pass(7 * time.Second)
+		c.Resume(taps[8:24]...)
+		history = append(history, stop()...)
+		c.WantClean()
+		c.WantSealed(history.Whole()...)
+		for _, e := range c.Epochs()[first:] {
+			if e.Length < epoch || e.Length > epoch+slack {
+				t.Errorf("epoch %d lasted %v", e.Epoch, e.Length)
+			}
+		}
+	})
 }
 
 // Moving replicas to new hosts wipes them one at a time. The epoch must still end on time, or get samples for its true length.
