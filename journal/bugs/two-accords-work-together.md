@@ -13,4 +13,4 @@ Late replicas handed on their ledger time, so the successor reported the old acc
 
 **Cost.** The protocol between nodes: a certificate that names no accord is refused. No round trip is added.
 
-**Test.** `TestNodesOfTwoAccordsWithTheSameKeysRefuseEachOther` and `TestAReplayerOfAnotherAccordIsRefused`, in `core/rpc`.
+**Test.** `TestNodesOfTwoAccordsWithTheSameKeysRefuseEachOther` and `TestAReplayerOfAnotherAccordIsRefused`, in `core/rpc`, and `TestHostsSwitchToASuccessorInAnyOrder`, in `test/explorer`.

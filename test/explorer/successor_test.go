@@ -21,7 +21,7 @@ func TestHostsSwitchToASuccessorInAnyOrder(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", oneOf(rng, "--vaults=3", "--vaults=9"), "--epoch=2s", "--samples=6", "--deadline=3s")
 		stopOld := c.StartLoad(bubble.Load{Rate: 8})
 		c.WaitClosed(2)
-		stopOld() // Receipts are checked against the latest accord. The checkers' probes still give the old one work.
+		stopOld()             // Receipts are checked against the latest accord. The checkers' probes still give the old one work.
 		if rng.IntN(2) == 0 { // Otherwise the old replicas still work, as when the parties give up on a liar.
 			c.Wipe("replica")
 			c.Restart("replica")

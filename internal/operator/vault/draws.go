@@ -36,6 +36,10 @@ func (t *task) noteAttempt(err error, window time.Duration) {
 // openDraws are the draws that have challenges without a reveal. They must be added in order, and none may be left out. The zero
 // value is ready to use, and it is safe for concurrent use.
 type openDraws struct {
+	// pruned is the last epoch that an earlier run of this vault saw settled. If one of those is drawn again, the inspection has gone back
+	// to old disks. Its samples were pruned with good reason, so it is never given up, which leaves the parties a day to end the accord.
+	pruned uint64
+
 	mu    sync.Mutex
 	draws []*openDraw // oldest first
 }
@@ -66,7 +70,7 @@ func (o *openDraws) list() (epochs []uint64, givenUp uint64) {
 	hope := false
 	for _, d := range o.draws {
 		epochs = append(epochs, d.epoch)
-		hope = hope || slices.ContainsFunc(d.tasks, func(t *task) bool { return !t.givenUp.Load() })
+		hope = hope || d.epoch <= o.pruned || slices.ContainsFunc(d.tasks, func(t *task) bool { return !t.givenUp.Load() })
 		if !hope {
 			givenUp = d.epoch
 		}

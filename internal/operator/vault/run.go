@@ -52,6 +52,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	client := ledger.New(self)
 	revealer := newRevealer(self, client, options)
 	v.revealing, revealer.drawn = revealer.active, v.drawn
+	revealer.draws.pruned = prunedBefore
 	following.Go(func() { v.followVerdicts(ctx) })
 	following.Go(func() { revealer.run(ctx) })
 	following.Go(func() { v.followSeals(ctx, client, prunedBefore) })

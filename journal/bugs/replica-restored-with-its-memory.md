@@ -1,0 +1,15 @@
+# A replica that is restored with its memory forgets its promises
+
+**Found by** reading the journal's own list of what was left.
+
+**How it showed.** It was not run: no test can snapshot a process's memory. A replica that is put back on a snapshot of its virtual machine takes itself for one that was paused, and answers at once.
+
+**Cause.** It is in a state that it really was in, and nothing in its memory or on its disk says otherwise.
+
+**Fix.** None is possible. Say that A, B and C confirm a write while D is cut off. A and B then go back to snapshots, and C is cut off in turn. A, B and D now have the same states, and get the same messages, as if A and B had only been paused and the write had never been made. Then they must go on. A counter in each message would not help, since D has seen none of the later ones. Nor would a clock, which shows the same jump after a pause.
+
+One such replica does nothing that a liar could not, so among four or six it changes no evidence. It takes two at once, as above.
+
+**Cost.** None. [The limits](../../docs/limits.md#faults) say to count such a replica as a liar until it is restarted.
+
+**Test.** `TestSimulationWithALiar`, and `TestAPublishedSealOutlivesItsErasure` in `internal/replica`, have a replica that denies what it acknowledged.
