@@ -9,6 +9,6 @@
 **Fix.** A tap asks the replicas for the last frame of each lane of its earlier runs, until those are settled. It passes on to the vaults what two replicas name, so that no liar can raise the alarm.
 Each vault reads that frame once. If it is gone the vault is not ready, and confirms no writes if it began on an empty folder. After five seconds it reports the loss. A disk that is merely old lacks the last frame too.
 
-**Cost.** A new call, `LastFrames`, once a second from a restarted tap. It is part of version 3 of the protocol. The check takes a second or two after the tap's start, and needs that tap to run. Until then `status` shows only that the tap is down.
+**Cost.** A new call, `LastFrames`, once a second from a restarted tap. It is part of version 3 of the protocol. A lane is checked only while its tap runs, and until then `status` shows that the tap is down. [A vault that starts waits for the check](late-disk-loses-new-answers.md).
 
 **Test.** `TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted`, `TestATapsRestartsRaiseNoAlarmAboutFramesThatArePruned` and `TestOneReplicaCannotHaveTheVaultsLookForAFrame`.

@@ -49,6 +49,14 @@ func backUp(c *bubble.Cluster, names ...string) (restore func()) {
 	}
 }
 
+// giveUpDisks does what the runbook says if vaults' own disks are gone for good. They must just have been started.
+func giveUpDisks(c *bubble.Cluster, names ...string) {
+	time.Sleep(100 * time.Millisecond)
+	for _, name := range names {
+		_ = c.Disk(name).Remove("shards/provisional")
+	}
+}
+
 func TestALossIsReportedThoughNoEndMarkProvesIt(t *testing.T) {
 	for name, lose := range map[string]func(c *bubble.Cluster){
 		"a dead gateway's last segment, on four old copies": func(c *bubble.Cluster) {
@@ -81,15 +89,13 @@ func TestALossIsReportedThoughNoEndMarkProvesIt(t *testing.T) {
 			c.Restart("tap-0", "gateway-0", "vault")
 		},
 		"every vault goes back to an old copy, and the connection goes on before they reach the tap": func(c *bubble.Cluster) {
-			for _, name := range c.Names("vault") { // so that they confirm writes without waiting for the tap's word
-				_ = c.Disk(name).Remove("shards/provisional")
-			}
 			restore := backUp(c, c.Names("vault")...)
 			c.Chat(5)
 			time.Sleep(3 * time.Second)
 			restore()
 			heal := c.Partition([]string{"vault"}, []string{"tap-0"})
 			c.Restart("vault")
+			giveUpDisks(c, c.Names("vault")...) // so that they confirm writes without waiting for the tap's word
 			c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 			heal()
 		},
@@ -129,13 +135,14 @@ func TestWithoutTheTapsWordALossIsOnlyCalledPossible(t *testing.T) {
 	})
 }
 
-// Only the replicas still know of the answers.
+// Only the replicas still know of the answers. The disks are only late, so whatever was confirmed meanwhile would be lost.
 func TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted(t *testing.T) {
 	for _, disks := range []string{"empty", "old"} {
 		t.Run(disks, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := startQuiet(t, "--epoch=5s")
+				c := startQuiet(t, "--epoch=5s", "--vaults=3")
 				answers, all := c.Chat(5), c.Names("vault", "gateway")
+				giveUpDisks(c, c.Names("vault")...) // as if they had run for long
 				time.Sleep(3 * time.Second)
 				lose := backUp(c, all...)
 				answers = append(answers, c.Chat(5)...)
@@ -146,9 +153,10 @@ func TestALossIsReportedAfterEveryDiskOfTheOperatorsIsGoneAndTheTapHasRestarted(
 					c.Wipe(all...)
 				}
 				c.Restart("tap-0", "gateway-0", "vault")
+				stop := c.StartLoad(bubble.Load{Rate: 10})
 				awaitStoredData(t, c, "lost: ")
-				if c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() {
-					t.Error("a write was confirmed on the stand-ins")
+				if whole := stop().Whole(); len(whole) > 0 {
+					t.Errorf("%d answers were confirmed on the stand-ins", len(whole))
 				}
 				mount()
 				c.Restart("gateway-0", "vault", "office-0")
@@ -280,9 +288,6 @@ func TestVaultsWhoseDisksAreGoneConfirmWritesAgain(t *testing.T) {
 func TestAnAnswerWhoseBeginningIsLostIsCut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t, "--pace=10")
-		for _, name := range c.Names("vault") { // On copies of new folders, the vaults would confirm nothing afterwards.
-			check(t, c.Disk(name).Remove("shards/provisional"))
-		}
 		c.Chat(1)
 		time.Sleep(3 * time.Second)
 		restore := backUp(c, vaults(0, 4)...)
@@ -291,6 +296,7 @@ func TestAnAnswerWhoseBeginningIsLostIsCut(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		restore()
 		c.Restart(vaults(0, 4)...)
+		giveUpDisks(c, vaults(0, 4)...) // or they would confirm nothing afterwards
 		if a := <-answer; a.Whole() {
 			t.Error("the answer went on, although none of it could be revealed")
 		}
@@ -391,7 +397,7 @@ func TestVaultsThatHaveNotHeardOfARetirementDoNotVouchForTheNext(t *testing.T) {
 	})
 }
 
-// The gateway alone remembers the earlier data, and starts last.
+// Of the operator's nodes, only the gateway remembers the earlier data, and it starts last.
 func TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t)
@@ -400,7 +406,7 @@ func TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing(t *testing.T) {
 		c.Crash("tap-0", "gateway-0")
 		c.Wipe("vault")
 		c.Restart("tap-0", "vault")
-		c.WaitReady("vault")
+		time.Sleep(3 * time.Second)
 		stop := c.StartLoad(bubble.Load{Rate: 50})
 		c.Restart("gateway-0")
 		time.Sleep(12 * time.Second)
@@ -446,6 +452,22 @@ func TestStorageThatIsAwayForAWhileUnderRunningVaultsCostsNoReveal(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestVaultsGiveUpNoSampleWhileTheirDisksAreUnmounted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t, "--epoch=30s", "--deadline=2s", "--vaults=1")
+		answers := c.Chat(5)
+		c.Stop("gateway-0")
+		d := c.Disk(vault(0))
+		real := d.Copy()
+		d.Restore(disktest.New())
+		c.Restart("office-0")
+		time.Sleep(80 * time.Second) // longer than a file that is merely missing keeps a vault in doubt
+		d.Restore(real)
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
 }
 
 // What was confirmed on bare mount points would be hidden when the disks came back.

@@ -24,7 +24,8 @@ const (
 type StoredLanes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Earlier       []*LastFrame           `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"` // of the unsettled lanes of the tap's earlier runs, whose notes it has lost
+	Earlier       []*LastFrame           `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`                                // of the unsettled lanes of the tap's earlier runs, whose notes it has lost
+	EarlierKnown  bool                   `protobuf:"varint,3,opt,name=earlier_known,json=earlierKnown,proto3" json:"earlier_known,omitempty"` // the replicas have answered, so that list is complete
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +72,13 @@ func (x *StoredLanes) GetEarlier() []*LastFrame {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *StoredLanes) GetEarlierKnown() bool {
+	if x != nil {
+		return x.EarlierKnown
+	}
+	return false
 }
 
 type StoredLane struct {
@@ -436,10 +444,11 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"v\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\x9b\x01\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
-	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\"V\n" +
+	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
+	"\rearlier_known\x18\x03 \x01(\bR\fearlierKnown\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

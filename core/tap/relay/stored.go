@@ -46,6 +46,7 @@ type notes struct {
 	list     []note               // by the time of their connections' first notes or checkpoints
 	first    uint64               // the first lane that this run opened, or 0
 	earlier  []*pb.LastFrame      // of the unsettled lanes before that
+	known    bool                 // a majority has said what those are
 	settled  *wire.Seal           // or nil
 }
 
@@ -109,7 +110,7 @@ func (n *notes) forget(seal *wire.Seal) {
 // followEarlier keeps the last frames of the earlier runs' lanes up to date, until all are settled.
 func (r *Relay) followEarlier(ctx context.Context) {
 	n := &r.notes
-	for pause := time.Duration(0); sleep.For(ctx, pause); pause = askEarlierEvery {
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
 		n.mu.Lock()
 		request := &pb.LastFramesRequest{Below: n.first}
 		n.mu.Unlock()
@@ -123,6 +124,10 @@ func (r *Relay) followEarlier(ctx context.Context) {
 		if unsettled := n.hearEarlier(r.self.Name, replies); err == nil && request.Below > 0 && !unsettled {
 			return
 		}
+		pause = askEarlierEvery
+		if err != nil { // Vaults that have just started are waiting for this.
+			pause = wire.StandbyEvery
+		}
 	}
 }
 
@@ -131,7 +136,7 @@ func (r *Relay) followEarlier(ctx context.Context) {
 func (n *notes) hearEarlier(tap string, replies []*pb.LastFramesReply) (unsettled bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.earlier = nil
+	n.earlier, n.known = nil, len(replies) > 0
 	for i, reply := range replies {
 		for _, f := range reply.Frames[:min(len(reply.Frames), maxCheckpoints)] {
 			if n.settled != nil && n.settled.Covers(wire.LaneID{Tap: tap, Number: f.Lane}, f.TotalBytes) {
@@ -152,7 +157,7 @@ func (s service) Stored(context.Context, *pb.Empty) (*pb.StoredLanes, error) {
 	n, reply := &s.notes, new(pb.StoredLanes)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	reply.Earlier = n.earlier
+	reply.Earlier, reply.EarlierKnown = n.earlier, n.known
 	for id, complete := range n.complete {
 		lane := &pb.StoredLane{Number: id.Number, Complete: complete}
 		for _, kept := range n.list {

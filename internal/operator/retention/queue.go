@@ -37,7 +37,7 @@ const (
 
 var errOtherKey = errors.New("it lacks this gateway's retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key, and restart each vault after a key is added")
 
-var errWithholding = errors.New("it began with an empty disk, and cannot rebuild its shards")
+var errWithholding = errors.New("it has just started, or lacks shards that it cannot rebuild")
 
 // health is a gateway's view of a vault. A higher value is better.
 type health int32

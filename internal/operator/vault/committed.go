@@ -129,7 +129,7 @@ func (c *committed) current(w *watermarks) (now repair.Committed) {
 func (v *Vault) followTaps(ctx context.Context) {
 	asked := sync.OnceFunc(func() { close(v.askedTaps) })
 	defer asked()
-	for pause := time.Duration(0); sleep.For(ctx, pause); pause = askTapsEvery {
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = v.askTapsAgainIn() {
 		call, cancel := context.WithTimeout(ctx, peerTimeout)
 		var asking sync.WaitGroup
 		for _, tap := range v.self.Accord().NamesSince(wire.Tap, 0) {
@@ -139,13 +139,21 @@ func (v *Vault) followTaps(ctx context.Context) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, new(replicapb.Empty))
 				}
 				v.committed.hear(tap, answer)
-				v.earlier.hear(tap, answer.GetEarlier())
+				v.earlier.hear(tap, answer)
 			})
 		}
 		asking.Wait()
 		cancel()
 		asked()
 	}
+}
+
+// askTapsAgainIn returns the pause between two questions to the taps. A vault that has just started is waiting for an answer.
+func (v *Vault) askTapsAgainIn() time.Duration {
+	if !v.vetted.Load() {
+		return askTapsEvery / 5
+	}
+	return askTapsEvery
 }
 
 // hearGateway adds the extents that a gateway remembers. Most have long expired, so it first waits until the vault knows which.

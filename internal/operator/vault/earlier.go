@@ -33,6 +33,7 @@ type lastFrame struct {
 type frameState struct {
 	named     time.Time // when its tap last named it
 	tried     time.Time // when the last attempt to read it began
+	checked   bool      // some attempt has ended
 	found     bool
 	goneSince time.Time // or zero
 	lost      bool
@@ -43,16 +44,20 @@ type frameState struct {
 type earlierFrames struct {
 	mu     sync.Mutex
 	frames map[lastFrame]frameState
+	heard  time.Time // when a tap first gave an answer with the replicas' word in it, or zero
 }
 
-// hear takes a tap's answer.
-func (e *earlierFrames) hear(tap string, frames []*replicapb.LastFrame) {
+// hear takes a tap's answer, or nil.
+func (e *earlierFrames) hear(tap string, answer *replicapb.StoredLanes) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.frames == nil {
 		e.frames = map[lastFrame]frameState{}
 	}
-	for _, named := range frames {
+	if answer.GetEarlierKnown() && e.heard.IsZero() {
+		e.heard = time.Now()
+	}
+	for _, named := range answer.GetEarlier() {
 		f := lastFrame{link.ConnID{Lane: wire.LaneID{Tap: tap, Number: named.Lane}, Conn: named.Conn}, named.Frame, named.TotalBytes}
 		state := e.frames[f]
 		state.named = time.Now()
@@ -82,14 +87,27 @@ func (e *earlierFrames) note(f lastFrame, err error) (newlyLost bool) {
 	switch {
 	case err == nil:
 		state = frameState{found: true}
-	case !retention.Gone(err):
+	case !retention.Gone(err): // Peers may still be starting.
 	case state.goneSince.IsZero():
 		state.goneSince = time.Now()
 	case !state.lost && state.named.Sub(state.goneSince) >= goneFor:
 		state.lost, newlyLost = true, true
 	}
+	state.checked = true
 	e.frames[f] = state
 	return newlyLost
+}
+
+// checkedSince returns when a tap first gave the replicas' word. ok says that one has, and that the vault has tried to read every frame.
+func (e *earlierFrames) checkedSince() (heard time.Time, ok bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, state := range e.frames {
+		if !state.checked {
+			return e.heard, false
+		}
+	}
+	return e.heard, !e.heard.IsZero()
 }
 
 // count returns how many of the frames are gone from the vaults, and how many of those are lost for certain.
@@ -110,9 +128,6 @@ func (e *earlierFrames) count() (gone, lost int) {
 // checkEarlier reads the frames, until ctx ends.
 func (v *Vault) checkEarlier(ctx context.Context) {
 	for sleep.For(ctx, checkEarlierEvery) {
-		if v.uninformed.Load() {
-			continue
-		}
 		for _, f := range v.earlier.due(&v.watermarks) {
 			opener := retention.Opener{Timeout: peerTimeout}
 			if v.earlier.note(f, opener.ReadFrame(ctx, v.self, f.conn, f.frame)) {

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 )
 
 // This file has the reasons, other than shards that it lacks, for which a vault cannot be counted on, or confirms no writes.
 
 var (
 	errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
+	errNoTapsWord = errors.New("catching up: it has yet to learn from a tap, or from a vault that has, what it should hold")
 	errFrameGone  = errors.New("catching up: it cannot find the last frame that a tap recorded before it restarted")
 )
 
@@ -40,6 +42,9 @@ func (v *Vault) unfit(unverifiedFiles int) error {
 	if gone, _ := v.earlier.count(); gone > 0 {
 		return errFrameGone
 	}
+	if !v.vetted.Load() {
+		return errNoTapsWord
+	}
 	if unverifiedFiles > 0 {
 		return errUnverified
 	}
@@ -53,10 +58,11 @@ func (v *Vault) checkKeys(extents []shard.Extent) {
 
 // withholding reports whether the vault must confirm no writes.
 //
-// An empty folder may only mean that the disk is not mounted. If the vault can rebuild its shards, that does no harm. If it
+// An empty or old folder may only mean that the disk is not mounted. If the vault can rebuild its shards, that does no harm. If it
 // cannot, the remedy is to put the old disks back, and whatever had been confirmed on their stand-ins would be lost
 // instead. So it waits until it can, or the lost data has been audited, or somebody removes [provisionalMarker].
 //
+// A vault cannot tell by itself that its folder is old, so every vault starts as provisional, and first waits to be vetted.
 // Having caught up once proves little, since whoever knows of the earlier data may start later. So a vault stays provisional until
 // all that came before its start has been audited.
 func (v *Vault) withholding() bool {
@@ -65,5 +71,13 @@ func (v *Vault) withholding() bool {
 	}
 	state := v.repairState.Load()
 	gone, _ := v.earlier.count()
-	return gone > 0 || state.Missing || v.Refilling() && (!state.Tried || state.Stuck)
+	return !v.vetted.Load() || gone > 0 || state.Missing || v.Refilling() && (!state.Tried || state.Stuck)
+}
+
+// noteVetted ends the wait of a vault that has just started, once a round of repair has compared its folder with what is known
+// elsewhere. That is so if a tap had said what the replicas hold before the round began, or if a peer has caught up.
+func (v *Vault) noteVetted(round repair.State) {
+	if heard, checked := v.earlier.checkedSince(); round.SomePeerCaughtUp() || checked && !round.Began.Before(heard) {
+		v.vetted.Store(true)
+	}
 }

@@ -18,7 +18,7 @@ type localStore struct {
 	store       *store.Store
 	folder      disk.Disk   // where the store keeps its files
 	refilling   atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
-	provisional atomic.Bool // the vault began with an empty disk, which may stand in for one that a draw still needs
+	provisional atomic.Bool // the vault's folder may stand in for a disk that a draw still needs
 	marked      bool        // the provisionalMarker was on the disk when the store had been opened
 	runID       uint64      // tells inventory cursors of this run from those of earlier runs
 	losses      uint64      // the store's count of losses, as noteRound last saw it
@@ -43,13 +43,10 @@ func (l *localStore) open(folder disk.Disk, runID uint64) (err error) {
 	if l.store, err = store.Open(folder); err != nil {
 		return err
 	}
-	empty := statErr != nil && l.store.Stats().Files == 0
-	if empty {
-		_ = disk.WriteUnsynced(folder, provisionalMarker, nil)
-	}
+	_ = disk.WriteUnsynced(folder, provisionalMarker, nil)
 	_, err = folder.Size(provisionalMarker)
 	l.marked = err == nil
-	l.provisional.Store(empty || l.marked)
+	l.provisional.Store(true)
 	return nil
 }
 

@@ -77,11 +77,12 @@ func (r *repairer) run(ctx context.Context) {
 	}
 	for {
 		r.noteRound(r.conditions(), r.report())
+		began := time.Now() // before the taps' word is read
 		committed := r.committed.current(&r.watermarks)
 		committed.Uninformed = r.uninformed.Load()
 		r.checkKeys(committed.Extents)
 		r.planner.SetCommitted(committed)
-		r.readInventories(ctx, r.planner.Begin(time.Now(), r.conditions()))
+		r.readInventories(ctx, r.planner.Begin(began, r.conditions()))
 		idle := r.planner.Idle()
 		if !idle && !sleep.For(ctx, arrivalDelay) {
 			return
@@ -92,6 +93,7 @@ func (r *repairer) run(ctx context.Context) {
 		thorough := r.planner.End()
 		r.noteRound(r.conditions(), r.planner.State().Report(time.Now(), r.conditions()))
 		r.publish()
+		r.noteVetted(r.planner.State())
 		if thorough {
 			r.rounds.Add(1)
 		}

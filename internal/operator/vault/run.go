@@ -43,6 +43,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 		return err
 	}
 	v.uninformed.Store(true)
+	v.vetted.Store(false)
 	v.askedTaps = make(chan struct{})
 	prunedBefore := v.saver.epoch
 	var following sync.WaitGroup

@@ -52,7 +52,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
 	var lost []shard.Stream // as the gateway was last told
-	// Only this gateway may know that the vault's empty folder lacks something, so a provisional vault hears it out first.
+	// Only this gateway may know that the vault's folder lacks something, so a provisional vault hears it out first.
 	var unheard atomic.Bool
 	unheard.Store(s.askedTaps != nil && s.provisional.Load())
 	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. An Ack's count means that
@@ -150,7 +150,7 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 		}
 		shards, size = append(shards, b), size+len(b)
 	}
-	unsure = unsure || s.store.MayHide(stream)
+	unsure = unsure || s.store.MayHide(stream) || s.folderAway.Load()
 	if len(shards) > 0 || unsure {
 		if err := call.Send(&vaultpb.Shards{Shards: shards, Unsure: unsure}); err != nil {
 			return err

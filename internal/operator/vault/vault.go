@@ -72,6 +72,7 @@ type Vault struct {
 
 	committed committed
 	earlier   earlierFrames
+	vetted    atomic.Bool // see noteVetted; set from the start if the vault does not follow the taps
 	saver     committedSaver
 	askedTaps chan struct{} // see followTaps; nil if the vault does not follow the taps
 
@@ -111,6 +112,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	}
 	v := &Vault{self: self, capacity: capacity, keys: retention.Fingerprints(self.Secrets), saver: committedSaver{folder: nodedisk.Of(self)}}
 	v.saver.load(&v.committed)
+	v.vetted.Store(true)
 	v.pinned = pin(nodedisk.Of(self, shardsFolder), nodedisk.Of(self), self.Name)
 	if err := v.open(v.pinned, rand.Uint64()); err != nil {
 		return nil, fmt.Errorf("the shards in %s: %w", Folder(self.Dir), err)
@@ -160,8 +162,8 @@ func (v *Vault) Serve(ctx context.Context) error {
 			return errors.New("out of space, or the disk refuses writes")
 		}
 		err := v.report().Ready()
-		if err != nil && v.withholding() && v.repairState.Load().Tried {
-			return fmt.Errorf("%w; it began with an empty folder, so it confirms no writes meanwhile, unless you remove %s",
+		if err != nil && v.withholding() && v.vetted.Load() && v.repairState.Load().Tried {
+			return fmt.Errorf("%w; its folder may stand in for a disk that is not mounted, so it confirms no writes meanwhile, unless you remove %s",
 				err, filepath.Join(Folder(v.self.Dir), provisionalMarker))
 		}
 		return err

@@ -37,11 +37,16 @@ const (
 )
 
 // Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk that
-// it cannot repair from memory, it starts a new incarnation, just as a new process would.
+// it cannot repair from memory, it starts a new incarnation, just as a new process would. It fails if other lanes
+// have taken the place of its folder, since only a new process may run on those.
 func (s *Store) Run(ctx context.Context) error {
 	defer s.connect()()
 	for ctx.Err() == nil {
-		if err := s.runIncarnation(ctx); ctx.Err() == nil {
+		err := s.runIncarnation(ctx)
+		if errors.Is(err, disk.ErrSwapped) {
+			return err
+		}
+		if ctx.Err() == nil {
 			s.report(err)
 			sleep.For(ctx, time.Second)
 		}

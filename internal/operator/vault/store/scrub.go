@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/time/rate"
 
@@ -183,6 +184,16 @@ func Check(dir string) (Report, error) {
 	if err != nil {
 		return r, err
 	}
+	names, err := d.List()
+	if err != nil {
+		return r, err
+	}
+	for _, name := range names {
+		// Pruning removes the index first, so one that is still there after its file has gone proves a loss.
+		if base, ok := strings.CutSuffix(name, indexSuffix); ok && isAbsent(d, base+shardsSuffix) && !isAbsent(d, name) {
+			r.Damage = append(r.Damage, filepath.Join(dir, base+shardsSuffix)+": it is gone, and its index is left")
+		}
+	}
 	for _, number := range numbers {
 		f := &file{number: number}
 		name := f.name(shardsSuffix)
@@ -206,4 +217,9 @@ func Check(dir string) (Report, error) {
 		}
 	}
 	return r, nil
+}
+
+func isAbsent(d disk.Disk, name string) bool {
+	_, err := d.Size(name)
+	return disk.Classify(err) == disk.Absent
 }

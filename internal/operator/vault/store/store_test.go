@@ -190,6 +190,16 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	}
 }
 
+func TestACheckReportsAnIndexWhoseShardsAreGone(t *testing.T) {
+	dir, shards, _ := firstFile(t)
+	if err := os.Remove(shards); err != nil {
+		t.Fatal(err)
+	}
+	if report, err := Check(dir); err != nil || len(report.Damage) != 1 {
+		t.Errorf("the check gives %+v, %v", report, err)
+	}
+}
+
 // Only the saved index tells a check that the damage in a file is already known.
 func TestAScrubRewritesTheDamagedIndexOfADamagedFile(t *testing.T) {
 	dir, shards, index := firstFile(t)
