@@ -48,8 +48,8 @@ It cannot be told from the honest operator who was cut off, and P7 decides that 
 
 A vault already asks a tap which challenges are revealed, four times a second, and only once it has verified the draw. So that call is the sign, and vaults did not change. The replicas tell the taps when none of them is being asked.
 
-**We got one case wrong.** `TestAFloodNeitherEscapesAMissNorStarvesTheClients` failed on the first version. The flood used up the vaults' own quota at the tap, so they never fetched the draws, and misses came after 13 s instead of 3.
-A vault that is over its quota now counts as in touch. That no longer brings the miss sooner, since [a miss now waits for a vault to give up](bugs/deadline-runs-without-vaults.md).
+**We got one case wrong.** `TestAFloodNeitherPutsOffAMissNorStarvesTheClients` failed on the first version. The flood used up the vaults' own quota at the tap, so they never fetched the draws, and misses came after 13 s instead of 3.
+A vault that is over its quota now counts as in touch. Since a miss now waits for a vault to give up, [each connection also has a reserve](bugs/flood-puts-off-a-miss.md).
 
 **Reaching a tap was not enough.** With all nine vaults paused nobody was accused, but with four paused the other five went on asking, and ran the deadline for samples that they could not read.
 An independent check found that on the fake clock, with epochs of 2 s, six samples and a deadline of 4 s. Each case ran once:

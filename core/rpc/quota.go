@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"net"
@@ -44,6 +45,10 @@ func quotaOf(caller, at wire.Node) (quota, bool) {
 	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
 }
 
+// reserved is what each of a vault's connections to a tap may use, even while the vault's quota is used up. A miss waits for a vault's
+// word, so no other process with its key may be able to drown that out. It is enough for the draws and the polls.
+var reserved = quota{calls: 32, in: 256 << 10, unread: 1 << 20}
+
 // An account tracks one caller's use of its quota, over all its connections.
 //
 // A handler cannot limit a caller's memory, because gRPC reads a whole message before any handler sees
@@ -64,6 +69,13 @@ type account struct {
 	lasting []context.CancelFunc // ends each of the caller's latest lasting calls, oldest first
 }
 
+func newAccount(r quota, throttled func()) *account {
+	return &account{
+		quota: r, throttled: throttled, ended: make(chan struct{}),
+		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
+	}
+}
+
 // meter puts a new connection under its caller's quota. It returns nil if the caller has no quota.
 func (e *Endpoint) meter(conn net.Conn, caller wire.Node) *meteredConn {
 	r, limited := quotaOf(caller, e.node())
@@ -81,12 +93,14 @@ func (e *Endpoint) meter(conn net.Conn, caller wire.Node) *meteredConn {
 		e.throttled.Add(1)
 		logSometimes.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
 	}
-	found, _ := e.accounts.LoadOrStore(caller.Name, &account{
-		quota: r, throttled: throttled, ended: make(chan struct{}),
-		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
-	})
+	found, _ := e.accounts.LoadOrStore(caller.Name, newAccount(r, throttled))
 	a := found.(*account)
 	c := &meteredConn{Conn: conn, account: a}
+	if caller.Role == wire.Vault && e.node().Role == wire.Tap {
+		c.own = newAccount(reserved, func() {})
+		c.own.callRate.ReserveN(time.Now(), reserved.calls) // It starts with nothing, so that connecting again gains nothing.
+		c.own.byteRate.ReserveN(time.Now(), reserved.in)
+	}
 	c.alive, c.close = context.WithCancel(context.Background())
 
 	a.mu.Lock()
@@ -111,10 +125,18 @@ func charge(ctx context.Context, refusal error) error {
 		return refusal
 	}
 	c.callRate.Reserve() // any debt delays the next read of the connection
+	if c.own != nil {
+		c.own.callRate.Reserve()
+	}
 	if refusal != nil {
 		return refusal
 	}
-	return c.begin(ctx)
+	withinOwn := c.own != nil && c.own.begin(ctx, true) <= c.own.calls
+	if c.begin(ctx, withinOwn) > c.calls && !withinOwn {
+		c.throttled()
+		return errOverQuota
+	}
+	return nil
 }
 
 // maxLasting is how many lasting calls a caller may have. One more ends the oldest, which a dead process may have left.
@@ -140,13 +162,12 @@ func chargeLasting(ctx context.Context) context.Context {
 	return ctx
 }
 
-// begin counts a call as open until ctx ends. It fails if the caller has too many open.
-func (a *account) begin(ctx context.Context) error {
+// begin returns how many calls are open with this one. It counts the call as open until ctx ends, if there is room or always is set.
+func (a *account) begin(ctx context.Context, always bool) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.open.Len() == a.calls {
-		a.throttled()
-		return errOverQuota
+	if a.open.Len() >= a.calls && !always {
+		return a.open.Len() + 1
 	}
 	call := a.open.PushBack(a.read)
 	context.AfterFunc(ctx, func() {
@@ -156,7 +177,7 @@ func (a *account) begin(ctx context.Context) error {
 		close(a.ended)
 		a.ended = make(chan struct{})
 	})
-	return nil
+	return a.open.Len()
 }
 
 // full returns nil if the caller's connections may be read. If the bytes read since its oldest open call
@@ -175,20 +196,27 @@ func (a *account) full() <-chan struct{} {
 type meteredConn struct {
 	net.Conn
 	*account
+	own   *account // of what is reserved for this connection, or nil; it is charged too, and either account may let it go on
 	alive context.Context
 	close context.CancelFunc
 	owed  atomic.Int64 // bytes of replies that gRPC has yet to write
 }
 
 func (c *meteredConn) Read(b []byte) (int, error) {
-	if pause := max(debt(c.callRate), debt(c.byteRate)); pause > 0 {
+	own := cmp.Or(c.own, c.account)
+	if pause := min(c.pause(), own.pause()); pause > 0 {
 		c.throttled()
 		sleep.For(c.alive, pause)
 	}
-	for ended := c.full(); ended != nil && c.alive.Err() == nil; ended = c.full() {
+	for c.alive.Err() == nil {
+		ended, ownEnded := c.full(), own.full()
+		if ended == nil || ownEnded == nil {
+			break
+		}
 		c.throttled()
 		select {
 		case <-ended:
+		case <-ownEnded:
 		case <-c.alive.Done():
 		}
 	}
@@ -196,11 +224,21 @@ func (c *meteredConn) Read(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	n, err := c.Conn.Read(b[:min(len(b), c.in)])
-	c.byteRate.ReserveN(time.Now(), n)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.read += int64(n)
+	c.countRead(n)
+	if c.own != nil {
+		c.own.countRead(n)
+	}
 	return n, err
+}
+
+// pause returns how long reading must wait for the rate limits.
+func (a *account) pause() time.Duration { return max(debt(a.callRate), debt(a.byteRate)) }
+
+func (a *account) countRead(n int) {
+	a.byteRate.ReserveN(time.Now(), min(n, a.in))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.read += int64(n)
 }
 
 // debt returns how long it will take l to refill the tokens that have been reserved beyond its balance.

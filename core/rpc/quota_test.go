@@ -238,6 +238,30 @@ func TestOneKeyCannotCallTooOftenOrKeepManyCallsOpen(t *testing.T) {
 	})
 }
 
+func TestAVaultIsHeardWhileAnotherProcessUsesUpItsQuota(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		v := newVictim(t, "tap-0")
+		vault, flood := v.as("vault-0"), v.as("vault-0")
+		v.mustServe(vault)
+		for range 2000 {
+			go flood.Submit(t.Context(), nil)
+		}
+		time.Sleep(time.Second)
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := vault.Links(ctx, nil)
+			cancel()
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		if held := v.holding.Load(); held > 256 {
+			t.Errorf("the flood has %d calls open", held)
+		}
+	})
+}
+
 func TestOneKeyCannotFillMemoryWithAnswersThatItDoesNotTake(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		v := newVictim(t, "tap-0")

@@ -12,6 +12,6 @@ The count goes on before the vault gives up, so a vault that withholds and says 
 
 We weighed starting the count only at the giving up. That would have delayed every true miss by the time that one vault takes to try all the shares.
 
-**Cost.** Lost data is missed up to about one deadline later. If a dead vault, an unreadable file or a missing key leaves it in doubt, service stays stopped until somebody settles that, or for a day. Vaults that reach a tap but not each other now stop service one deadline later, as slow ones always did. An operator that floods its own quota at the tap delays its misses by about 10 s, and gets a finding for that. The standby has a new field, which lets the operator choose a few more bits a second that a replica can read. The call `Revealed` and the answer to `Read` have changed. Nothing on disk has.
+**Cost.** Lost data is missed up to about one deadline later. If a dead vault, an unreadable file or a missing key leaves it in doubt, service stays stopped until somebody settles that, or for a day. Vaults that reach a tap but not each other now stop service one deadline later, as slow ones always did. A flood of the vaults' quota at the tap [delayed misses, until that was fixed](flood-puts-off-a-miss.md). The standby has a new field, which lets the operator choose a few more bits a second that a replica can read. The call `Revealed` and the answer to `Read` have changed. Nothing on disk has.
 
 **Test.** In `test/retention/deadline_test.go`, `TestVaultsThatCannotDeliverLoseTheirServiceAndNoVerdict`, `TestAPauseOfTheVaultsOutlastsAShortDeadline` and `TestAnOldDiskStillSavesItsSamplesAfterALongOutage`. `TestSamplesThatAreGoneAreMissedAndServiceGoesOn` and `TestSilenceAloneIsMissedOnlyAfterADay` show that challenges still end. `TestAnOperatorThatNeitherOpensNorGivesUpIsStoppedAndNotCompliant` shows what a delay costs.

@@ -3,7 +3,6 @@ package wayout
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,10 +91,7 @@ func TestPacedStreamsThatSaturateATapAndItsVaultsCauseNoMissedReveal(t *testing.
 
 // The operator withholds its openings, and floods the only tap with large unsound ones and with every other call that
 // it may make. The misses must come all the same, and the link must go on serving, in bounded memory.
-//
-// The flood uses up the vaults' own quota, so their giving up is heard late. A tap cannot tell that from honest vaults that are
-// swamped, and only the vaults may be charged with the delay.
-func TestAFloodNeitherEscapesAMissNorStarvesTheClients(t *testing.T) {
+func TestAFloodNeitherPutsOffAMissNorStarvesTheClients(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=3s")
 	ctx, stop := context.WithCancel(t.Context())
@@ -126,26 +122,16 @@ func TestAFloodNeitherEscapesAMissNorStarvesTheClients(t *testing.T) {
 		answers = append(answers, c.Chat(8)...)
 		peak = max(peak, c.Metric("tap-0", "process_resident_memory_bytes"))
 	}
-	// The first draw came when the flood began, 10 s ago. Its misses may be late by the policy's Overdue, after which service stops.
-	waiting := time.Now()
-	first := slices.IndexFunc(c.Epochs(), func(e harness.Epoch) bool { return e.Challenges > 0 })
-	if first < 0 {
-		t.Fatal("nothing has been drawn")
-	}
-	c.WaitClosed(first + 1)
-	if late := time.Since(waiting); late > 10*time.Second {
-		t.Errorf("the first misses took a further %v", late)
-	}
 	sum := c.Settle()
 	t.Logf("%d answers; the tap peaked at %.0f MiB; %+v", len(answers), peak/(1<<20), sum)
 	if sum.Challenges == 0 || sum.RevealMissed != sum.Challenges {
-		t.Error("the flood kept the misses from coming")
+		t.Error("the flood put off the misses")
 	}
 	if peak > 1<<30 {
 		t.Error("the tap took too much memory")
 	}
 	for _, f := range c.Findings() {
-		if f.Kind != "reveal-missed" && (f.Cause != "reveals-overdue" || f.Subject != "vaults") {
+		if f.Kind != "reveal-missed" {
 			t.Errorf("the flood held something up: %+v", f)
 		}
 	}
