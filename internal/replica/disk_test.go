@@ -224,3 +224,28 @@ func TestASweepSparesAnOpeningThatIsEndorsedMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+// The votes reach a replica whose disk is too full to sync them. After a crash they would be gone, so the opening must stay.
+func TestASweepDeletesNoOpeningOnVotesThatAreNotSynced(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		const full = "replica-1"
+		r, hash := c.replicas[full], wire.Hash(sha256.Sum256([]byte("opening")))
+		must(t, r.decide(c.ctx, evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}, c.openedBatch(epoch, "opening")))
+		held := func() bool { return r.lanes.BlobSize(epoch, hash) > 0 }
+		c.eventually(full+" holds the blob", held)
+		c.drive(full).SetFree(0)
+		c.eventually(full+" is full", func() bool { return r.lanes.Full() != nil })
+		for _, checker := range c.Accord.Names(wire.Checker) {
+			v := &evidence.Vote{Epoch: epoch, Blob: hash, Reason: evidence.Replayed}
+			c.Sign(v, checker)
+			r.save(v)
+		}
+		sleep.For(c.ctx, 2*time.Second)
+		if !held() {
+			t.Errorf("the opening is gone, and syncing the votes gives %v", r.store.Sync())
+		}
+	})
+}

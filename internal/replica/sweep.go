@@ -118,6 +118,10 @@ func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 	if len(hashes) == 0 {
 		return nil
 	}
+	// The facts that make them needless may be in memory alone, since a disk that is full is also one whose syncs fail.
+	if err := r.store.Sync(); err != nil {
+		return err
+	}
 	r.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(hashes))
 	return r.lanes.FreeBlobs(epoch, hashes)
 }
