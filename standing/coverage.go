@@ -165,7 +165,7 @@ func (t *timeline) assessCoverage(a *wire.Accord, p placing, e CoverageEvidence)
 	own := slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return r.Epoch < firstEpoch })
 	goingOn, seen := c.sightings(a, own, e.Findings)
 	concealed = append(concealed, goingOn...)
-	doubts = slices.Concat(doubts, c.gapDoubts(), earlySealDoubts(a, period), found, seen, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings), c.redatedDoubts(e.Findings))
+	doubts = slices.Concat(doubts, c.gapDoubts(), earlySealDoubts(a, period), found, seen, c.earlierBypassDoubts(e.Findings), c.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings), c.redatedDoubts(e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
 		doubts = append(doubts, unprobedStretches(a, own, c.watchedEpochs(t.spans))...)

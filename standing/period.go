@@ -170,6 +170,22 @@ func (c *CoverageClaim) earlierBypassDoubts(findings []*evidence.Finding) []stri
 	return []string{"Before this period, probes found a way around " + evidence.ListNames(taps) + ". Some probes there still get no receipt, so that may be going on."}
 }
 
+// repeatedReceiptDoubts returns a sentence if a finding about a receipt, from before the period, has had to stand for another receipt
+// in or after it. Its count is the last epoch in which that happened.
+func (c *CoverageClaim) repeatedReceiptDoubts(findings []*evidence.Finding) []string {
+	var taps []string
+	for _, f := range findings {
+		aboutReceipt := f.Cause == evidence.ReceiptMissing || f.Cause == evidence.ReceiptUnproven
+		if aboutReceipt && f.Count > 0 && f.Count >= c.firstCounted && c.foundBefore(f.Epoch, f.Time) {
+			taps = append(taps, f.Subject)
+		}
+	}
+	if len(taps) == 0 {
+		return nil
+	}
+	return []string{"Before this period, a receipt from " + evidence.ListNames(taps) + " was found to be off the record. Another has been found since it began."}
+}
+
 // laterReceiptDoubts returns a sentence if a receipt that was found to be off the record after the period may have been
 // given during it. A receipt has no date, and its holder can complain until its epoch's receipt window ends.
 func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.Finding) []string {

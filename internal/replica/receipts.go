@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,8 +131,16 @@ func (r *replica) takeComplaint(ctx context.Context, state rules.State, lookup *
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, known := lookup.release.Lane, &evidence.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
-	if state.HasExhibit(id, evidence.ReceiptMissing) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
-		return nil
+	earlier := state.LaneExhibit(id, evidence.ReceiptMissing)
+	if lookup.Unopened {
+		earlier = cmp.Or(earlier, state.UnopenedLaneExhibit(&lookup.release, evidence.ReceiptMissing))
+		// An exhibit that proves less may not stand for one that would prove more. Among three or five replicas it may have to.
+		if lookup.keyReplaced || state.MayHaveLost(known) || state.Accord.Majority() < state.Accord.ConclusiveReports() {
+			earlier = cmp.Or(earlier, state.UnopenedLaneExhibit(&lookup.release, evidence.ReceiptUnproven))
+		}
+	}
+	if earlier != nil {
+		return r.complainAgain(earlier, lookup)
 	}
 	switch {
 	case lookup.proof != nil:
@@ -161,7 +170,22 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if lookup.keyReplaced || r.local().MayHaveLost(known) {
 		cause = evidence.ReceiptUnproven
 	}
+	if earlier := r.local().LaneExhibit(id, cause); earlier != nil {
+		return r.complainAgain(earlier, lookup)
+	}
 	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}, NonInclusion: known})
+}
+
+// complainAgain takes a complaint that gets no exhibit of its own. It must still keep the present period from passing.
+func (r *replica) complainAgain(earlier *evidence.Exhibit, lookup *releaseLookup) error {
+	if lookup.keyReplaced || earlier.NonInclusion.Release == lookup.release {
+		return nil
+	}
+	var facts []wire.Fact
+	for _, m := range r.observer.MeasureAgain(r.local(), earlier) {
+		facts = append(facts, m)
+	}
+	return r.saveOwn(facts...)
 }
 
 // saveComplaint syncs a complaint, which the task pursue then follows up.

@@ -282,6 +282,18 @@ func (o *Observer) measure(s State, m evidence.Measurement, over bool) {
 	o.taken = append(o.taken, &m)
 }
 
+// MeasureAgain notes that another receipt is missing, for which an earlier exhibit has to stand. The measurement's count is the open
+// epoch, by which readers doubt the periods up to then. It returns the measurement, unless this replica has said as much already.
+func (o *Observer) MeasureAgain(s State, e *evidence.Exhibit) []*evidence.Measurement {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.taken = nil
+	if open := s.LastSealed() + 1; s.mayDate(e) || s.isFound(e.Topic) {
+		o.measure(s, evidence.Measurement{Topic: e.Topic, Epoch: open, Count: open}, final)
+	}
+	return o.taken
+}
+
 // dateExhibits notes when this replica first held each exhibit.
 func (o *Observer) dateExhibits(s State) {
 	for entry := range s.View.Since(o.dated) {

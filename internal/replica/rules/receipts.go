@@ -2,7 +2,6 @@ package rules
 
 import (
 	"iter"
-	"slices"
 	"sort"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -63,13 +62,22 @@ func (s State) HasEverySeal() bool {
 	return uint64(lengths.count(s)) == s.LastSealed()-s.LastForgotten()
 }
 
-// HasUnopenedLaneExhibit reports whether a tap has an exhibit of a receipt from a lane that it never claimed. Callers
-// then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
+// UnopenedLaneExhibit returns an exhibit with the given cause, of a receipt that the same key signed for a lane that was never claimed, or
+// nil. Callers then make no more of that kind, because whoever holds the key could invent any number of lanes, and fill the
 // replicas' disks with exhibits.
-func (s State) HasUnopenedLaneExhibit(tap string) bool {
-	return slices.ContainsFunc([]evidence.Cause{evidence.ReceiptMissing, evidence.ReceiptUnproven}, func(cause evidence.Cause) bool {
-		return exhibits.under(cause.String()).under(tap).lastNumber(s) > s.LatestLane(tap)
-	})
+func (s State) UnopenedLaneExhibit(release *wire.Release, cause evidence.Cause) *evidence.Exhibit {
+	tap := release.Lane.Tap
+	for e := range exhibits.under(cause.String()).under(tap).values(s) {
+		if e.Number > s.LatestLane(tap) && s.Accord.SignedWithOneKey(&e.NonInclusion.Release, release, wire.Tap) {
+			return e
+		}
+	}
+	return nil
+}
+
+// LaneExhibit returns the saved exhibit about a lane with the given cause, or nil.
+func (s State) LaneExhibit(id wire.LaneID, cause evidence.Cause) *evidence.Exhibit {
+	return s.exhibit(laneTopic(cause, id))
 }
 
 // DropComplaint returns the change that deletes a lane's complaint.
