@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -246,6 +247,11 @@ func (c lossResumeCmd) Run() error {
 	a, err := c.accord()
 	if err != nil {
 		return err
+	}
+	// In a wrong folder there would be nothing to set aside, and no lock to show that the nodes are running.
+	isNode := func(name string) bool { _, listed := a.Node(name); return listed }
+	if _, err := os.Stat(c.data("")); err != nil && slices.ContainsFunc(site.Dir(c.Dir).KeyNames(), isNode) {
+		return fmt.Errorf("%w, so nothing was changed: check --data; if this host's disk is new, make that folder first", err)
 	}
 	a, successor, loss, err := accord.LoadLoss(c.File, a)
 	if err != nil {

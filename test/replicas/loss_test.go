@@ -121,6 +121,9 @@ func TestASuccessorReplacesReplicasThatHaveLostTheirKeys(t *testing.T) {
 	for _, name := range lost {
 		c.must(os.Rename(filepath.Join(fresh, name+".key"), site.Dir(c.Dir).Key(name)))
 	}
+	if result := c.Run("loss", "resume", file, "--data", filepath.Join(c.Dir, "mistyped")); !strings.Contains(result.Stderr, "check --data") {
+		t.Fatalf("with a wrong folder, resuming gave %+v", result)
+	}
 	c.Must("loss", "resume", file)
 	c.Up()
 	answers := c.Chat(2)
