@@ -58,7 +58,7 @@ and 138 to 186 µs with the waits compiled out. The p99 was 47 to 166 ms against
 - At first `net/http`'s steps shared a queue with the short path's. One HTTP/2 connection can have 250 waiting, so that flood gave other clients a p99 of 8 s. They have their own queue now. Ordinary HTTP/2 clients still share it.
 - At first the process counted as behind after 8 ms. With no flood, the p99 in three runs was 132, 74 and 46 ms, against 25, 23 and 51 with no waits. It now takes 50 ms to begin holding steps back. The later runs show that those may have been noise.
 
-**What is left.** New connections are served in order. With all the floods at once, some handshakes had not finished after nine seconds. If a tap of one thread also has to wait for its core, they can outlast a probe's ten seconds, and the standing is then unconfirmed. `TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce` has failed so on 32 cores at load averages of 80 to 140, both with `net/http`'s HTTP/2 and with our own. And clients can fill the server's room for large bodies, after which other large requests get 429.
+**What is left.** New connections are served in order. With all the floods at once, some handshakes had not finished after nine seconds. If a tap of one thread also has to wait for its core, they can outlast a probe's ten seconds, and the standing is then unconfirmed. `TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce` has failed so on 32 cores at load averages of 80 to 140, both with `net/http`'s HTTP/2 and with our own. [Abandoned connections now cost little](bugs/abandoned-connections-hold-up-probes.md). And clients can fill the server's room for large bodies, after which other large requests get 429.
 
 ## Two lengths
 

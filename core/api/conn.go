@@ -40,15 +40,9 @@ type buffer [smallBody]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// newConn prepares a connection, which includes the TLS handshake if the server has TLS. If that fails, or the server
-// already has [Options.MaxConns], it closes the connection and returns nil.
-func (s *server) newConn(ctx context.Context, accepted net.Conn) *conn {
-	socket := &socket{server: s}
-	socket.Init(accepted, s.ClientTimeout)
-	if s.conns.Add(1) > int64(s.MaxConns) {
-		socket.Close()
-		return nil
-	}
+// newConn prepares a connection, which includes the TLS handshake if the server has TLS. If that fails, it closes the
+// connection and returns nil.
+func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {
 		secure := tls.Server(socket, s.TLS)

@@ -101,6 +101,7 @@ func newServer(backend Backend, o Options) *server {
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
 		o.TLS.NextProtos = []string{"h2", "http/1.1"}
+		o.TLS.GetConfigForClient = refuseIfGone
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
 	}
 	s := &server{Options: o, backend: backend}
@@ -150,9 +151,14 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 			stop()
 			return err
 		}
-		s.turns.wait(connectingStep)
+		s.turns.wait(acceptingStep)
+		socket := s.newSocket(accepted)
+		if socket == nil {
+			continue
+		}
+		s.turns.wait(connectingStep) // The next ones wait in the kernel, where those that give up cost least.
 		running.Go(func() {
-			if c := s.newConn(serving, accepted); c != nil {
+			if c := s.newConn(serving, socket); c != nil {
 				running.Go(func() { c.run(serving) }) // A TLS handshake has left this goroutine with a large stack.
 			}
 		})

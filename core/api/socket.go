@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -38,6 +39,17 @@ const (
 // crypto/tls can carry on after one.
 var errWouldBlock = os.ErrDeadlineExceeded
 
+// newSocket wraps a connection. It closes it and returns nil if the client has gone, or the server already has [Options.MaxConns].
+func (s *server) newSocket(accepted net.Conn) *socket {
+	socket := &socket{server: s}
+	socket.Init(accepted, s.ClientTimeout)
+	if s.conns.Add(1) > int64(s.MaxConns) || socket.wasReset() {
+		socket.Close()
+		return nil
+	}
+	return socket
+}
+
 func (s *socket) Close() error {
 	if !s.closed.Swap(true) {
 		s.server.conns.Add(-1)
@@ -49,16 +61,48 @@ func (s *socket) Close() error {
 // either version of HTTP, begins here.
 func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.read(b)
-	switch turns := &s.server.turns; {
+	step := cheapStep
+	switch {
 	case n == 0:
+		return 0, err
 	case s.handshaking:
-		turns.wait(connectingStep)
+		step = connectingStep
 	case n > smallStep:
-		turns.wait(costlyStep)
-	default:
-		turns.wait(cheapStep)
+		step = costlyStep
+	}
+	// Bytes that are sent and abandoned cost a flood nothing, and would keep the clients who are still there waiting.
+	if s.server.turns.wait(step) && s.wasReset() {
+		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+// wasReset reports whether the client has reset the connection. The kernel would still hand out all that it had sent.
+func (s *socket) wasReset() bool {
+	return s.ask(func(fd int) bool {
+		pending, _ := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_ERROR)
+		return pending != 0
+	})
+}
+
+// refuseIfGone is a [tls.Config.GetConfigForClient], which runs just before the costly part of a handshake. It ends one whose
+// client has hung up after its first message.
+func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	gone := hello.Conn.(*socket).ask(func(fd int) bool {
+		n, _, err := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
+		return err == nil && n == 0 || err == syscall.ECONNRESET
+	})
+	if gone {
+		return nil, net.ErrClosed
+	}
+	return nil, nil
+}
+
+func (s *socket) ask(question func(fd int) bool) (yes bool) {
+	if s.Raw != nil {
+		_ = s.Raw.Control(func(fd uintptr) { yes = question(int(fd)) })
+	}
+	return yes
 }
 
 func (s *socket) read(b []byte) (n int, err error) {

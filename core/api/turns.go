@@ -33,10 +33,11 @@ const (
 type stepKind int
 
 const (
-	cheapStep stepKind = iota
+	cheapStep      stepKind = iota
+	acceptingStep           // not behind the handshakes, or abandoned connections would fill the kernel's queue
+	connectingStep          // of a TLS handshake
 	costlyStep
-	connectingStep // accepting a connection, or its TLS handshake
-	generalStep    // a frame of HTTP/2 or a pipelined request, since one read can bring hundreds of requests
+	generalStep // a frame of HTTP/2 or a pipelined request, since one read can bring hundreds of requests
 	stepKinds
 )
 
@@ -51,8 +52,8 @@ type turns struct {
 	waking  int      // steps that have left the queues, and whose goroutines have not yet run
 }
 
-// wait returns when the caller may take one step.
-func (t *turns) wait(kind stepKind) {
+// wait returns when the caller may take one step. It reports whether it had to wait.
+func (t *turns) wait(kind stepKind) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.probed.IsZero() {
@@ -64,7 +65,7 @@ func (t *turns) wait(kind stepKind) {
 		window = turnWindow
 	}
 	if len(t.queues[kind]) == 0 && time.Since(t.probed) < window {
-		return
+		return false
 	}
 	turn := make(chan struct{})
 	t.queues[kind] = append(t.queues[kind], turn)
@@ -74,6 +75,7 @@ func (t *turns) wait(kind stepKind) {
 	t.mu.Lock()
 	t.waking--
 	t.wake()
+	return true
 }
 
 // wake starts waiting steps, unless the process is behind. It keeps at most one for each thread in the scheduler's queue, and
