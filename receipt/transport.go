@@ -104,7 +104,7 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 		return ErrMissing
 	}
 	_, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
-	if err != nil && t.Verifier.signerIsUnknown(e.Receipt) {
+	if err != nil && t.Verifier.SignerIsUnknown(e.Receipt) {
 		refreshErr := t.Verifier.Refresh(ctx)
 		if _, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
 			err = errors.Join(err, refreshErr)

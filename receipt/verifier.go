@@ -17,6 +17,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -113,7 +114,7 @@ type Verifier struct {
 	accord  *wire.Accord // nil if only the identity is known so far
 	bodies  *openaiclient.Verifier
 	learned []byte    // the last encoded accord that was accepted
-	earlier wire.Hash // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
+	earlier wire.Hash // the accord that this one succeeded, by its file or the console's word; it only ever changes why a check fails
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
@@ -125,6 +126,9 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 	if c.Accord != nil {
 		if err := v.adopt(c.Accord); err != nil {
 			return nil, err
+		}
+		if loss := c.Accord.Loss(); loss != nil {
+			v.earlier = loss.Predecessor
 		}
 	}
 	pinned := v.id != wire.Hash{}
@@ -167,7 +171,7 @@ func (v *Verifier) Refresh(ctx context.Context) error {
 		return err
 	}
 	v.mu.Lock()
-	v.earlier = earlier
+	v.earlier = cmp.Or(earlier, v.earlier)
 	v.mu.Unlock()
 	return v.learn(encoded)
 }
@@ -206,8 +210,8 @@ func (v *Verifier) adopt(a *wire.Accord) (err error) {
 	return nil
 }
 
-// signerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
-func (v *Verifier) signerIsUnknown(receipt string) bool {
+// SignerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
+func (v *Verifier) SignerIsUnknown(receipt string) bool {
 	r, err := evidence.ParseReceipt(receipt)
 	a := v.Accord()
 	return err == nil && a != nil && r.Release.Verify(a) != nil
@@ -319,7 +323,7 @@ var errOffline = errors.New("only the office's console can make a proof of inclu
 // A proof can be had from when the answer's epoch is published until the accord's receipt window ends. If the office says too soon that
 // it has ended, the error is [ErrExpiredEarly].
 func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
-	if v.signerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
+	if v.SignerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
 		if err := v.Refresh(ctx); err != nil {
 			return Status{}, err
 		}

@@ -49,9 +49,10 @@ type receiptRow struct {
 	Epoch  uint64        `json:"epoch"`            // 0 unless it is sealed
 	Detail string        `json:"detail,omitempty"` // why it is invalid, or what its status rests on
 
-	sent    time.Time // as in [receipt.Exchange]
-	release int       // an index into history.releases, if the status has to be asked for
-	alike   int       // in a table, how many later rows were merged into this one
+	unknownKey bool      // it is invalid, unless an amendment has added its key
+	sent       time.Time // as in [receipt.Exchange]
+	release    int       // an index into history.releases, if the status has to be asked for
+	alike      int       // in a table, how many later rows were merged into this one
 }
 
 func (r receiptRow) bad() bool {
@@ -84,6 +85,11 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	case c.Save != "" && c.Console == "":
 		return errors.New("--save needs --console, since the office makes the proofs")
 	}
+	if c.Save != "" { // Lines that a killed run left behind need their proofs too.
+		if err := withLock(c.Save, func(string) error { return nil }); err != nil {
+			return err
+		}
+	}
 	file, err := openHistory(c.File)
 	if err != nil {
 		return err
@@ -110,6 +116,9 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 		return askErr
 	}
 	h.fillIn(statuses, verifier)
+	if c.Console == "" && c.Dir == "" {
+		h.excuseUnknownKeys()
+	}
 	if c.Save != "" {
 		h.inPlace = inPlace
 		if err := h.save(c.Save, file, verifier.Accord()); err != nil {

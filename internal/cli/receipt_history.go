@@ -69,6 +69,7 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:
 			row.Status, row.Detail = invalid, err.Error()
+			row.unknownKey = len(e.Proof) == 0 && len(e.Accord) == 0 && verifier.SignerIsUnknown(e.Receipt)
 		case result.Proof != nil:
 			row.Status, row.Epoch, row.Detail = receipt.Sealed, result.Proof.Epoch, describeProof(&result.Release)
 		default:
@@ -105,6 +106,15 @@ func describeProof(r *wire.Release) string {
 	return "proved under a root that a majority of replicas cosigned"
 }
 
+// excuseUnknownKeys is for a check with no network, which cannot know of the latest amendments.
+func (h *history) excuseUnknownKeys() {
+	for i := range h.rows {
+		if row := &h.rows[i]; row.unknownKey {
+			row.Status, row.Detail = unproven, "not checked, since it is signed with no key that is known here: a tap may have a newer one, so ask with --console"
+		}
+	}
+}
+
 // fillIn gives the remaining rows their statuses, from those of h.releases.
 func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) {
 	for i := range h.rows {
@@ -133,6 +143,9 @@ func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) 
 
 func (h *history) write(w io.Writer, accord []byte) (err error) {
 	for i, line := range h.lines {
+		if line == nil { // see keepLinesOf
+			continue
+		}
 		if h.proofs[i] != nil {
 			if line, err = withFields(line, map[string][]byte{"proof": h.proofs[i], "accord": accord}); err != nil {
 				return err

@@ -18,7 +18,7 @@ func lease(file *os.File, writable bool) (release func() error, _ error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot tell whether another program writes to it: %w", err)
+		return nil, fmt.Errorf("%w: %w", errNoLeases, err)
 	}
 	return func() error {
 		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)

@@ -124,6 +124,62 @@ func TestStragglersAreNotAppendedWithinAnotherLine(t *testing.T) {
 	}
 }
 
+func wantText(t *testing.T, path, want string, err error) {
+	t.Helper()
+	if text, _ := os.ReadFile(path); err != nil || string(text) != want {
+		t.Errorf("the file has %q, and not %q: %v", text, want, err)
+	}
+}
+
+func TestSavingDoesNotWaitForTheLockWithWhichWritersTakeTurns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	save := readToSave(t, path)
+	writer, _ := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	time.AfterFunc(300*time.Millisecond, func() {
+		unix.Flock(int(writer.Fd()), unix.LOCK_EX)
+		writer.WriteString("second\n")
+		writer.Close()
+	})
+	wantText(t, path, "first\nsecond\n", save())
+}
+
+func TestStragglersAreAppendedAlthoughAReaderHasTheFileOpen(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	appendText(t, dir+"/old", "straggler\n")
+	appendText(t, dir+"/new", "first\n")
+	old, _ := os.Open(dir + "/old")
+	file, _ := os.OpenFile(dir+"/new", os.O_RDWR|os.O_APPEND, 0)
+	reader, _ := os.Open(dir + "/new")
+	defer old.Close()
+	defer file.Close()
+	defer reader.Close()
+	wantText(t, dir+"/new", "first\nstraggler\n", appendRest(file, old, 0))
+}
+
+func TestTheNextRunTakesInWhatAKilledOneLeftBehind(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	appendText(t, path+".6"+oldSuffix, "first\nstraggler\n") // It was killed after its rename.
+	wantText(t, path, "first\nstraggler\n", readToSave(t, path)())
+
+	os.Link(path, path+".6"+oldSuffix) // It was killed just before.
+	appendText(t, path+newSuffix, "first\n")
+	wantText(t, path, "first\nstraggler\n", readToSave(t, path)())
+	if left, _ := filepath.Glob(path + ".*"); len(left) > 0 {
+		t.Errorf("left behind: %s", left)
+	}
+}
+
+// As with "cat FILE | tapseal receipt verify --save FILE -".
+func TestSavingOverAFileThatWasReadByAnotherWayKeepsEveryLine(t *testing.T) {
+	dir := t.TempDir()
+	appendText(t, dir+"/copy", "first\nsec")
+	appendText(t, dir+"/answers", "first\nsecond\nfirst\n")
+	wantText(t, dir+"/answers", "first\nsecond\nfirst\n", readToSaveAs(t, dir+"/copy", dir+"/answers")())
+}
+
 func TestSavingInPlaceKeepsTheFilesMode(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "answers")
 	appendText(t, path, "first\n")
@@ -214,7 +270,8 @@ func TestRunsThatSaveToOneFileTogetherKeepEachOthersProofs(t *testing.T) {
 func TestSavingToAnotherFileWaitsOnlyForALockOnThatFileAndNotForEver(t *testing.T) {
 	dir := t.TempDir()
 	appendText(t, dir+"/in", "first\n")
-	for _, locked := range []string{dir, dir + "/out"} {
+	for _, locked := range []string{dir, dir + "/out" + lockSuffix} {
+		appendText(t, dir+"/out"+lockSuffix)
 		file, err := os.Open(locked)
 		if err != nil || unix.Flock(int(file.Fd()), unix.LOCK_EX) != nil {
 			t.Fatal("cannot lock", locked, err)

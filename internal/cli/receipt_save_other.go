@@ -3,12 +3,12 @@
 package cli
 
 import (
-	"errors"
+	"fmt"
 	"os"
 )
 
 func lease(*os.File, bool) (func() error, error) {
-	return nil, errors.New("only Linux can tell whether another program writes to it")
+	return nil, fmt.Errorf("%w, except on Linux", errNoLeases)
 }
 
 func copyACL(_, _ *os.File) error { return nil }
