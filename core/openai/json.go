@@ -254,7 +254,12 @@ func (r *Reader) Int(least, most int64) int64 {
 
 // float reads a number, and rounds it to 32 bits.
 func (r *Reader) float(least, most float64) float32 {
-	f, err := strconv.ParseFloat(string(r.value()), 64)
+	const longest = 500 // Languages differ in what they make of far longer numbers.
+	text := r.value()
+	if len(text) > longest {
+		r.setAside(func() { r.Invalid(fmt.Sprintf("may have at most %d characters", longest)) })
+	}
+	f, err := strconv.ParseFloat(string(text), 64)
 	if err != nil || f < least || f > most {
 		r.Invalid(fmt.Sprintf("must be a number from %g to %g", least, most))
 	}

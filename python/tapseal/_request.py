@@ -164,9 +164,11 @@ def resolve_memos(items: list[Object]) -> Iterator[Object]:
     for before, item in pairwise([{}, *items]):
         if item.get("type") != "item_reference":
             yield item
-        elif before.get("type") == "item_reference" and item["id"].startswith(prefix := f"rs_memo.{before['id']}."):
-            text = base64.urlsafe_b64decode(item["id"].removeprefix(prefix) + "==").decode()
-            is_reasoning = before["id"].startswith("rs_")
+            continue
+        referenced, _, encoded = item["id"].removeprefix("rs_memo.").partition(".")
+        if item["id"].startswith("rs_memo.") and before.get("type") == "item_reference" and before["id"] == referenced:
+            text = base64.urlsafe_b64decode(encoded + "==").decode()
+            is_reasoning = referenced.startswith("rs_")
             yield {"type": "reasoning", "summary": [{"text": text}]} if is_reasoning else {"role": "assistant", "content": text}
 
 

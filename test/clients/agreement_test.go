@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -83,7 +85,12 @@ func TestNoPackageRejectsTheTrueAnswerToAnOddRequest(t *testing.T) {
 		return ask(s.url, "chat", false, 0, `,"metadata":`+strings.Repeat("[", depth)+strings.Repeat("]", depth))
 	}
 	answered := []job{nested(256), ask(s.url, "chat", false, 0, `,"user":"`+strings.Repeat(`\n`, 4_000_000)+`"`)}
-	refused := []job{nested(2000), {URL: s.url + paths["responses"], Body: `{"seed":0,"model":"nano","input":[{"type":"item_reference","id":"msg_1"},` +
+	for _, ids := range [][]string{{"msg_1", "rs_memo.msg_1"}, {"msg_1", "rs_memo.msg_1.SGk", "rs_memo.rs_memo.msg_1.SGk.SGk"}} {
+		references := `{"type":"item_reference","id":"` + strings.Join(ids, `"},{"type":"item_reference","id":"`) + `"}`
+		answered = append(answered, job{URL: s.url + paths["responses"], Body: `{"seed":0,"model":"nano","input":[` + references + `,{"role":"user","content":"Go on."}]}`})
+	}
+	longExponent := ask(s.url, "chat", false, 0, `,"temperature":0.`+strings.Repeat("0", 100_000)+"5e100000")
+	refused := []job{nested(2000), longExponent, {URL: s.url + paths["responses"], Body: `{"seed":0,"model":"nano","input":[{"type":"item_reference","id":"msg_1"},` +
 		`{"type":"item_reference","id":"rs_memo.rs_2.YQ"},{"type":"item_reference","id":"rs_memo.msg_1.YQ"},{"role":"user","content":"Go on."}]}`}}
 	withEachChecker(t, func(t *testing.T, run checker) {
 		for i, o := range run(t, s.config, slices.Concat(answered, refused)...) {
@@ -218,6 +225,33 @@ func TestAReceiptOfAnAccordThatHasEndedIsNotCalledAForgery(t *testing.T) {
 		harness.Binary(t)
 		wantVerify(t, 1, "unproven invalid", "--console", config.Console, writeLines(t, plain, &withAccord, forged))
 	}
+
+	// The successor's own file names its predecessor too.
+	successor, loss := must(wire.NewAccord(terms)), &wire.Loss{Predecessor: s.Accord.ID()}
+	loss.Office, loss.Operator = loss.Sign(successor, s.Secrets["office-0"].SigningKey()), loss.Sign(successor, s.Secrets[accord.OperatorName].SigningKey())
+	for i, o := range checkInGo(t, receipt.Config{Accord: must(successor.WithLoss(loss))}, job{Exchange: plain}, job{Exchange: forged}) {
+		if want := []string{"earlier-accord", "invalid"}[i]; o.Failure != want {
+			t.Errorf("with the accord's file, exchange %d: want %q, got %+v", i, want, o)
+		}
+	}
+}
+
+// The accord that an earlier line brings may be older than the key that signed a later one.
+func TestOfflineAReceiptUnderAnUnknownKeyIsNotCalledAForgery(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	first := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	r := must(evidence.ParseReceipt(first.Receipt))
+	s.Secrets["tap-0"] = config.Secrets{Signing: accord.NewSecret()}
+	s.Sign(&r.Release, "tap-0")
+	later := *first
+	first.Accord, later.Receipt = evidence.MarshalAccord(s.Accord), string(r.Append(nil))
+	if exit, got := verify(t, "--accord", s.config.AccordID, writeLines(t, first, &later)); exit != 1 || !strings.HasPrefix(got, "unproven") || strings.HasPrefix(got, "unproven invalid") {
+		t.Errorf("got %d and %q", exit, got)
+	}
+	wantVerify(t, 1, "invalid", "--console", serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{"accord": first.Accord})
+	}), writeLines(t, &later))
 }
 
 func TestWithNoReleaseScheduleTheOfficeAloneProvesNothing(t *testing.T) {
