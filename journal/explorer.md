@@ -81,3 +81,10 @@ The first [has since been fixed](bugs/stranded-by-a-change-of-address.md), and [
 
 A seed has about 100 faults, and takes 20 to 25 s of one core of an AMD EPYC. So 100,000 faults are about seven hours of one core, which `-seeds` divides among machines.
 Our first version had 26 faults in a run that cost no less, because the cluster's own work is most of the cost. Faults are nearly free, so we made them denser and many of them shorter.
+
+## Faults of many vaults at once
+
+The explorer found none of the bugs by which [the deadline ran while honest vaults could not deliver](bugs/deadline-runs-without-vaults.md), because it kept any fault of several vaults well below a deadline.
+Runs with even seeds now have three more, which may last for several deadlines: staggered starts, disks that fail reads, and a stall during a burst of requests, after which hundreds of answers end in one frame.
+
+Twelve seeds passed with them. With a planted vault that takes any failed read for a loss, two seeds of eight had missed reveals, and a third a false alarm.

@@ -82,6 +82,8 @@ type run struct {
 	storm   context.Context // ends when every fault must be undone
 	acting  sync.WaitGroup
 
+	vaultTrouble *rand.Rand // or nil: see troubleVaults
+
 	mu       sync.Mutex
 	held     map[string]bool // see take
 	touched  map[string]bool // the roles that anything but a wrong clock has struck
@@ -129,6 +131,9 @@ func explore(t *testing.T, seed uint64) {
 	stopLoad, stopWatching := r.startLoad(fork(rng)), r.startWatching(fork(rng))
 	defer stopWatching()
 	defer stopLoad()
+	if seed%2 == 0 {
+		r.vaultTrouble = rand.New(rand.NewPCG(seed, 1))
+	}
 	r.rage(rng, tasks)
 	for _, check := range []func(){r.checkRecovery, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
 		if r.healthy.Err() == nil {
@@ -163,6 +168,7 @@ func (r *run) rage(rng *rand.Rand, tasks []func(*action)) {
 			fault(a)
 		})
 	}
+	r.acting.Go(r.troubleVaults)
 	for range rng.IntN(4) { // faults that last, since nobody notices them
 		inject((*action).blockCalls, nil, 2**storm)
 	}

@@ -43,3 +43,21 @@ func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 		})
 	}
 }
+
+// The planted vault takes any failed read for a lost sample.
+func TestTheVaultsFaultsExposeAVaultThatGivesUpTooSoon(t *testing.T) {
+	path, err := filepath.Abs("../../internal/operator/retention/fetch.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	changed := longtest.Changed(t, path, "return errors.Is(err, errGone)", "return err != nil || errors.Is(err, errGone)")
+	longtest.Only(t)
+	overlay := longtest.Overlay(t, map[string]string{path: changed})
+	for _, seeds := range []string{"8-10", "11-30", "31-60"} {
+		out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-timeout=1h", ".", "-run=NoMixOfFaults", "-seeds="+seeds).CombinedOutput()
+		if regexp.MustCompile("VIOLATION P7.* [1-9][0-9]* missed").Match(out) {
+			return
+		}
+	}
+	t.Error("not caught")
+}
