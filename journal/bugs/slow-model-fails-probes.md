@@ -10,4 +10,4 @@
 
 **Cost.** A link that hangs leaves the present period unconfirmed after `gap_budget` and 20 intervals of `probe`, and not after five probes.
 
-**Test.** `TestAnHonestModelThatIsSlowLeavesCoverageHolding`, in `test/coverage`.
+**Test.** `TestAProbeWaitsForAnHonestAnswerThatKeepsGrowing`, in `test/coverage`.

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 const (
@@ -156,7 +157,14 @@ func TestAMissingReceiptStillCountsOnceItsKeyIsReplaced(t *testing.T) {
 func TestAProbeWaitsForAnHonestAnswerThatKeepsGrowing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.4", "--policy=probe=500ms")
-		time.Sleep(45 * time.Second) // The longest answers take 40 s.
+		time.Sleep(25 * time.Second)
+		for range 10 { // The longest answers take 40 s.
+			time.Sleep(2 * time.Second)
+			if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "Probes failed") {
+				t.Fatalf("coverage is %s: %s", got.State, got.Because)
+			}
+		}
+		waitCoverage(t, c, standing.Holds, "")
 		if log := c.Log("checker"); strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
 			t.Error("a probe gave up on an honest answer")
 		}
@@ -220,6 +228,9 @@ func TestAPastPeriodDoesNotHoldWhileOneOfItsProbesIsWaiting(t *testing.T) {
 		"the checkers stop": {bareAnswer, []string{"checker"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.holds && (c.checkers == nil || longtest.Race()) {
+				longtest.Only(t)
+			}
 			bubble.Test(t, func(t *testing.T) {
 				cluster := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=500ms")
 				waitCoverage(t, cluster, standing.Holds, "")
@@ -253,19 +264,11 @@ func TestAPastPeriodDoesNotHoldWhileOneOfItsProbesIsWaiting(t *testing.T) {
 	}
 }
 
-// Most answers take over ten seconds.
-func TestAnHonestModelThatIsSlowLeavesCoverageHolding(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.4", "--policy=probe=500ms")
-		time.Sleep(50 * time.Second)
-		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
-			t.Errorf("coverage is %s: %s", got.State, got.Because)
-		}
-	})
-}
-
 // The requests came while the tap was running, so its end would excuse answers that it might have begun.
 func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=100ms")
 		listener, err := c.Machine("front").Listen("127.0.0.1:9999")
@@ -301,6 +304,9 @@ func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
 
 // Anything may answer at an address that the accord no longer has. But these answers began before that.
 func TestABypassIsNotForgottenWhenItsLinkIsThenRetiredOrMoved(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	for name, change := range map[string]func(*bubble.Cluster) bubble.Change{
 		"retired": func(c *bubble.Cluster) bubble.Change { return c.Retire("tap-0") },
 		"moved":   func(c *bubble.Cluster) bubble.Change { return c.MovePublic("tap-0") },

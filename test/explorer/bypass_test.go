@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // An oddity is one way to answer around a tap, which some client would take for an answer.
@@ -73,6 +74,9 @@ func (o oddity) serve(w http.ResponseWriter, r *http.Request, sent func()) {
 
 // A server answers a link's probes in some odd way, amid the usual faults. The link's tap is dead meanwhile, or is left running.
 func TestNoOddBypassLeavesTheStandingCompliant(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	eachSeed(t, exploreBypass)
 }
 
