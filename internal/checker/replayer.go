@@ -135,17 +135,21 @@ func (r *replayer) ready() error {
 
 // serveProfile offers slots for one profile whenever find returns an engine that gives the known answers, until ctx ends.
 func (r *replayer) serveProfile(ctx context.Context, profile wire.Hash, name string, find func() (*trustedEngine, error)) {
-	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile)) {
-		engine, err := find()
-		if err == nil {
-			r.failures.Delete(profile)
-			r.self.Log.Info("replaying", "model", name, "profile", profile)
-			err = r.offerSlots(ctx, profile, engine)
-		}
+	abstain := func(err error) {
 		_, knownToFail := r.failures.Swap(profile, err)
 		if !knownToFail && ctx.Err() == nil {
 			r.self.Log.Error("abstaining until the engine gives the known answers", "model", name, "profile", profile, "error", err)
 		}
+	}
+	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile)) {
+		engine, err := find()
+		if err != nil {
+			abstain(err)
+			continue
+		}
+		r.failures.Delete(profile)
+		r.self.Log.Info("replaying", "model", name, "profile", profile)
+		r.offerSlots(ctx, profile, engine, abstain)
 	}
 }
 
@@ -160,10 +164,13 @@ func (r *replayer) recheckAfter(profile wire.Hash) time.Duration {
 	return recheckRetiredEvery
 }
 
-// offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
-func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trustedEngine) error {
-	ctx, e.withdraw = context.WithCancelCause(ctx)
-	defer e.withdraw(nil)
+// offerSlots runs one profile's jobs until its engine fails the known answers. It passes that error to abstain before it closes
+// the slots, so that the log and the readiness never lag behind what the checker sees.
+func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trustedEngine, abstain func(error)) {
+	ctx, closeSlots := context.WithCancel(ctx)
+	defer closeSlots()
+	var once sync.Once
+	e.withdraw = func(err error) { once.Do(func() { abstain(err); closeSlots() }) }
 	var wg sync.WaitGroup
 	for range r.slots {
 		wg.Go(func() { r.keepSlot(ctx, profile, e) })
@@ -175,17 +182,16 @@ func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trusted
 		}
 	}
 	wg.Wait()
-	return context.Cause(ctx)
 }
 
 // A trustedEngine is an engine that gave the known answers when it was last asked.
 type trustedEngine struct {
 	inference.Replayer // nil for idle work, which replayer.worker replays
 
-	all      sharedCheck             // asks it for all the known answers
-	one      sharedCheck             // asks it for one, and each time for the next; unset for idle work, which has no weights
-	withdraw context.CancelCauseFunc // closes its slots
-	jobs     atomic.Int64            // that are running
+	all      sharedCheck  // asks it for all the known answers
+	one      sharedCheck  // asks it for one, and each time for the next; unset for idle work, which has no weights
+	withdraw func(error)  // closes its slots
+	jobs     atomic.Int64 // that are running
 }
 
 // A sharedCheck is a check of an engine that callers who wait at the same time share.
