@@ -56,6 +56,7 @@ type Pool struct {
 	digest  wire.Hash // of the profile
 	members []*member
 	turn    atomic.Uint64 // breaks ties between servers
+	open    atomic.Int64  // exchanges
 }
 
 type member struct {
@@ -96,20 +97,27 @@ func (m *member) takeSuspicion() (rechecked chan struct{}) {
 	return rechecked
 }
 
-// NewPool returns a pool that watches its servers until ctx ends. It first waits for one check of each, so that
-// a gateway does not begin by refusing requests.
+// NewPool returns a pool that watches its servers until ctx and its exchanges have ended. It first waits for one check of
+// each, so that a gateway does not begin by refusing requests.
 func NewPool(ctx context.Context, config PoolConfig) *Pool {
 	p := &Pool{config: config, digest: config.Model.Digest()}
 	starting, started := context.WithTimeout(ctx, maxStartDelay)
 	defer started()
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		for p.open.Load() > 0 { // An answer needs the polls until its first piece.
+			time.Sleep(pollInterval)
+		}
+		stop()
+	})
 	var checks sync.WaitGroup
 	for _, s := range config.Servers {
 		m := &member{server: s, suspected: make(chan struct{}, 1), sight: sight{wanted: make(chan struct{}, 1)}}
 		p.members = append(p.members, m)
 		checks.Add(1)
-		go p.watch(ctx, m, sync.OnceFunc(checks.Done))
+		go p.watch(watching, m, sync.OnceFunc(checks.Done))
 		if p.checks() {
-			go p.spotCheck(ctx, m)
+			go p.spotCheck(watching, m)
 		}
 	}
 	go func() { checks.Wait(); started() }()
@@ -239,7 +247,9 @@ func (p *Pool) pick(except []*member) (best *member, t *target) {
 // Start implements [inference.Engine].
 func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
+	p.open.Add(1)
 	go func() {
+		defer p.open.Add(-1)
 		defer cancel()
 		if reason := p.serve(ctx, x, emit); reason != wire.Open {
 			emit(&link.Piece{Exchange: x.Number, Finish: reason})
@@ -261,10 +271,6 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		if m == nil {
 			return p.noServer(ctx, unreachable)
 		}
-		if !p.confirmed(ctx, m) {
-			unreachable = append(unreachable, m)
-			continue
-		}
 		// The first piece settles which server is answering, and the gateway may have been paused since the request left.
 		begun := false
 		a := newAnswer(x, t.model, t.digest, func(piece *link.Piece) bool {
@@ -275,7 +281,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 			}
 			return begun
 		})
-		err := m.run(ctx, t, x, a)
+		err := p.run(ctx, m, t, x, a)
 		switch reason := refusalIn(err); {
 		case err == nil && begun:
 			return wire.Open
@@ -283,7 +289,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 			return wire.Cancelled
 		case err == nil:
 			return p.noServer(ctx, append(unreachable, m))
-		case neverSent(err):
+		case neverSent(err), err == errUnconfirmed:
 			m.suspect()
 			unreachable = append(unreachable, m)
 		case reason != wire.Open && !isDoubtful(err):
@@ -302,14 +308,18 @@ func (p *Pool) confirmed(ctx context.Context, m *member) bool {
 
 var errNoRoom = &refusal{reason: wire.Overloaded, what: "the engine has as many requests as a gateway may give it"}
 
-// run has the server answer an exchange, if it has room.
-func (m *member) run(ctx context.Context, t *target, x *link.Exchange, a *answer) error {
+var errUnconfirmed = errors.New("the engine has not shown that it still has the profile")
+
+// run has a server answer an exchange, if it has room.
+func (p *Pool) run(ctx context.Context, m *member, t *target, x *link.Exchange, a *answer) error {
 	size := int64(len(x.Prompt))
 	running, promptBytes := m.running.Add(1), m.promptBytes.Add(size)
 	defer m.running.Add(-1)
 	defer m.promptBytes.Add(-size)
 	if running > maxRunning || promptBytes > maxPromptBytes {
 		return errNoRoom
+	} else if !p.confirmed(ctx, m) {
+		return errUnconfirmed
 	}
 	return t.generate(ctx, x, clientHeader(x), a)
 }

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
@@ -200,4 +203,47 @@ func TestAServerThatIsWrongOnlyWhereNoCheckLooksGivesNoMismatch(t *testing.T) {
 		broken = errors.New("an answer that does not replay was served")
 	}
 	knownbug.Shows(t, broken, "does not replay")
+}
+
+// A router stops the pool of a profile that an amendment has replaced. An unstreamed answer has only one piece, at its end.
+func TestAnAnswerThatOutlastsItsPoolIsStillPassedOn(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 1)
+	watching, stop := context.WithCancel(t.Context())
+	defer stop()
+	s := scripted(t, Options{Timeout: 10 * time.Second}, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("at length")) {
+			stop()
+			time.Sleep(2 * longestUnseen)
+		}
+		answering(w, r)
+	})
+	pool, x := NewPool(watching, PoolConfig{Servers: []*Server{s}, Model: m, Log: slog.New(slog.DiscardHandler)}), exchange(false)
+	x.Prompt = link.UserPrompt("Tell me at length.")
+	if got := serveOn(t, pool, x, nil); got.Finish != wire.Stop {
+		t.Errorf("got %v", got.Finish)
+	}
+}
+
+// Otherwise a server that has hung would look the least busy, and nothing would bound the prompts that wait for it.
+func TestAnExchangeThatWaitsForAKnownAnswerCountsAsRunning(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	var hung atomic.Bool
+	pool := newPool(t, m, 0, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		if hung.Load() {
+			queueing(w, r)
+		} else {
+			answering(w, r)
+		}
+	}))
+	hung.Store(true)
+	server := pool.members[0]
+	server.sight.notePoll(time.Now(), errTimeout)
+	defer pool.Start(exchange(true), func(*link.Piece) {})()
+	for deadline := time.Now().Add(20 * time.Second); server.running.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it does not")
+		}
+	}
 }

@@ -9,6 +9,8 @@
 **Fix.** A check counts only while the polls since then have had no gap of a second. After a gap, no exchange is sent, and no first piece is passed on, until the server has given a known answer.
 A gateway also asks for one every 5 to 60 seconds, which ends a change that left no gap.
 
+Our first version had two faults. An unstreamed answer that outlasted its profile's pool waited for a check that nobody made, and exchanges that waited did not count towards their server's load.
+
 **Cost.** Each gateway takes about 1% of one slot's time, or more if a known answer takes over 0.6 s. While a server is slow to report its status, each answer's start waits for a known answer. [A change with no gap](server-wrong-between-checks.md) gives mismatches until the next one.
 
-**Test.** `TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen` and `TestAServerThatChangesWithNoGapSoonLeavesService`.
+**Test.** `TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen` and `TestAServerThatChangesWithNoGapSoonLeavesService`. For those faults, `TestAnAnswerThatOutlastsItsPoolIsStillPassedOn` and `TestAnExchangeThatWaitsForAKnownAnswerCountsAsRunning`.
