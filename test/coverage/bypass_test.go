@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -330,4 +332,27 @@ func TestABypassIsNotForgottenWhenItsLinkIsThenRetiredOrMoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One tap is dead, and a load balancer sends its clients to another, which crashes in the middle of their answers.
+func TestACrashDuringAFailoverLeavesCoverageHolding(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=5s", "--samples=2", "--pace=4", "--policy=probe=2s")
+		c.Kill("tap-0")
+		undo := c.Redirect(c.Node("tap-0").Public, c.Node("tap-1").Public)
+		time.Sleep(5 * time.Second)
+		c.Restart("tap-1")
+		time.Sleep(4 * time.Second)
+		undo()
+		c.Restart("tap-0")
+		time.Sleep(4 * time.Second)
+		var broken error
+		if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "no valid receipt") {
+			broken = errors.New(got.Because)
+		}
+		knownbug.MayShow(t, broken, "Probes of tap-0 got what may be model output") // Probes come at random.
+	})
 }

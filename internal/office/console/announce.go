@@ -18,6 +18,8 @@ import (
 
 // This file posts the changes of the standing to the webhook. A finding can be read from the ledger again, but a standing
 // that has changed back cannot. So each change is noticed whatever the receiver does, and waits on disk until that takes it.
+//
+// The office's disk may be an old copy, so it cannot say what the receiver heard last. The standing is therefore posted after every start.
 
 const (
 	changesFile    = "changes.v1" // the queue, as JSON
@@ -126,7 +128,7 @@ func (h *webhook) announce(ctx context.Context) (failure error) {
 		}
 		h.changes.mu.Lock()
 		h.changes.waiting, done = h.changes.waiting[i+1-done:], i+1
-		err = errors.Join(h.remember(c.Line), h.saveChanges())
+		err = h.saveChanges()
 		h.changes.mu.Unlock()
 		if err != nil {
 			return err

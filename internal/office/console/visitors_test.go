@@ -16,8 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestStrangersHoldABoundedShareOfTheOfficeAndKeepNobodyOut(t *testing.T) {
@@ -206,7 +209,8 @@ func TestTheWebhookHearsOfEveryChangeOfStandingThroughItsOutageAndARestart(t *te
 			ids[post[0]] = true
 		}
 	}
-	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant" || len(ids) != 1 {
+	// The last start has nothing waiting, and so repeats the present standing.
+	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant compliant" || len(ids) != 1 {
 		t.Errorf("the receiver got %s, and the change that it refused had the ids %v", got, ids)
 	}
 }
@@ -289,5 +293,57 @@ func TestAPostThatTheWebhookRefusesForGoodHoldsUpNoLaterStanding(t *testing.T) {
 	hook.announce(t.Context())
 	if len(accepted) != 2 || hook.changes.len() != 0 {
 		t.Errorf("%d were accepted, and %d wait", len(accepted), hook.changes.len())
+	}
+}
+
+// hookPosts starts a receiver, and returns its URL and what it is sent.
+func hookPosts(t *testing.T) (url string, posts chan struct{ ID, Standing string }) {
+	posts = make(chan struct{ ID, Standing string }, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var post struct{ ID, Standing string }
+		json.NewDecoder(r.Body).Decode(&post)
+		posts <- post
+	}))
+	t.Cleanup(receiver.Close)
+	return receiver.URL, posts
+}
+
+// The file says that the receiver last heard "unconfirmed", but its last line, "compliant", was never synced.
+func TestTheWebhookHearsTheStandingAgainAfterTheOfficeLosesItsLastWord(t *testing.T) {
+	url, posts := hookPosts(t)
+	w := newWorld(3)
+	w.alarm = io.ErrUnexpectedEOF
+	c := w.console(t, Options{Webhook: url})
+	for start := range 2 {
+		hook, err := newWebhook(c)
+		if err == nil {
+			err = errors.Join(hook.noticeChange(), hook.announce(t.Context()))
+		}
+		if err != nil || len(posts) != 1 || (<-posts).Standing != "unconfirmed" {
+			t.Fatalf("after start %d, the receiver was not told the standing: %v", start, err)
+		}
+	}
+}
+
+func TestASuccessorsFindingsArePostedUnderNewIDs(t *testing.T) {
+	url, posts := hookPosts(t)
+	first := nodetest.New(t, nil)
+	second := first.Successor()
+	loss := &wire.Loss{Predecessor: first.Accord.ID(), Epoch: 7}
+	loss.Office = loss.Sign(second.Accord, first.Secrets["office-0"].SigningKey())
+	loss.Operator = loss.Sign(second.Accord, first.Secrets[accord.OperatorName].SigningKey())
+	var err error
+	second.Accord, err = second.Accord.WithLoss(loss)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, nodes := range []*nodetest.Cluster{first, second} {
+		hook := &webhook{console: &console{self: nodes.Self("office-0"), Options: Options{Webhook: url}}, client: http.DefaultClient}
+		if _, err := hook.postFinding(t.Context(), &Finding{ID: "mismatch/operator/1"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if before, after := (<-posts).ID, (<-posts).ID; before != "mismatch/operator/1" || after == before {
+		t.Errorf("the ids are %q and %q", before, after)
 	}
 }

@@ -22,8 +22,8 @@ import (
 )
 
 // A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and again whenever its
-// length has doubled. It also posts each change of the standing, which is the office's overall judgement. For each post that the receiver
-// accepts, it appends a line to a file: the finding's [Finding.version], or the states of the standing and its claims.
+// length has doubled. It also posts each change of the standing, which is the office's overall judgement. For each finding that the receiver
+// accepts, it appends [Finding.version] to a file.
 // Losing part of that file only causes posts to be repeated, so the file is never fsynced.
 type webhook struct {
 	*console
@@ -47,9 +47,6 @@ func newWebhook(c *console) (*webhook, error) {
 	}
 	for line := range strings.Lines(string(data)) {
 		h.delivered[line] = true // with its newline, so that a torn line matches nothing
-		if strings.HasPrefix(line, standingPrefix) {
-			h.changes.latest = line
-		}
 	}
 	c.self.Gauge("console_webhook_waiting", "Findings and changes of the standing that the webhook has not taken yet.", func() float64 {
 		return float64(h.waiting.Load()) + float64(h.changes.len())
@@ -107,11 +104,16 @@ func (h *webhook) url(path string) string {
 
 func (h *webhook) postFinding(ctx context.Context, f *Finding) (status int, err error) {
 	page := h.url("/findings/" + f.ID)
+	id := f.ID
+	if a := h.self.Accord(); a.Loss() != nil { // A successor counts its epochs and lanes from 1 again.
+		id += "?accord=" + a.ID().String()[:16]
+	}
 	return h.post(ctx, struct {
 		*Finding
+		ID   string `json:"id"`
 		URL  string `json:"url"`
 		Text string `json:"text"`
-	}{f, page, fmt.Sprintf("%s: %s. %s %s", labels[string(f.Severity)].Text, f.Title, f.Detail, page)})
+	}{f, id, page, fmt.Sprintf("%s: %s. %s %s", labels[string(f.Severity)].Text, f.Title, f.Detail, page)})
 }
 
 func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
