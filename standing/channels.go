@@ -28,7 +28,7 @@ type ChannelsClaim struct {
 // uncountedChannels goes with every claim that holds, so that no reader takes it for a bound. The rates are from
 // docs/inspect/signalling.md.
 const uncountedChannels = "That does not show that nothing was signalled. Waits, refusals and a few stalls that the operator puts down to load are outside the budget. " +
-	"And taps count neither the load that the operator puts on them, which has carried 700 bits a second in a trial, " +
+	"And taps count neither the load that the operator puts on them, which an accomplice can read from the timing of TLS handshakes and which has carried 700 bits a second in a trial, " +
 	"nor their own traffic to the replicas, which has carried 2,000."
 
 // assessChannels computes the channels claim. It is never violated, because a crash spends bits just as a signal does.

@@ -38,7 +38,7 @@ func TestTheChannelsClaimAddsUpEveryChoice(t *testing.T) {
 // An operator has signalled twice as much as taps counted, by loading a tap. So the claim must not read as a bound (P10).
 func TestTheChannelsClaimNamesWhatItDoesNotCount(t *testing.T) {
 	got := standing.Assess(scheduledAccord(t), cleanEvidence()).Claims.Channels
-	if got.State != standing.Holds || !strings.Contains(got.Because, "does not show that nothing was signalled") || !strings.Contains(got.Because, "the load") {
+	if got.State != standing.Holds || !strings.Contains(got.Because, "does not show that nothing was signalled") || !strings.Contains(got.Because, "the load") || !strings.Contains(got.Because, "TLS handshakes") {
 		t.Errorf("got %+v", got)
 	}
 }

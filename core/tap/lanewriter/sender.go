@@ -282,6 +282,15 @@ func (s *Sender) Stalled(i int, now time.Duration) bool {
 // Disconnected notes that the stream to replica i has ended, with whatever was in flight on it.
 func (s *Sender) Disconnected(i int) { s.replicas[i].inFlight, s.replicas[i].probing = 0, true }
 
+// HeldUp notes that the tap's own process has just stood still for some time. Its records have not waited for the replicas then,
+// whose answers may be there to read.
+func (s *Sender) HeldUp(lost, now time.Duration) {
+	s.gathering = min(s.gathering+lost, now)
+	for i := range s.batches {
+		s.batches[i].since = min(s.batches[i].since+lost, now)
+	}
+}
+
 // Err returns ErrFenced or ErrNoMajority if the tap must refuse new requests, and otherwise nil.
 func (s *Sender) Err(now time.Duration) error {
 	oldest := s.gathering

@@ -43,6 +43,7 @@ type Writer struct {
 
 	mu      sync.Mutex
 	sender  *Sender
+	stepped time.Duration // when step last ran, which it does at every tick
 	ended   error         // the context's error, once it has ended
 	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
 	streams []stream      // one for each replica, in the accord's order
@@ -124,7 +125,7 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 }
 
 // Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited for a
-// majority for longer than refuseAfter. It is ErrFenced for good once the lane is fenced, and the
+// majority for longer than refuseAfter, while the tap was running. It is ErrFenced for good once the lane is fenced, and the
 // context's error once the writer's context has ended.
 func (w *Writer) Err() error { return *w.err.Load() }
 
@@ -182,6 +183,10 @@ func (w *Writer) step(change func(now time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, committed := time.Since(w.start), w.sender.committed
+	if lost := now - w.stepped - tick; lost > tick {
+		w.sender.HeldUp(lost, now)
+	}
+	w.stepped = now
 	change(now)
 	w.send(now)
 	err := w.ended
