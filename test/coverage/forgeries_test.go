@@ -10,10 +10,12 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // The forger chooses a receipt's lane, and so whether an earlier finding stands in the way of a new one (P10).
 func TestOneFindingBuysNoSilenceAboutLaterForgeries(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--samples=2", "--epoch=2s", "--policy=probe=250ms")
 		forge := func(lane uint64, root byte) {
@@ -50,4 +52,11 @@ func TestOneFindingBuysNoSilenceAboutLaterForgeries(t *testing.T) {
 		forge(3000, 4)
 		waitConcealment(3000)
 	})
+}
+
+// longUnderRace leaves a test out of the gate's run under the race detector, where it takes a minute or so.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 }

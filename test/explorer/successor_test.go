@@ -11,11 +11,13 @@ import (
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Hosts switch to a successor accord in any order, and those that are late go on with the old accord's work. None of that may
 // reach the successor (P1, P7). The successor may have terms for which the old accord was still waiting.
 func TestHostsSwitchToASuccessorInAnyOrder(t *testing.T) {
+	longUnderRace(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		c := bubble.Start(t, "--taps=2", oneOf(rng, "--vaults=3", "--vaults=9"), "--epoch=2s", "--samples=6", "--deadline=3s")
@@ -64,4 +66,11 @@ func TestHostsSwitchToASuccessorInAnyOrder(t *testing.T) {
 			t.Errorf("the successor is %v old, and its ledger time is %v", time.Since(signed), age)
 		}
 	})
+}
+
+// longUnderRace leaves a test out of the gate's run under the race detector, where it takes a minute or so.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // restartReplicasInTurn never leaves the cluster without a majority.
@@ -52,6 +53,7 @@ func TestGapsAddUpAcrossRestartsOfTheReplicas(t *testing.T) {
 }
 
 func TestADelayIsReportedThoughTheReplicasKeepRestarting(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=8s")
 		c.Chat(1)
@@ -67,4 +69,11 @@ func TestADelayIsReportedThoughTheReplicasKeepRestarting(t *testing.T) {
 			t.Errorf("a delay of %v is given as %v", time.Since(began), f.Length)
 		}
 	})
+}
+
+// longUnderRace leaves a test out of the gate's run under the race detector, where it takes a minute or so.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 }

@@ -27,6 +27,7 @@ func wantNothingLostAndNobodyConvicted(t *testing.T, c *bubble.Cluster, answers 
 
 // To the other two replicas, a liar that ignores the tap looks just like one from which the operator has cut the tap off.
 func TestWithOneReplicaDeadAnotherCanEndALaneButLoseNoneOfIt(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=silence=1s")
 		c.Kill("replica-3")
@@ -40,6 +41,7 @@ func TestWithOneReplicaDeadAnotherCanEndALaneButLoseNoneOfIt(t *testing.T) {
 
 // The thief keeps opening lanes, each of which ends the true tap's.
 func TestAStolenKeyStopsOnlyItsOwnLinkAndOnlyUntilItIsReplaced(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=3s")
 		thief := c.As("tap-0")
