@@ -10,6 +10,6 @@
 
 Accepting live connections at full speed too was tried, and was worse: the queue moved into the process, and filled all its places.
 
-**Cost.** Two system calls for each connection, and one for each read that had to wait. A flood of clients that stay can still [keep probes out](quota-refuses-probes.md).
+**Cost.** Two system calls for each connection, and one for each read that had to wait. A flood of clients that stay can still [keep probes out](overload-times-out.md).
 
 **Test.** `TestAHandshakeThatItsClientHasAbandonedCostsNoSignature`, in `core/api`, and the long tests of `test/wayout/flood_test.go`, which are unchanged.

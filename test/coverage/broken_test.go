@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // Probes come fast and are answered slowly, so that every crash breaks several.
@@ -29,6 +31,21 @@ func TestAGatewaysCrashesLeaveCoverageHolding(t *testing.T) {
 		if strings.Contains(c.Log("checker"), "broke off") {
 			t.Error("a probe got text with no receipt")
 		}
+	})
+}
+
+// A tap that is killed can give no receipt. Its restart excuses only probes that are under ten seconds old.
+func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.5", "--policy=probe=200ms")
+		time.Sleep(25 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(20 * time.Second)
+		var broken error
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			broken = errors.New(got.Because)
+		}
+		knownbug.MayShow(t, broken, "kept breaking off") // Probes come at random.
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // wantRefusedUnread sends the head of a request and none of its body, and expects to be told that the link is overloaded.
@@ -122,5 +125,53 @@ func TestAGatewayCannotPileUpLargeFramesThatWaitForTheReplicas(t *testing.T) {
 		if waiting < 8 || waiting*size > 64<<20 {
 			t.Errorf("%v frames of 4 MiB are waiting", waiting)
 		}
+	})
+}
+
+// The gateway answers ten requests a second, and is asked for twenty. Clients give up after two seconds, so it never fills.
+func TestWithNoRateSetAnOverloadIsRefusedBeforeClientsTimeOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, x := r.ask(false)
+		x.answer("ready", wire.Stop)
+		queue := make(chan exchange, 1000)
+		go func() {
+			for {
+				select {
+				case x := <-r.started:
+					queue <- x
+				case <-r.cancelled:
+				case <-t.Context().Done():
+					return
+				}
+			}
+		}()
+		var clients sync.WaitGroup
+		var timedOut atomic.Int64
+		for i := range 120 {
+			clients.Go(func() {
+				client := &http.Client{Transport: r.http.Transport, Timeout: 2 * time.Second}
+				response, err := client.Post(r.url, "application/json", strings.NewReader(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`))
+				if err != nil {
+					timedOut.Add(1)
+					return
+				}
+				response.Body.Close()
+			})
+			time.Sleep(50 * time.Millisecond)
+			if i%2 == 0 && len(queue) > 0 {
+				(<-queue).answer("hello", wire.Stop)
+			}
+		}
+		for len(queue) > 0 {
+			time.Sleep(100 * time.Millisecond)
+			(<-queue).answer("hello", wire.Stop)
+		}
+		clients.Wait()
+		var broken error
+		if n := timedOut.Load(); n > 0 {
+			broken = fmt.Errorf("%d of 120 requests timed out", n)
+		}
+		knownbug.Shows(t, broken, "timed out")
 	})
 }
