@@ -81,7 +81,7 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) wasReset() bool {
 	return s.ask(func(fd int) bool {
 		pending, _ := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_ERROR)
-		return pending != 0
+		return pending == int(syscall.ECONNRESET) || pending == int(syscall.EPIPE) // Other errors may pass.
 	})
 }
 

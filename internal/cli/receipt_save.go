@@ -143,7 +143,7 @@ func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
 	at, proved := map[[sha256.Size]byte][]int{}, map[int]bool{}
 	for i, line := range h.lines {
 		id, hasProof := identify(line)
-		at[id], proved[i] = append(at[id], i), hasProof || h.proofs[i] != nil
+		at[id], proved[i] = append(at[id], i), hasProof && h.rows[i].Status != invalid || h.proofs[i] != nil
 	}
 	last := len(h.lines) - 1
 	mayBeHalf := h.unfinished > 0 && !json.Valid(h.lines[last]) // It may have been read from this file, while it was being written.

@@ -204,6 +204,14 @@ func TestSavingToAnotherFileKeepsTheProofsThatItHad(t *testing.T) {
 	}
 }
 
+func TestAnInvalidProofDoesNotDisplaceTheOneThatWasSaved(t *testing.T) {
+	const line = `{"request":"QQ==","receipt":"r","proof":"%s"}` + "\n"
+	dir := t.TempDir()
+	appendText(t, dir+"/in", fmt.Sprintf(line, "QQ=="))
+	appendText(t, dir+"/out", fmt.Sprintf(line, "Qg=="))
+	wantText(t, dir+"/out", fmt.Sprintf(line, "Qg=="), readToSaveAs(t, dir+"/in", dir+"/out")())
+}
+
 // The other file may be a history too, which has the only copy of its lines.
 func TestSavingToAnotherFileKeepsItsLinesThatHaveNoProof(t *testing.T) {
 	dir := t.TempDir()

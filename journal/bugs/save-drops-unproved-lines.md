@@ -6,7 +6,7 @@
 
 **Cause.** [Only lines with proofs were kept](save-to-another-file-drops-proofs.md).
 
-**Fix.** Every line of OUT is kept. It is replaced as carefully as FILE would be, so that lines which are added meanwhile stay too.
+**Fix.** Every line of OUT is kept, and an invalid proof in FILE does not displace its own. It is replaced as carefully as FILE would be, so that lines which are added meanwhile stay too.
 
 **Cost.** OUT never shrinks. It keeps its permissions, and is refused while another program holds it open for writing. Without leases, as off Linux, it is refused if it has lines of its own with no proof.
 
