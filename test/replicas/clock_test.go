@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -85,8 +87,8 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 	}
 }
 
-// The test above needs more than four busy cores just to run its processes. This is its case on the fake clock, where a shortage of
-// processors cannot delay anything.
+// The test above needs far more than four cores just to run its processes. This is its case on the fake clock, where a shortage of
+// processors cannot delay anything. Nor do libraries see the wrong clocks here.
 func TestSixtyFourTapsWithWildClocksSealOnTimeOnTheFakeClock(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
@@ -123,6 +125,24 @@ func TestSixtyFourTapsWithWildClocksSealOnTimeOnTheFakeClock(t *testing.T) {
 			}
 		}
 	})
+}
+
+// gRPC times its keepalive by the wall clock. Once that has gone back, nothing that a connection reads counts as a sign of life.
+func TestAClockThatIsSetBackClosesNoHealthyConnection(t *testing.T) {
+	longtest.Only(t) // It builds the standard library again.
+	c := startReal(t, shape{replicas: 4, taps: 1, prefix: "env GRPC_GO_LOG_SEVERITY_LEVEL=info GRPC_GO_LOG_VERBOSITY_LEVEL=2 " + skewedPrefix(t)})
+	var broken error
+	for began := time.Now(); broken == nil && time.Since(began) < time.Minute; time.Sleep(time.Second) {
+		for _, n := range c.Nodes("replica") {
+			if log, _ := os.ReadFile(n.Log); bytes.Contains(log, []byte("keepalive ping")) {
+				broken = fmt.Errorf("%s has closed a connection as silent", n.Name)
+			}
+		}
+	}
+	knownbug.Shows(t, broken, "as silent")
+	answers := c.Chat(2)
+	c.WantClean()
+	c.WantSealed(answers...)
 }
 
 // Moving replicas to new hosts wipes them one at a time. The epoch must still end on time, or get samples for its true length.
