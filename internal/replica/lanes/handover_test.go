@@ -58,7 +58,7 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"redeem any token", shared, "latest && token != 0 && token == h.token", "latest && h != nil"},
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
-		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
+		{"one holder of five", shared, "return n / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
 		{"ignore a later incarnation number", "handover.go", "r.Incarnations[inc.me] > inc.predecessor.number", "false"},
 		{"ignore damaged tiles", "handover.go", "len(inc.damagedTiles()) > 0", "false"},

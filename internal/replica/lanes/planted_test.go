@@ -82,7 +82,7 @@ func TestTheLiarInEveryMessageExploitsPlantedFaults(t *testing.T) {
 		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
 		{"believe that blobs are deleted", "antientropy.go", "inc.believeDropped(r.Dropped)", "r.Dropped"},
 		{"give up a lane on one word", "../../../core/tap/lanewriter/fence.go", "return f.fenced }) >= overlap", "return f.fenced }) >= min(overlap, 1)"},
-		{"cut at a head that the tap did not sign", "cut.go", "s.Head.Verify(inc.accord()) == nil", "true"},
+		{"cut at a head that the tap did not sign", "cut.go", "inc.isGenuine(&s.Head)", "true"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarInEveryMessage$", fmt.Sprint("-schedules=", 6*longSchedules))
