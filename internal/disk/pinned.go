@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -24,8 +26,8 @@ type Pinned struct {
 	path   Folder
 	parent *Pinned // or nil
 
-	mu   sync.Mutex
-	held *os.File // nil until the folder has been seen
+	held     atomic.Pointer[os.File] // nil until the folder has been seen
+	adopting sync.Mutex
 }
 
 // Pin pins the folder at a path, or the first that appears there. If parent is not nil, it must be in place for that.
@@ -43,16 +45,11 @@ func (p *Pinned) Check() error {
 
 // locate is Check, and also returns the folder. That is nil if it has been deleted, or was never there.
 func (p *Pinned) locate() (*os.File, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.locateLocked()
-}
-
-func (p *Pinned) locateLocked() (*os.File, error) {
-	if p.held == nil {
-		return p.adopt()
+	held := p.held.Load()
+	if held == nil {
+		return p.adopt(nil, false)
 	}
-	own, err := p.held.Stat()
+	own, err := held.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +60,13 @@ func (p *Pinned) locateLocked() (*os.File, error) {
 	case err != nil && !absent:
 		return nil, err
 	case err == nil && os.SameFile(own, there):
-		return p.held, nil
+		return held, nil
+	}
+	p.adopting.Lock() // Mkdir may just have made that folder.
+	again := p.held.Load() != held
+	p.adopting.Unlock()
+	if again {
+		return p.locate()
 	}
 	if names, _ := p.path.List(); len(names) > 0 {
 		return nil, fmt.Errorf("%s: %w", p.path, ErrSwapped)
@@ -82,9 +85,18 @@ func (p *Pinned) checkParent() error {
 	return err
 }
 
-// adopt pins the folder that is at the path, if there is one. The caller holds mu.
-func (p *Pinned) adopt() (*os.File, error) {
-	if err := p.checkParent(); err != nil {
+// adopt pins the folder that is at the path, if there is one or create is set, in place of was. That is nil, or has been deleted.
+func (p *Pinned) adopt(was *os.File, create bool) (*os.File, error) {
+	p.adopting.Lock()
+	defer p.adopting.Unlock()
+	if now := p.held.Load(); now != was { // Another call came first.
+		return now, nil
+	}
+	err := p.checkParent()
+	if err == nil && create {
+		err = p.path.Mkdir()
+	}
+	if err != nil {
 		return nil, err
 	}
 	folder, err := os.Open(string(p.path))
@@ -93,23 +105,16 @@ func (p *Pinned) adopt() (*os.File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if p.held != nil {
-		p.held.Close()
-	}
-	p.held = folder
+	p.held.Store(folder) // Other calls may still use was, so it is left for the garbage collector to close.
 	return folder, nil
 }
 
 func (p *Pinned) Mkdir() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if folder, err := p.locateLocked(); folder != nil || err != nil {
+	was := p.held.Load()
+	if folder, err := p.locate(); folder != nil || err != nil {
 		return err
 	}
-	if err := p.path.Mkdir(); err != nil {
-		return err
-	}
-	_, err := p.adopt()
+	_, err := p.adopt(was, true)
 	return err
 }
 
@@ -133,8 +138,10 @@ func (p *Pinned) do(op func() error) error {
 	return err
 }
 
+// Read changes nothing, so it needs no check beforehand.
 func (p *Pinned) Read(name string, offset int64, buf []byte) error {
-	return p.do(func() error { return p.path.Read(name, offset, buf) })
+	err := p.path.Read(name, offset, buf)
+	return cmp.Or(p.Check(), err)
 }
 
 func (p *Pinned) Write(name string, offset int64, data []byte) error {

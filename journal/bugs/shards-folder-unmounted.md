@@ -11,6 +11,6 @@ Only a folder that has really been deleted is made again, so a vault whose shard
 
 Taps, gateways, checkers and the office are not pinned. No other node counts on their disks, and each may start on an old or empty one. The office's archive is compared with the ledger at every pass.
 
-**Cost.** Two `stat` calls for each sync, and four for each other use of a file's name. A folder cannot be unmounted in the plain way while its node runs. No format changes.
+**Cost.** Two `stat` calls for each sync or read, and four for each other use of a file's name. A folder cannot be unmounted in the plain way while its node runs. No format changes.
 
 **Test.** `TestAVaultWhoseFolderOfShardsAloneIsUnmountedStoresNothing`, `TestReplicasWhoseFoldersAreSwappedConfirmNothing` and `TestAPinnedFolderThatIsAwayConfirmsNothingAndProvesNoLoss`.
