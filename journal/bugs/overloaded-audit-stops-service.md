@@ -1,13 +1,19 @@
-# An accord with more samples than its machines can open stops the service
+# An accord with more samples than its machines can open stops the service (open)
 
 **Found by** an independent test of the known limits.
 
-**How it showed.** With 3,000 samples in epochs of 2 s on four cores, three quarters of the requests were refused. Late seals made epochs longer, which drew more samples. Every verdict was right.
+**How it showed.** With 3,000 samples in epochs of 2 s on four cores, three quarters of the requests were refused. Every verdict was right.
 
 **Cause.** Replicas stop service once an epoch's openings are later than its deadline and `overdue` together, so that slowness never buys unaudited traffic.
 
-**Fix.** None: this is open. We removed [the taps' own reason to stop](slow-audit-stops-taps.md), and the replicas' rule then stopped service as much. Dropping that rule would let an operator serve on while it trickles its openings. Refusing such an accord needs the machines' speed, which it does not state.
+**Fix.** None is possible within the promises. While links serve, samples come faster than they can be opened. So the backlog grows without end, or some samples are not drawn, or the links stop.
+The first breaks the promise that the queue drains, and fills the vaults. The second lets a cheat choose its own number of samples, by opening them slowly, since nobody can tell that from overload.
+An epoch without traffic gets no samples, so stopping is what drains the queue. Refusing such an accord would need the machines' speed, which it does not state.
+
+We did remove what made it worse: [the taps' own reason to stop](slow-audit-stops-taps.md), and [work that was done many times over](overloaded-vaults-repeat-work.md).
+The backlog still drains slowly. After 25 s of 3,000 requests a second, 24 nodes on four cores of a busy machine opened about a hundred samples a second, and replicas were at times too starved to answer `status`.
+We looked for proofs of large draws that were abandoned and begun again, and found none. `TestAHundredThousandHonestChallengesRaiseNoAlarm` had not ended there after five minutes. It needs more cores.
 
 **Cost.** None.
 
-**Test.** `TestLinksServeWhileAnOverloadedAuditMoves`, which is expected to fail.
+**Test.** `TestLinksServeWhileAnOverloadedAuditMoves`, which is expected to fail. It also checks that every sample matches afterwards.

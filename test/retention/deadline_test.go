@@ -257,6 +257,41 @@ func TestVaultsWhoseOpeningsReachNoTapMissNothing(t *testing.T) {
 	})
 }
 
+// While no tap takes openings, every vault looks dead to the others.
+func TestVaultsThatCannotDeliverDoNotAllOpenEverySample(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := startWithAnswers(t, "--vaults=3", "--samples=120", "--deadline=16s")
+		var opened atomic.Int64
+		count := func(_ context.Context, _ vaultrole.Challenge, o *link.Opening) *link.Opening {
+			opened.Add(1)
+			return o
+		}
+		until := time.Now().Add(15 * time.Second)
+		stall := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if m, ok := request.(*replicapb.Openings); ok && len(m.Openings) > 0 {
+				sleep.For(ctx, time.Until(until))
+			}
+			return call(ctx, method, request, reply, conn, options...)
+		}
+		for _, name := range c.Names("vault") {
+			c.SetHooks(name, rpc.Hooks{Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(stall)}})
+			c.Wrap(name, func(daemon.Role) daemon.Role {
+				return func(ctx context.Context, self *node.Self) error {
+					return vaultrole.Run(ctx, self, vaultrole.Options{Reveal: count})
+				}
+			})
+		}
+		c.Restart("vault", "office")
+		time.Sleep(time.Until(until))
+		early := opened.Load()
+		challenges := int64(c.WantClean().Challenges)
+		t.Logf("%d openings for %d challenges", early, challenges)
+		if early == 0 || early > 2*challenges { // A vault that has no share of its own may take the others'.
+			t.Error("the vaults did each other's work")
+		}
+	})
+}
+
 // The accord asks for more samples than the vaults can open in time. Their openings keep coming, one a second.
 func TestLinksServeWhileAnOverloadedAuditMoves(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

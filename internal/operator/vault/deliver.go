@@ -47,6 +47,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 			blobs = append(blobs, p.blob)
 		}
 		if len(blobs) == 0 {
+			w.undelivered.Store(false)
 			if !sleep.For(ctx, deliverEvery) {
 				return
 			}
@@ -54,7 +55,9 @@ func (w *epochWork) deliver(ctx context.Context) {
 		}
 
 		failpoint.At("reveal")
+		w.undelivered.Store(true)
 		err := w.courier.HandIn(ctx, w.epoch, timeout, blobs...)
+		w.undelivered.Store(err != nil && !errors.Is(err, quorum.ErrRejected))
 		switch {
 		case ctx.Err() != nil || errors.Is(err, quorum.ErrFrozen):
 			return

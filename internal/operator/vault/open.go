@@ -30,6 +30,9 @@ type epochWork struct {
 
 	lastStart time.Time    // by when every opening should have been started
 	unstarted atomic.Int64 // about how many samples of this vault's shares have yet to be started
+
+	gathering   atomic.Bool // gather is running
+	undelivered atomic.Bool // openings are being handed in, or the last attempt at that has failed
 }
 
 // A posting is a blob that is ready for a tap, with the challenges that it answers.

@@ -54,3 +54,10 @@ func (q *turnQueue) endTurn() {
 	close(q.waiting[0].ticket)
 	q.waiting = q.waiting[1:]
 }
+
+// waits reports whether an epoch, or an earlier one, has a waiter.
+func (q *turnQueue) waits(epoch uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting) > 0 && q.waiting[0].epoch <= epoch
+}

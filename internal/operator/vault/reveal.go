@@ -50,6 +50,7 @@ type revealer struct {
 
 	activeUntil atomic.Pointer[time.Time] // until when the vault says that it is revealing
 
+	working  sync.Map // has each *epochWork as a key
 	draws    openDraws
 	givingUp rate.Sometimes
 	unposted unposted
@@ -150,6 +151,8 @@ func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule reve
 	w.lastStart = drawnAt.Add(schedule.spread)
 	defer r.cache.Clear() // An idle vault holds no plaintext.
 	defer w.running.Wait()
+	r.working.Store(w, nil)
+	defer r.working.Delete(w)
 	w.running.Go(func() { w.deliver(ctx) })
 	w.running.Go(func() { r.courier.PreferTapOf(ctx, w.epoch) })
 	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
@@ -159,10 +162,18 @@ func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule reve
 	w.running.Go(func() {
 		sleep.For(ctx, time.Until(drawnAt.Add(schedule.firstStart())))
 		for shares := range gathering {
+			w.gathering.Store(true)
 			w.gather(ctx, shares)
+			w.gathering.Store(false)
 		}
 	})
 	for first := true; ; first = false {
+		// Under overload every vault looks quiet. If each then took every share, all the work would be done nine times.
+		for !first && r.behind(w.epoch) {
+			if !sleep.For(ctx, schedule.step()) {
+				return
+			}
+		}
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
@@ -183,6 +194,19 @@ func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule reve
 			return
 		}
 	}
+}
+
+// behind reports whether the vault is late with the work that it already has, of an epoch or an earlier one. It then takes over no
+// more, which would only wait its turn. Samples that have failed once do not count, since they may be lost.
+func (r *revealer) behind(epoch uint64) bool {
+	for key := range r.working.Range {
+		w := key.(*epochWork)
+		overdue := time.Now().After(w.lastStart) && (w.gathering.Load() || r.queue.waits(w.epoch))
+		if w.epoch <= epoch && (overdue || w.undelivered.Load()) {
+			return true
+		}
+	}
+	return false
 }
 
 // stayActive makes the vault say that it is revealing, until at least the given time.

@@ -19,6 +19,8 @@ import (
 //   - Much of the time has gone, whatever the others seem to be doing. Of the time that the spread leaves, the second
 //     vault waits for a third, the third for half, the fourth for three fifths, and so on. If they did not allow for the
 //     spread, they would all begin on the last openings of each other's shares at once, with nothing cached.
+//
+// In neither case does a vault take over while it is behind with its own work: see [revealer.behind].
 type revealSchedule struct {
 	vaults []string
 	self   string        // one of vaults
