@@ -36,6 +36,9 @@ func TestAGatewaysCrashesLeaveCoverageHolding(t *testing.T) {
 
 // A tap that is killed can give no receipt. Its restart excuses only probes that are under ten seconds old.
 func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute under the race detector")
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=0.5", "--policy=probe=200ms")
 		time.Sleep(25 * time.Second)
