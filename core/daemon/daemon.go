@@ -94,6 +94,12 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 	}
 	self.RPC.Bind, self.Drain, self.Linger = f.Listen, f.Drain, f.Linger
 	go adjustHeadroom(ctx, self.Node().Role == wire.Tap)
+	go func() {
+		if awaitCorrectedClock(ctx, time.Now) {
+			self.Log.Warn("the clock was centuries ahead and has been put right, so this node starts again")
+			startAgain()
+		}
+	}()
 	if f.Monitor != "" {
 		listener, err := net.Listen("tcp", f.Monitor)
 		if err != nil {
