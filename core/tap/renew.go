@@ -21,6 +21,9 @@ type renewal struct {
 	at       time.Time // of the last round
 	admitted uint64    // the latest exchange at that time
 	oldest   uint64    // the lowest number under which an open exchange is retained, as of the last heartbeat
+
+	drawn   uint64    // the last epoch that is drawn
+	drawnAt time.Time // when that last rose, or the session began
 }
 
 // renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
@@ -31,7 +34,13 @@ func (s *session) renew() {
 		x := e.Value.(*exchange)
 		r.oldest = min(r.oldest, max(x.number, x.retainedAs))
 	}
-	if time.Since(r.at) < renewEvery(s.self.Accord().Policy.Epoch.Duration) {
+	epoch := s.self.Accord().Policy.Epoch.Duration
+	drawn, waiting := s.relay.Draws()
+	if drawn > r.drawn || r.drawnAt.IsZero() {
+		r.drawn, r.drawnAt = drawn, time.Now()
+	}
+	// While the draws stand still, nothing is pruned, and renewals would only fill the vaults sooner.
+	if time.Since(r.at) < renewEvery(epoch) || waiting && time.Since(r.drawnAt) > epoch {
 		return
 	}
 	for _, c := range s.conns {

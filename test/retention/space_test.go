@@ -42,14 +42,16 @@ func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
 func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 	longtest.Only(t)
 	for pace, most := range map[string]float64{"--pace=0": 0.75, "--pace=20": 1} {
-		t.Run(pace, func(t *testing.T) {
-			c := startProcesses(t, "--taps=4", "--gateways=4", "--epoch=10s", pace)
-			c.Stop("office-0")
-			wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
-			wantRatio(t, c, c.disk(), most)
-			c.Restart("office-0")
-			c.WantClean()
-		})
+		for layout, gateways := range map[string][]string{"a gateway for each link": {"--gateways=4"}, "the default": nil} {
+			t.Run(pace+", "+layout, func(t *testing.T) {
+				c := startProcesses(t, append(gateways, "--taps=4", "--epoch=10s", pace)...)
+				c.Stop("office-0")
+				wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
+				wantRatio(t, c, c.disk(), most)
+				c.Restart("office-0")
+				c.WantClean()
+			})
+		}
 	}
 }
 

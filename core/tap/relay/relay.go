@@ -147,6 +147,13 @@ func (r *Relay) Published() (epoch uint64, inTouch bool) {
 	return r.status.Published, r.inTouch()
 }
 
+// Draws returns the last epoch that a majority of the replicas has called drawn, and whether a later one waits for its draw.
+func (r *Relay) Draws() (drawn uint64, waiting bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status.Drawn, r.status.Published > r.status.Drawn
+}
+
 // offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
 func (r *Relay) offered() uint64 {
 	epoch := r.status.Settled
