@@ -16,23 +16,26 @@ import (
 // dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
 // an earlier build would misread or overlook.
 //
-// Format 2 added the marks of how much of a replica's files is synced. A folder of format 1 is read as it is.
-const dataFormat = 2
+// Format 2 added the marks of how much of a replica's files is synced. Format 3 added the third form of probe reports.
+// A folder of an earlier format is read as it is.
+const dataFormat = 3
 
 // A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
 // such file is of format 1.
 const formatMark = "format-"
 
 // CheckFormat fails if a data folder is of a later format than this build knows. The folder may be missing.
-func CheckFormat(dir string) error {
+func CheckFormat(dir string) error { return checkFormat(dir, dataFormat) }
+
+func checkFormat(dir string, known int) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot tell the data folder's format: %w", err)
 	}
 	for _, entry := range entries {
 		digits, marked := strings.CutPrefix(entry.Name(), formatMark)
-		if format, err := strconv.Atoi(digits); marked && err == nil && format > dataFormat {
-			return fmt.Errorf("%s is a data folder of format %d, and this release reads only up to format %d: run the later release that wrote it", dir, format, dataFormat)
+		if format, err := strconv.Atoi(digits); marked && err == nil && format > known {
+			return fmt.Errorf("%s is a data folder of format %d, and this release reads only up to format %d: run the later release that wrote it", dir, format, known)
 		}
 	}
 	return nil

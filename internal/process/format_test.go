@@ -20,3 +20,14 @@ func TestOnlyADataFolderOfALaterFormatIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// A build of format 2 cannot parse a probe report of the third form, and would end with a panic on a replica that has saved one.
+func TestBuildsThatCannotReadTheNewestReportsRefuseTheFolder(t *testing.T) {
+	dir := t.TempDir()
+	if err := MarkFormat(dir); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkFormat(dir, 2); err == nil {
+		t.Error("a build of format 2 would run on it")
+	}
+}
