@@ -3,7 +3,9 @@ package retention
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -374,6 +376,25 @@ func TestAFileThatStaysBlankIsPrunedOnceAllThatItCouldHoldIsAudited(t *testing.T
 		}
 		c.Restart("office-0")
 		bubble.Eventually(t, "the file to be pruned", func() bool { return c.Files(vault(0))[blank] == nil })
+	})
+}
+
+func TestAFileWithNoIndexThatNeverReadsAgainIsPrunedToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t, "--epoch=3s", "--vaults=3")
+		c.Chat(3)
+		c.Kill(vault(0))
+		const file = "shards/000000000000.v2.shards"
+		exists := func() bool { names, _ := c.Disk(vault(0)).List(); return slices.Contains(names, file) }
+		c.Disk(vault(0)).FailReads(file, syscall.EIO)
+		c.Restart(vault(0))
+		c.WaitReady(vault(0))
+		if !exists() {
+			t.Fatal("it was deleted before any audit")
+		}
+		c.Restart("office-0")
+		c.WantClean()
+		bubble.Eventually(t, "the file to be pruned", func() bool { return !exists() })
 	})
 }
 
