@@ -100,7 +100,7 @@ func TestTheGuideUpdatesARealModelWithoutFailingARequest(t *testing.T) {
 			}
 		})
 	}
-	s.run(strings.Replace(s.blocks[0], "--in 60s", "--in 31s", 1))
+	s.run(strings.Replace(s.blocks[0], "--in 50s", "--in 31s", 1))
 	s.run(s.blocks[1])
 	harness.Eventually(t, "status to show the engines", func() bool { return s.try(s.blocks[2]) == nil })
 	aliased := harness.WaitAnswer(t, c.Links[0], question("chat", 0))
