@@ -57,7 +57,7 @@ None lost an answer, or had a mismatch, a missed reveal or a finding of concealm
 | 2 | One replica was replaced while another was out, and `seal-overdue` followed | The test expects that finding if the amendment was forced, or if the other replica is one that the office reaches and its peers do not. The office's check cannot see that fault, so it lets the amendment through, and service stops until the fault is mended |
 | 1 | The status called a moved vault down, because the test's own client was still dialling its old address | The test makes a new client after each amendment, as a command does |
 
-`enact` now sees the second fault, so the test expects `seal-overdue` only if the amendment was forced. In the first, it lets the finding name the vaults only if the tap ran, and they could not reach it.
+Those eight kinds have since run in full, and all 336 clusters passed. `enact` now sees the second fault, so the test expects `seal-overdue` only if the amendment was forced. In the first, it lets the finding name the vaults only if the tap ran, and they could not reach it.
 
 ## Limits
 
