@@ -249,3 +249,31 @@ func TestASweepDeletesNoOpeningOnVotesThatAreNotSynced(t *testing.T) {
 		}
 	})
 }
+
+// The verdict was synced before another program took the rest of the disk. Only the third vote was not.
+func TestASweepGoesByTheSyncedVotesOnADiskThatCanSyncNoMore(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		const full = "replica-1"
+		r, hash := c.replicas[full], wire.Hash(sha256.Sum256([]byte("opening")))
+		must(t, r.decide(c.ctx, evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}, c.openedBatch(epoch, "opening")))
+		held := func() bool { return r.lanes.BlobSize(epoch, hash) > 0 }
+		c.eventually(full+" holds the blob", held)
+		for i, checker := range c.Accord.Names(wire.Checker) {
+			if i == 2 {
+				must(t, r.store.Sync())
+				c.drive(full).SetFree(0)
+				c.eventually(full+" is full", func() bool { return r.lanes.Full() != nil })
+			}
+			v := &evidence.Vote{Epoch: epoch, Blob: hash, Reason: evidence.Replayed}
+			c.Sign(v, checker)
+			r.save(v)
+		}
+		sleep.For(c.ctx, 2*time.Second)
+		if err := r.store.Sync(); held() || err == nil {
+			t.Errorf("the opening is held: %v, and syncing the votes gives %v", held(), err)
+		}
+	})
+}

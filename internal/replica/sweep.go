@@ -120,7 +120,14 @@ func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 	}
 	// The facts that make them needless may be in memory alone, since a disk that is full is also one whose syncs fail.
 	if err := r.store.Sync(); err != nil {
-		return err
+		synced := r.local()
+		if synced.View = r.store.Synced(); synced.View == nil || synced.LastDrawn() < epoch {
+			return err
+		}
+		voted, judged, _ := synced.SortOpenings(epoch, hashes)
+		if hashes = append(voted, judged...); len(hashes) == 0 {
+			return err
+		}
 	}
 	r.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(hashes))
 	return r.lanes.FreeBlobs(epoch, hashes)

@@ -8,6 +8,6 @@
 
 **Fix.** A replica syncs its facts before it deletes any opening. So each disk has either the opening or the votes that made it needless. The other deletions rest on certificates, whose values a majority has synced before it signed.
 
-**Cost.** A disk that is too full to sync frees nothing, until somebody makes room.
+**Cost.** A disk that is too full to sync frees [only what earlier syncs allow](sweep-needs-a-sync.md).
 
 **Test.** `TestASweepDeletesNoOpeningOnVotesThatAreNotSynced`, in `internal/replica`.

@@ -44,6 +44,7 @@ type Store struct {
 
 	updating sync.Mutex // held while view is replaced
 	view     atomic.Pointer[kv.View]
+	durable  atomic.Pointer[kv.View] // see Synced
 
 	syncing sleep.Mutex // guards the rest
 	synced  uint64      // the file has every entry up to this revision
@@ -147,6 +148,9 @@ func isTorn(offset int, tail []byte) bool {
 // View returns the store's content. Revisions start again whenever the store is opened.
 func (s *Store) View() *kv.View { return s.view.Load() }
 
+// Synced returns the content as this process last synced it, or nil if it has not.
+func (s *Store) Synced() *kv.View { return s.durable.Load() }
+
 // Update calls change with a draft of the content, and makes the result the content. That wakes whoever waits on the old view.
 func (s *Store) Update(change func(draft *kv.View)) {
 	s.updating.Lock()
@@ -185,6 +189,7 @@ func (s *Store) Sync() error {
 		s.size = 0
 		return err
 	}
+	s.durable.Store(view)
 	s.synced, s.size, s.sum = view.Revision(), s.size+int64(len(data)), disk.Checksum(s.sum, data)
 	disk.WriteMark(s.disk, markFile, disk.Mark{Size: s.size, Tag: uint64(s.sum)})
 	return nil
@@ -201,6 +206,7 @@ func (s *Store) rewrite() ([]byte, error) {
 	if err := cmp.Or(disk.Replace(s.disk, FileName, data), s.disk.SyncParent()); err != nil {
 		return nil, err
 	}
+	s.durable.Store(view)
 	s.synced, s.size, s.sum = view.Revision(), int64(len(data)), disk.Checksum(0, data)
 	return data, nil
 }
