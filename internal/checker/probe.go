@@ -231,7 +231,10 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	report, end := p.counters.begin(sent)
 	defer end()
 	patience := max(a.Policy.MaxAge.Duration, leastPatience) + probeTimeout
+	var outwaited atomic.Bool // The tap was still running when the probe had taken probeTimeout.
+	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
 	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience)
+	slow.Stop()
 	if ctx.Err() != nil {
 		return
 	}
@@ -243,8 +246,9 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	p.sent(string(found))
 
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
+	// But a link could hold the probes that it dislikes until its next gap.
 	liveThroughout := wasLive && p.links.Load().live(link.Tap)
-	if counts && ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout) {
+	if counts && ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout || outwaited.Load()) {
 		log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())

@@ -356,3 +356,34 @@ func TestACrashDuringAFailoverLeavesCoverageHolding(t *testing.T) {
 		knownbug.MayShow(t, broken, "Probes of tap-0 got what may be model output") // Probes come at random.
 	})
 }
+
+// The link holds its probes while the tap is running, and ends them in a gap.
+func TestProbesThatWereHeldUntilAGapCountAsFailed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=500ms")
+		listener, err := c.Machine("front").Listen("127.0.0.1:9999")
+		if err != nil {
+			t.Fatal(err)
+		}
+		end := make(chan struct{})
+		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			<-end
+			panic(http.ErrAbortHandler)
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		waitCoverage(t, c, standing.Holds, "")
+		undo := c.Redirect(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), "127.0.0.1:9999")
+		time.Sleep(22 * time.Second)
+		undo()
+		c.Kill("tap-0")
+		time.Sleep(3 * time.Second)
+		close(end)
+		time.Sleep(time.Second)
+		c.Restart("tap-0")
+		time.Sleep(6 * time.Second)
+		if l := c.Standing().Claims.Coverage.Links[0]; l.Probes-l.Receipts < 5 {
+			t.Errorf("the link has %+v", l)
+		}
+	})
+}
