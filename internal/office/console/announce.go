@@ -49,9 +49,6 @@ func (h *webhook) loadChanges() {
 		h.self.Log.Warn("cannot read the webhook's queue, so some past changes of the standing will not be posted", "file", changesFile, "error", err)
 		h.changes.waiting = nil
 	}
-	if n := len(h.changes.waiting); n > 0 {
-		h.changes.latest = h.changes.waiting[n-1].Line
-	}
 }
 
 // saveChanges writes the queue. The caller holds its lock.

@@ -209,8 +209,8 @@ func TestTheWebhookHearsOfEveryChangeOfStandingThroughItsOutageAndARestart(t *te
 			ids[post[0]] = true
 		}
 	}
-	// The last start has nothing waiting, and so repeats the present standing.
-	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant compliant" || len(ids) != 1 {
+	// Each start repeats the present standing, even with the same one waiting: the queue may be from an old disk, and its id long used.
+	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant compliant compliant" || len(ids) != 1 {
 		t.Errorf("the receiver got %s, and the change that it refused had the ids %v", got, ids)
 	}
 }
