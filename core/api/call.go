@@ -99,6 +99,7 @@ type output struct {
 func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.backendHolds = max(0, c.backendHolds-len(p.Text))
 	if c.caughtUp && p.Finish == wire.Open && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
 		c.caughtUp, c.tokenSize = false, uint8(copy(c.token[:], p.Text))
 		c.wake()

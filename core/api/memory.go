@@ -15,7 +15,7 @@ const (
 	repeats      = 5
 )
 
-// Hold charges the call for n bytes of its answer that the backend is keeping. It returns false if there is no room for them, or
+// Hold charges the call for n bytes of its answer that the backend keeps until it releases them. It returns false if there is no room for them, or
 // if the call has ended. The backend must then drop them, and end the call.
 func (c *Call) Hold(n int) bool {
 	c.mu.Lock()

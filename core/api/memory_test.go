@@ -97,3 +97,19 @@ func TestOnePieceOfManyEventsCannotOvershootTheServersMemory(t *testing.T) {
 		t.Error("the piece was encoded")
 	}
 }
+
+func TestTextThatABackendHasReleasedIsNoLongerHeldAgainstIt(t *testing.T) {
+	const limit, piece = 1 << 20, 4 << 10
+	overEachProtocol(t, api.Options{MaxBytes: limit}, func(s *stage) {
+		response := s.post(unstreamed)
+		call := await(s.T, s.calls)
+		for sent := 0; sent < 2*limit; sent += piece {
+			if !call.Hold(piece) {
+				s.Fatalf("there is no room after %d bytes", sent)
+			}
+			call.Release(&link.Piece{Text: bytes.Repeat([]byte("x"), piece)}, nil)
+		}
+		call.Fail(nil)
+		await(s.T, response).Body.Close()
+	})
+}
