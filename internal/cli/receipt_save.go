@@ -60,10 +60,10 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 		if err != nil {
 			return err
 		}
-		if err := h.replace(path, earlier, file, evidence.MarshalAccord(a)); isHistory || !errors.Is(err, errNoLeases) {
+		if err := h.replace(path, earlier, file, evidence.MarshalAccord(a)); isHistory || !errors.Is(err, errNoLeases) && !errors.Is(err, errNoLink) {
 			return err
 		}
-		if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
+		if err := errors.Join(file.Truncate(0), h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
 			return err
 		}
 		return errors.Join(os.Rename(file.Name(), path), syncDirOf(path))
@@ -140,19 +140,17 @@ func takeIn(path, kept string, offset int64) error {
 // fetched again. A line with a proof takes the place of its exchange's line, and one of another exchange goes at the end.
 // isHistory reports whether the file has lines of its own with no proof. h.size becomes the length of its whole lines.
 func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
+	if last := len(h.lines) - 1; h.unfinished > 0 && !json.Valid(h.lines[last]) {
+		h.lines[last] = nil // It was read while it was being written, and a later run would keep the half beside the whole.
+	}
 	at, proved := map[[sha256.Size]byte][]int{}, map[int]bool{}
 	for i, line := range h.lines {
 		id, hasProof := identify(line)
 		at[id], proved[i] = append(at[id], i), hasProof && h.rows[i].Status != invalid || h.proofs[i] != nil
 	}
-	last := len(h.lines) - 1
-	mayBeHalf := h.unfinished > 0 && !json.Valid(h.lines[last]) // It may have been read from this file, while it was being written.
 	h.size, h.unfinished = 0, 0
 	for lines := bufio.NewReader(earlier); ; {
 		line, err := lines.ReadBytes('\n')
-		if mayBeHalf && bytes.HasPrefix(line, h.lines[last]) && len(bytes.TrimSpace(line)) > len(h.lines[last]) {
-			h.lines[last], mayBeHalf = nil, false
-		}
 		if err == io.EOF { // [history.replace] copies an unfinished line as it is.
 			return isHistory || len(line) > 0, nil
 		} else if err != nil {
@@ -217,12 +215,12 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 		}
 		// A writer that is opening the file now will write to the old one. So that keeps a name until it is done.
 		if err := os.Link(path, fmt.Sprint(path, ".", h.size+added, oldSuffix)); err != nil {
-			return err
+			return fmt.Errorf("%w: %v", errNoLink, err)
 		}
 		return os.Rename(file.Name(), path)
 	})
 	if err != nil {
-		return fmt.Errorf("%s cannot be replaced (%v), %s", path, err, advice)
+		return fmt.Errorf("%s cannot be replaced (%w), %s", path, err, advice)
 	}
 	err = errors.Join(file.Close(), syncDirOf(path))
 	time.Sleep(200 * time.Millisecond) // for an open that has found the old file, and is not yet counted as its writer
@@ -265,6 +263,7 @@ func endsWithALine(file *os.File) bool {
 
 var (
 	errKeptOpen = errors.New("another program keeps it open")
+	errNoLink   = errors.New("it cannot be given a second name")
 	errNoLeases = errors.New("cannot tell whether another program writes to it")
 )
 

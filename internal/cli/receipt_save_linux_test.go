@@ -290,3 +290,20 @@ func TestSavingToAnotherFileWaitsOnlyForALockOnThatFileAndNotForEver(t *testing.
 		}
 	}
 }
+
+// The program that writes the input does so through a buffer.
+func TestSavingToAnotherFileLeavesOutALineThatIsStillBeingWritten(t *testing.T) {
+	dir := t.TempDir()
+	appendText(t, dir+"/in", "first\nsec")
+	wantText(t, dir+"/out", "first\n", readToSaveAs(t, dir+"/in", dir+"/out")())
+	appendText(t, dir+"/in", "ond\n")
+	wantText(t, dir+"/out", "first\nsecond\n", readToSaveAs(t, dir+"/in", dir+"/out")())
+}
+
+// The link fails here because its name would be too long, and on some file systems always.
+func TestSavingToAnotherFileNeedsNoHardLink(t *testing.T) {
+	dir := t.TempDir()
+	out := dir + "/" + strings.Repeat("x", 255-len(lockSuffix))
+	appendText(t, dir+"/in", "first\n")
+	wantText(t, out, "first\n", readToSaveAs(t, dir+"/in", out)())
+}

@@ -1,0 +1,13 @@
+# Saving to another file failed on a file system with no hard links
+
+**Found by** an independent test of the fixes to `receipt verify --save`, which imitated such a file system.
+
+**How it showed.** The command exited with 2, and saved no proof.
+
+**Cause.** Every file now went through the careful replacement, which gives the old one a second name.
+
+**Fix.** If that fails, and the file has no lines of its own that lack a proof, it is replaced by a rename.
+
+**Cost.** None.
+
+**Test.** `TestSavingToAnotherFileNeedsNoHardLink`, in `internal/cli`.
