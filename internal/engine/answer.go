@@ -67,6 +67,7 @@ type answer struct {
 	x         *link.Exchange
 	digest    wire.Hash // of the profile
 	emit      func(*link.Piece) (more bool)
+	mayBegin  func() bool // if set, it is asked once, at the first event
 	validator link.Validator
 	encoder   link.Encoder
 	state     state
@@ -95,8 +96,14 @@ func newAnswer(x *link.Exchange, m *wire.Model, digest wire.Hash, emit func(*lin
 // errUnfit ends an answer that the link cannot carry. A model can be led to give one, so it is not a failure.
 var errUnfit = &refusal{reason: wire.Rejected, what: "the engine's answer cannot be written as events within max_tokens", byInput: true}
 
+var errMayNotBegin = errors.New("the answer may be from another engine than the declared one")
+
 // add takes in a chunk, and emits a piece if the answer is streamed and has new text.
 func (a *answer) add(c *chunk) error {
+	if a.mayBegin != nil && !a.mayBegin() {
+		return errMayNotBegin
+	}
+	a.mayBegin = nil
 	if u := c.Usage; u != nil {
 		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 	}

@@ -105,7 +105,7 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 	defer started()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
-		for p.open.Load() > 0 { // An answer needs the polls until its first piece.
+		for p.open.Load() > 0 { // An answer needs the polls until its first event.
 			time.Sleep(pollInterval)
 		}
 		stop()
@@ -271,23 +271,21 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		if m == nil {
 			return p.noServer(ctx, unreachable)
 		}
-		// The first piece settles which server is answering, and the gateway may have been paused since the request left.
-		begun := false
-		a := newAnswer(x, t.model, t.digest, func(piece *link.Piece) bool {
-			begun = begun || p.confirmed(ctx, m)
-			if begun {
-				piece.Server = m.server.url
-				emit(piece)
-			}
-			return begun
+		a := newAnswer(x, t.model, t.digest, func(p *link.Piece) bool {
+			p.Server = m.server.url
+			emit(p)
+			return true
 		})
+		// The first event settles which server is answering, and the gateway may have been paused since the request left.
+		// If nobody listens any more, no other server has taken this one's place: it is being drained.
+		a.mayBegin = func() bool { err := p.confirm(ctx, m); return err == nil || neverSent(err) }
 		err := p.run(ctx, m, t, x, a)
 		switch reason := refusalIn(err); {
-		case err == nil && begun:
+		case err == nil:
 			return wire.Open
 		case ctx.Err() != nil:
 			return wire.Cancelled
-		case err == nil:
+		case err == errMayNotBegin:
 			return p.noServer(ctx, append(unreachable, m))
 		case neverSent(err), err == errUnconfirmed:
 			m.suspect()
@@ -301,9 +299,12 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 	}
 }
 
-// confirmed reports whether a server still has the pool's profile. It may have to wait for a known answer.
-func (p *Pool) confirmed(ctx context.Context, m *member) bool {
-	return !p.checks() || m.sight.confirm(ctx, m.server.timeout) == nil
+// confirm returns nil if a server still has the pool's profile. It may have to wait for a known answer.
+func (p *Pool) confirm(ctx context.Context, m *member) error {
+	if !p.checks() {
+		return nil
+	}
+	return m.sight.confirm(ctx, m.server.timeout)
 }
 
 var errNoRoom = &refusal{reason: wire.Overloaded, what: "the engine has as many requests as a gateway may give it"}
@@ -318,7 +319,7 @@ func (p *Pool) run(ctx context.Context, m *member, t *target, x *link.Exchange, 
 	defer m.promptBytes.Add(-size)
 	if running > maxRunning || promptBytes > maxPromptBytes {
 		return errNoRoom
-	} else if !p.confirmed(ctx, m) {
+	} else if p.confirm(ctx, m) != nil {
 		return errUnconfirmed
 	}
 	return t.generate(ctx, x, clientHeader(x), a)

@@ -38,6 +38,7 @@ type sight struct {
 	passed   time.Time // the start of the last check that passed
 	failed   time.Time // the start of the last that did not
 	failure  error
+	wrong    time.Time     // the end of the last that got a wrong answer
 	checked  chan struct{} // is closed when the next check ends; nil if nobody waits for that
 }
 
@@ -73,7 +74,7 @@ func (s *sight) noteCheck(began time.Time, err error) {
 		s.passed = began
 	}
 	if errors.Is(err, inference.ErrWrongAnswer) {
-		s.since = time.Now()
+		s.since, s.wrong = time.Now(), time.Now()
 	}
 	if s.checked != nil {
 		close(s.checked)
@@ -88,11 +89,15 @@ func (s *sight) lastCameBack() time.Time {
 }
 
 // confirm returns nil once the server is known to have had its profile at the time of the call. That is usually at once.
+// Otherwise it takes a check that began after the call, whatever gaps have followed.
 func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
 	for called := time.Now(); ; {
 		s.mu.Lock()
-		confirmed := s.passed.After(s.since) && (!s.unseen() || s.passed.After(called))
+		confirmed := s.passed.After(called) && s.passed.After(s.wrong) || s.passed.After(s.since) && !s.unseen()
 		failed, failure := s.failed.After(called), s.failure
+		if s.wrong.After(s.passed) {
+			failure = inference.ErrWrongAnswer
+		}
 		if !confirmed && s.checked == nil {
 			s.checked = make(chan struct{})
 		}

@@ -158,11 +158,12 @@ func TestAServerThatIsSlowToReportItsStatusStillServes(t *testing.T) {
 			time.Sleep(longestUnseen / 2)
 			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
 		} else {
+			time.Sleep(longestUnseen) // so that every known answer spans a gap
 			answering(w, r)
 		}
 	}))
 	t.Cleanup(slow.Close)
-	pool := newPool(t, m, 0, mustServer(t, slow.URL, Options{}))
+	pool := newPool(t, m, 0, mustServer(t, slow.URL, Options{Timeout: 20 * time.Second}))
 	for began := time.Now(); time.Since(began) < 3*longestUnseen; time.Sleep(50 * time.Millisecond) {
 		if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Stop {
 			t.Fatalf("got %v", got.Finish)
@@ -205,7 +206,7 @@ func TestAServerThatIsWrongOnlyWhereNoCheckLooksGivesNoMismatch(t *testing.T) {
 	knownbug.Shows(t, broken, "does not replay")
 }
 
-// A router stops the pool of a profile that an amendment has replaced. An unstreamed answer has only one piece, at its end.
+// A router stops the pool of a profile that an amendment has replaced. The answer is still in the server's queue.
 func TestAnAnswerThatOutlastsItsPoolIsStillPassedOn(t *testing.T) {
 	t.Parallel()
 	_, m := knowing(t, LlamaCpp, 1)
@@ -245,5 +246,35 @@ func TestAnExchangeThatWaitsForAKnownAnswerCountsAsRunning(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("it does not")
 		}
+	}
+}
+
+// A server that is being drained takes no new connections, and finishes what it has.
+func TestAnUnstreamedAnswerOfAServerThatIsDrainedIsPassedOn(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 1)
+	var pool atomic.Pointer[Pool]
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Method == http.MethodGet {
+			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+			return
+		}
+		if bytes.Contains(body, []byte("at length")) {
+			server.Listener.Close()
+			for pool.Load().InService() > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		answering(w, r)
+	})
+	server.Start()
+	t.Cleanup(server.Close)
+	pool.Store(newPool(t, m, time.Hour, mustServer(t, server.URL, Options{})))
+	x := exchange(false)
+	x.Prompt = link.UserPrompt("Tell me at length.")
+	if got := serveOn(t, pool.Load(), x, nil); got.Finish != wire.Stop {
+		t.Errorf("got %v", got.Finish)
 	}
 }
