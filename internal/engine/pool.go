@@ -218,7 +218,7 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	if p.checks() {
 		replayer := m.server.Replayer(model)
 		check := func(ctx context.Context) error { return inference.Vet(ctx, replayer, model) }
-		if unchanged {
+		if unchanged && !m.sight.mayHaveRestarted() {
 			check = func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, replayer, model) }
 		}
 		if err := p.checkInSight(ctx, m, check); err != nil {

@@ -13,7 +13,7 @@ import (
 // This file keeps a gateway from passing on the answers of a server that has been given other weights since its last check.
 //
 // A pool sees a restart because a poll fails. It misses that if the gateway is paused, or if a proxy holds the poll until the
-// new server is up. So a check counts only while the polls since then have had no gap. After a gap, exchanges wait for a known answer.
+// new server is up. So a check counts only while the polls since then have had no gap. After a gap, exchanges wait for a new check.
 //
 // A load balancer can change servers with no gap at all, and a server may be wrong only while it is busy. So the pool also asks
 // for a known answer every few seconds.
@@ -25,6 +25,10 @@ const (
 	// The time between routine known answers is spotCheckRest times what the last one took, within these limits.
 	soonestSpotCheck, latestSpotCheck = 5 * time.Second, time.Minute
 	spotCheckRest                     = 100
+
+	// A server that is slow to report its status has one gap after another. For vetRest times as long as it took to vet it
+	// after one, a single known answer is enough.
+	vetRest = 10
 )
 
 // A sight is what a pool has seen of one server. It is safe for concurrent use.
@@ -45,6 +49,16 @@ type sight struct {
 // unseen reports whether there has been no poll for too long. Only the wall clock runs while a machine is suspended.
 func (s *sight) unseen() bool {
 	return max(time.Since(s.polled), time.Since(s.polled.Round(0))) > longestUnseen
+}
+
+// unbroken reports whether there has been no gap since the last check that passed. The caller holds the lock.
+func (s *sight) unbroken() bool { return s.passed.After(s.since) && !s.unseen() }
+
+// mayHaveRestarted reports whether there has been such a gap.
+func (s *sight) mayHaveRestarted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.unbroken()
 }
 
 // notePoll records a poll that has just ended.
@@ -93,7 +107,7 @@ func (s *sight) lastCameBack() time.Time {
 func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
 	for called := time.Now(); ; {
 		s.mu.Lock()
-		confirmed := s.passed.After(called) && s.passed.After(s.wrong) || s.passed.After(s.since) && !s.unseen()
+		confirmed := s.passed.After(called) && s.passed.After(s.wrong) || s.unbroken()
 		failed, failure := s.failed.After(called), s.failure
 		if s.wrong.After(s.passed) {
 			failure = inference.ErrWrongAnswer
@@ -122,9 +136,11 @@ func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
 	}
 }
 
-// spotCheck asks a server for one known answer whenever an exchange waits for that, and otherwise now and then, until ctx ends.
+// spotCheck checks a server whenever an exchange waits for that, and otherwise now and then, until ctx ends. It vets the server
+// after a gap, and otherwise asks for one known answer.
 func (p *Pool) spotCheck(ctx context.Context, m *member) {
 	model := p.config.Model
+	var nextVet time.Time
 	for next, rest := 0, soonestSpotCheck; ; next++ {
 		select {
 		case <-ctx.Done():
@@ -136,7 +152,15 @@ func (p *Pool) spotCheck(ctx context.Context, m *member) {
 			}
 		}
 		began, was := time.Now(), m.inService.Load()
-		err := inference.CheckKnownAnswer(ctx, m.server.Replayer(model), model, next%len(model.KnownAnswers))
+		var err error
+		if m.sight.mayHaveRestarted() && began.After(nextVet) {
+			err = inference.Vet(ctx, m.server.Replayer(model), model)
+			if err == nil {
+				nextVet = time.Now().Add(vetRest * time.Since(began))
+			}
+		} else {
+			err = inference.CheckKnownAnswer(ctx, m.server.Replayer(model), model, next%len(model.KnownAnswers))
+		}
 		if errors.Is(err, inference.ErrWrongAnswer) && was != nil {
 			p.config.Log.Error("an engine that was in service gives a wrong known answer", "url", m.server.url, "why", err)
 			m.server.doubted.Store(p.digest, true)

@@ -59,6 +59,7 @@ func (r replayer) Vet(ctx context.Context) error {
 			return err
 		}
 	}
+	r.doubted.Delete(r.digest)
 	return nil
 }
 

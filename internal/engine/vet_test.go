@@ -278,3 +278,21 @@ func TestAnUnstreamedAnswerOfAServerThatIsDrainedIsPassedOn(t *testing.T) {
 		t.Errorf("got %v", got.Finish)
 	}
 }
+
+// The server comes back from an unseen restart with a flag that only the last known answer shows.
+func TestAServerIsVettedAgainAfterAGap(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 3)
+	var restarted atomic.Bool
+	pool := newPool(t, m, 0, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); restarted.Load() && bytes.Contains(body, []byte("bridge")) {
+			otherBits(w, r)
+		} else {
+			answering(w, r)
+		}
+	}))
+	restarted.Store(true)
+	pool.members[0].sight.notePoll(time.Now(), errTimeout)
+	if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Unavailable {
+		t.Errorf("got %v", got.Finish)
+	}
+}
