@@ -219,29 +219,35 @@ func TestAClientCannotMakeAnAPIGatewayRepeatAnAnswer(t *testing.T) {
 	}
 }
 
-// Another gateway's client kills the server after each restart, before it has given this gateway the known answers.
+// Another gateway's client kills the server after each restart, before it has given this gateway the known answers. Each
+// gateway has a script of its own, which goes by its requests and not by time: it sees the server down once, and then up.
 func TestAServerThatIsRestartedAndKilledAgainAndAgainIsNotTheOperators(t *testing.T) {
 	t.Parallel()
-	const restartTime = 3 * time.Second
+	const restartTime = 6 * time.Second
 	_, m := knowing(t, LlamaCpp, 1)
-	var killedAt atomic.Pointer[time.Time]
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch killed := killedAt.Load(); {
-		case killed != nil && time.Since(*killed) < 3*pollInterval:
-			hangingUp(w, r)
-		case r.Method == http.MethodGet:
-			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
-		case killed == nil:
-			answering(w, r)
-		default:
-			killedAt.Store(new(time.Now()))
-			hangingUp(w, r)
-		}
-	}))
-	t.Cleanup(server.Close)
-	running := newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
-	killedAt.Store(new(time.Now()))
-	started := newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
+	watching := func(attacked *atomic.Bool) *Pool {
+		var down atomic.Bool
+		down.Store(attacked.Load())
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet && !down.Swap(false):
+				io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+			case r.Method == http.MethodGet:
+				hangingUp(w, r)
+			case attacked.Load():
+				down.Store(true)
+				hangingUp(w, r)
+			default:
+				answering(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
+	}
+	var attacked atomic.Bool
+	running := watching(&attacked)
+	attacked.Store(true)
+	started := watching(&attacked)
 	for began := time.Now(); time.Since(began) < restartTime*3/2; time.Sleep(50 * time.Millisecond) {
 		for name, pool := range map[string]*Pool{"was running": running, "has started meanwhile": started} {
 			if got := serveOn(t, pool, exchange(true), nil).Finish; got != wire.Overloaded {
