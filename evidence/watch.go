@@ -102,7 +102,8 @@ type LinkDoubt struct {
 	Odd      uint16 // with [ProbeUnproven] or [ProbeOdd]
 	Broken   uint16 // whose answers had the tap's form, and broke off before their receipt although its lane went on, or never came
 
-	// Quiet is the longest time without a receipt, in full even if it began in an earlier epoch. The link's gaps are left
+	// Quiet is the longest time without a receipt, in full even if it began in an earlier epoch. That is for any one form
+	// of request. The link's gaps are left
 	// out of it. It is 0 unless that was over [MostUnprobed].
 	Quiet time.Duration
 }

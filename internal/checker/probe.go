@@ -211,8 +211,11 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	// After a failure, try the same form of request again. Otherwise a link that failed only streams, say, would be excused by
 	// its other receipts, though a bypass of streams could not be seen.
 	form := randomForm()
-	if last := p.counters.record(link.Tap); last.missed && !link.Gap {
+	last := p.counters.record(link.Tap)
+	if last.missed && !link.Gap {
 		form = last.form
+	} else if waiting, length := last.longestUnanswered(); length > probeTimeout && rand.N(4) > 0 {
+		form = waiting // so that chance does not leave it unanswered for too long
 	}
 	p.probeWith(ctx, link, form, true)
 }
@@ -227,6 +230,9 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	wasLive := p.links.Load().live(link.Tap)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
 	template := pickTemplate(p.templates, form, a, p.models(a))
+	if counts {
+		p.counters.asked(link.Tap, template.form)
+	}
 	sent := time.Now()
 	report, end := p.counters.begin(sent)
 	defer end()

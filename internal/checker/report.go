@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -46,9 +47,13 @@ type linkHistory struct {
 	lead    int       // failures minus receipts, kept between 0 and failingLead
 	since   time.Time // when lead last rose from 0
 	failing bool
-	missed  bool      // the last probe failed
-	form    probeForm // of the last probe
-	logged  time.Time // when a failure was last logged
+
+	// unanswered has an entry for each form that has been sent since it last got a receipt. It is counted like quiet, so that
+	// receipts for other forms do not excuse a link that holds one back. It is replaced, and never changed.
+	unanswered map[probeForm]time.Duration
+	missed     bool      // the last probe failed
+	form       probeForm // of the last probe
+	logged     time.Time // when a failure was last logged
 
 	answered time.Time     // when a probe last got a receipt
 	quiet    time.Duration // since the last receipt, not counting the link's gaps
@@ -210,8 +215,13 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 		}
 		l := c.link(tap)
 		l.quiet += step
-		if l.quiet > evidence.MostUnprobed(&c.open.terms.Policy) {
-			c.open.doubt(tap, func(d *evidence.LinkDoubt) { d.Quiet = max(d.Quiet, l.quiet) })
+		l.unanswered = maps.Clone(l.unanswered)
+		for form := range l.unanswered {
+			l.unanswered[form] += step
+		}
+		_, unanswered := l.longestUnanswered()
+		if quiet := max(l.quiet, unanswered); quiet > evidence.MostUnprobed(&c.open.terms.Policy) {
+			c.open.doubt(tap, func(d *evidence.LinkDoubt) { d.Quiet = max(d.Quiet, quiet) })
 			tooLong = true
 		}
 	}
@@ -297,6 +307,25 @@ func (c *probeCounters) delivered(now time.Time) {
 	}
 }
 
+// asked notes that a probe of some form is being sent.
+func (c *probeCounters) asked(tap string, form probeForm) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, unanswered := c.link(tap), map[probeForm]time.Duration{form: 0}
+	maps.Copy(unanswered, l.unanswered)
+	l.unanswered = unanswered
+}
+
+// longestUnanswered returns the form that has waited longest for a receipt, and for how long.
+func (l linkHistory) longestUnanswered() (form probeForm, longest time.Duration) {
+	for f, length := range l.unanswered {
+		if length > longest {
+			form, longest = f, length
+		}
+	}
+	return form, longest
+}
+
 // count records whether a probe got a receipt. The caller leaves out failures that happened while the
 // link's tap was not running. Failures must have been ahead for minDuration before the link counts as
 // failing. The result says whether the caller should log this failure.
@@ -311,6 +340,8 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 		}
 		l.receipted, l.lead, l.answered, l.quiet = true, max(l.lead-1, 0), now, 0
 		l.failing = l.failing && l.lead > 0
+		l.unanswered = maps.Clone(l.unanswered)
+		delete(l.unanswered, form)
 	} else {
 		if l.lead == 0 {
 			l.since = now

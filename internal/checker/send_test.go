@@ -127,3 +127,24 @@ func TestOldNewsOfAGapDoesNotKeepProbesFast(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptsForOtherFormsDoNotExcuseOneThatIsNeverAnswered(t *testing.T) {
+	a := newBench(t).Accord
+	most := evidence.MostUnprobed(&a.Policy)
+	for _, held := range []bool{false, true} {
+		counters, began := newProbeCounters(), time.Now()
+		counters.enter(a, 1, began)
+		for d := time.Duration(0); d <= 2*most; d += time.Second {
+			counters.pass([]quorum.Link{{Tap: "tap-0", Lane: 1}}, began.Add(d))
+			for _, form := range []probeForm{{}, {stream: true}} {
+				counters.asked("tap-0", form)
+				if !held || !form.stream {
+					counters.count("tap-0", form, true, time.Second, began.Add(d))
+				}
+			}
+		}
+		if r := counters.pending()[0]; r.Doubt("tap-0").Quiet > most != held {
+			t.Errorf("streams are held: %v, and the report is %+v", held, r)
+		}
+	}
+}
