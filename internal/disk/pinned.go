@@ -7,9 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A disk may be mounted or unmounted under a running node. What the node then confirmed on the mount point would be hidden
@@ -180,6 +183,20 @@ func (p *Pinned) Open(name string, mode Mode) (File, error) {
 		}
 		return pinnedFile{file, p, folder}, nil
 	})
+}
+
+// Own returns the files of the folder that is pinned, even if the path no longer leads there.
+func (p *Pinned) Own() fs.FS { return heldFS{p.held.Load()} }
+
+type heldFS struct{ folder *os.File }
+
+func (h heldFS) Open(name string) (fs.File, error) {
+	fd, err := unix.Openat(int(h.folder.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	runtime.KeepAlive(h.folder)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+	}
+	return os.NewFile(uintptr(fd), name), nil
 }
 
 // A pinnedFile is an open file, with the folder in which it was opened.

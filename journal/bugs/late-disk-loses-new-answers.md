@@ -7,7 +7,7 @@ With old folders under the mount point, the vaults said that data was lost, and 
 
 **Cause.** A vault withheld its confirmations only if it had begun on an empty folder, and only once somebody's extents showed that blocks were missing. After that power cut nobody had any.
 
-**Fix.** Every vault starts as provisional, since it cannot tell that its folder is old. It confirms nothing until a round of repair has followed [the replicas' word](loss-of-every-operators-disk-unreported.md), or has met a peer that is caught up. If that shows a loss, it goes on withholding, as an empty vault did.
+**Fix.** Every vault starts as provisional, since it cannot tell that its folder is old. It confirms nothing until repair has begun after [the replicas' word](loss-of-every-operators-disk-unreported.md), or has met a peer that is caught up, and has tried its first batch. If that shows a loss, it goes on withholding, as an empty vault did.
 
 **Cost.** A vault's confirmations count up to a second after its start, and a few if peers hang. Vaults that all start while no tap runs are not ready until one does. After a true loss of old copies, requests are refused until the data is audited, or somebody removes `shards/provisional`.
 

@@ -36,6 +36,7 @@ var (
 // mayDestroy lists the only functions that may call a destructive method, each with the reason why that loses
 // nothing. "It could not be read" is never such a reason: use disk.Discard, which demands proof.
 var mayDestroy = map[string]string{
+	"store.Carry":          "it writes under numbers that no file of shards has, and an index is only a cache",
 	"logstore.Sweep":       "the tiles hold only expired records",
 	"blob.removeUnneeded":  "the blobs have expired, were never acknowledged, or are in other packs",
 	"blob.Revive":          "the pack has just read as sound, and gets its name back",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // These tests are of what the vaults say about the stored data: it must be true when they say it.
@@ -476,6 +477,9 @@ func TestStorageThatIsAwayForAWhileUnderRunningVaultsCostsNoReveal(t *testing.T)
 }
 
 func TestVaultsGiveUpNoSampleWhileTheirDisksAreUnmounted(t *testing.T) {
+	if longtest.Race() { // under which it takes over a minute
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t, "--epoch=30s", "--deadline=2s", "--vaults=1")
 		answers := c.Chat(5)

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
 )
 
 // A data folder has two files, which are named after its accord's identity and its vault.
@@ -114,3 +115,22 @@ func (p pinnedFolder) Mkdir() error {
 }
 
 func (p pinnedFolder) SyncNames() error { return errors.Join(p.Disk.SyncNames(), p.check()) }
+
+// carryShards copies the shards into a folder of this vault's that has taken the place of theirs, since the next run will see only
+// that one. If no draw needed anything when the vault started, nothing showed that it was on a mount point. The store must be closed.
+func (v *Vault) carryShards() {
+	own, ok := v.pinned.Disk.(*disk.Pinned)
+	if !ok || !errors.Is(own.Check(), disk.ErrSwapped) {
+		return
+	}
+	var files int
+	err := checkFolder(disk.Folder(v.self.Dir), v.self.Accord(), v.self.Name)
+	if err == nil {
+		files, err = store.Carry(own.Own(), disk.Folder(Folder(v.self.Dir)))
+	}
+	if err != nil {
+		v.self.Log.Error("cannot copy all shards from the folder that has been hidden; keep it until they are audited", "copied", files, "err", err)
+		return
+	}
+	v.self.Log.Warn("copied the shards from the folder that has been hidden", "files", files)
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 )
 
 // This file has the reasons, other than shards that it lacks, for which a vault cannot be counted on, or confirms no writes.
@@ -75,9 +74,11 @@ func (v *Vault) withholding() bool {
 }
 
 // noteVetted ends the wait of a vault that has just started, once a round of repair has compared its folder with what is known
-// elsewhere. That is so if a tap had said what the replicas hold before the round began, or if a peer has caught up.
-func (v *Vault) noteVetted(round repair.State) {
-	if heard, checked := v.earlier.checkedSince(); round.SomePeerCaughtUp() || checked && !round.Began.Before(heard) {
-		v.vetted.Store(true)
+// elsewhere, and has tried to rebuild some of what it lacks. That is so if a tap had said what the replicas hold before the round
+// began, or if a peer has caught up. The rest of the round may take long, so it does not wait for that.
+func (r *repairer) noteVetted() {
+	heard, checked := r.earlier.checkedSince()
+	if r.planner.State().Tried && (r.planner.SomePeerCaughtUp() || checked && !r.began.Before(heard)) {
+		r.vetted.Store(true)
 	}
 }

@@ -55,6 +55,7 @@ type repairer struct {
 	// mu guards planner while a round has several goroutines. Between those phases, only run touches planner.
 	mu      sync.Mutex
 	planner *repair.Planner
+	began   time.Time // of the round in progress
 
 	rebuilt, rounds atomic.Int64
 }
@@ -77,12 +78,12 @@ func (r *repairer) run(ctx context.Context) {
 	}
 	for {
 		r.noteRound(r.conditions(), r.report())
-		began := time.Now() // before the taps' word is read
+		r.began = time.Now() // before the taps' word is read
 		committed := r.committed.current(&r.watermarks)
 		committed.Uninformed = r.uninformed.Load()
 		r.checkKeys(committed.Extents)
 		r.planner.SetCommitted(committed)
-		r.readInventories(ctx, r.planner.Begin(began, r.conditions()))
+		r.readInventories(ctx, r.planner.Begin(r.began, r.conditions()))
 		idle := r.planner.Idle()
 		if !idle && !sleep.For(ctx, arrivalDelay) {
 			return
@@ -93,7 +94,7 @@ func (r *repairer) run(ctx context.Context) {
 		thorough := r.planner.End()
 		r.noteRound(r.conditions(), r.planner.State().Report(time.Now(), r.conditions()))
 		r.publish()
-		r.noteVetted(r.planner.State())
+		r.noteVetted()
 		if thorough {
 			r.rounds.Add(1)
 		}
@@ -162,6 +163,7 @@ func (r *repairer) rebuildAll(ctx context.Context, batches []*repair.Batch) {
 			defer r.mu.Unlock()
 			r.planner.Finish(b, stored)
 			r.publish()
+			r.noteVetted()
 			return nil
 		})
 	}

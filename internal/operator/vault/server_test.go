@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -115,5 +116,8 @@ func TestAVaultWhoseFolderOfShardsAloneIsUnmountedStoresNothing(t *testing.T) {
 	}
 	if !errors.Is(err, errFolderSwapped) {
 		t.Errorf("it ended with %v", err)
+	}
+	if found, err := store.Check(shards); err != nil || found.Shards == 0 {
+		t.Errorf("what it confirmed on the mount point is not on the disk: %+v, %v", found, err)
 	}
 }

@@ -139,6 +139,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 
 // Serve stores, repairs and prunes until ctx ends, and then closes the store.
 func (v *Vault) Serve(ctx context.Context) error {
+	defer v.carryShards()
 	defer v.store.Close()
 	var background sync.WaitGroup
 	defer background.Wait()

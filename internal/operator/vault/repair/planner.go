@@ -181,6 +181,16 @@ func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
 	}
 }
 
+// SomePeerCaughtUp reports whether any peer has said in this round that it is caught up.
+func (p *Planner) SomePeerCaughtUp() bool {
+	for _, page := range p.pages {
+		if page.CaughtUp && page.Ring == p.conditions.Rings.Current() {
+			return true
+		}
+	}
+	return false
+}
+
 // Idle reports whether the peers have listed nothing for this vault in this round.
 func (p *Planner) Idle() bool { return len(p.items) == 0 }
 

@@ -3,8 +3,6 @@ package repair
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -98,11 +96,6 @@ func (s State) Report(now time.Time, c Conditions) Report {
 
 // CaughtUpSince reports whether a round that began at the given time, or later, found nothing missing.
 func (s State) CaughtUpSince(t time.Time) bool { return !s.caughtUpAt.Before(t) }
-
-// SomePeerCaughtUp reports whether any peer said in the last round that it was caught up.
-func (s State) SomePeerCaughtUp() bool {
-	return slices.Contains(slices.Collect(maps.Values(s.peerCaughtUp)), true)
-}
 
 // Ready returns nil if the vault is caught up, and one more vault can be lost without losing data.
 func (r Report) Ready() error {

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// Carry durably copies one folder's files of shards into another, under new numbers. No store may be open on either. Shards say
+// themselves what they are part of, and storing one twice does no harm, so this may be interrupted or repeated.
+func Carry(from fs.FS, to disk.Disk) (files int, _ error) {
+	entries, err := fs.ReadDir(from, ".")
+	numbers, listErr := listFiles(to)
+	if err := errors.Join(err, listErr); err != nil {
+		return 0, err
+	}
+	f := new(file)
+	if len(numbers) > 0 {
+		f.number = numbers[len(numbers)-1] + 1
+	}
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), shardsSuffix) {
+			continue
+		}
+		shards, err := fs.ReadFile(from, entry.Name())
+		free, total, spaceErr := to.Space()
+		if err := errors.Join(err, spaceErr, to.Remove(f.name(indexSuffix))); err != nil {
+			return files, err
+		}
+		if free < uint64(len(shards))+min(total/20, 256<<20) { // It may be a bare mount point, on the system's own disk.
+			return files, errors.New("there is no room for more")
+		}
+		if err := disk.Replace(to, f.name(shardsSuffix), shards); err != nil {
+			return files, err
+		}
+		files, f.number = files+1, f.number+1
+	}
+	return files, nil
+}
