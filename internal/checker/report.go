@@ -69,6 +69,7 @@ type report struct {
 	terms *wire.Accord // of its epoch
 	taps  []string     // the links that it counts, in its order
 	began time.Time
+	next  *report // the one that was opened after it, if any
 }
 
 // doubt changes the report's doubt about a link, unless it does not count that link.
@@ -183,12 +184,16 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 		c.changed(now) // for its length
 		if evidence.MostUnprobed(&a.At(epoch).Policy) < evidence.MostUnprobed(&c.open.terms.Policy) {
 			for _, l := range c.links {
-				l.quiet = 0 // A wait is judged by the terms of its own time.
+				l.quiet, l.unanswered = 0, nil // A wait is judged by the terms of its own time.
 			}
 		}
 	}
 	taps := a.At(epoch).Names(wire.Tap)
-	c.open = &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now}
+	next := &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now, nil}
+	if c.open != nil {
+		c.open.next = next
+	}
+	c.open = next
 	c.changed(now)
 	return true
 }
@@ -252,7 +257,7 @@ func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenS
 	}
 }
 
-// broke counts a probe whose answer broke off. It does so in the open report, unless the answer had begun before that did.
+// broke counts a probe whose answer broke off. It does so in the report that was open when the answer began.
 // Holding a stream over a seal must not take it out of its period.
 func (c *probeCounters) broke(tap string, whenSent *report, firstBytes, now time.Time) {
 	c.mu.Lock()
@@ -261,8 +266,10 @@ func (c *probeCounters) broke(tap string, whenSent *report, firstBytes, now time
 	if r == nil {
 		return
 	}
-	if whenSent != nil && firstBytes.Before(r.began) {
-		r = whenSent
+	if whenSent != nil {
+		for r = whenSent; r.next != nil && !firstBytes.Before(r.next.began); {
+			r = r.next
+		}
 	}
 	r.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
 	c.revised(r)

@@ -36,7 +36,7 @@ func (c receiptComplainCmd) Run(ctx context.Context) error {
 		return fmt.Sprintf("%s\t%s", s.State, epochOrDash(s.Epoch))
 	})
 	if err == nil && status.State == receipt.Missing {
-		err = Failed(errors.New("the lane lacks this receipt: the office will record a finding of concealment"))
+		err = Failed(errors.New("the lane lacks this receipt: the office will record a finding"))
 	}
 	return err
 }

@@ -387,3 +387,42 @@ func TestProbesThatWereHeldUntilAGapCountAsFailed(t *testing.T) {
 		}
 	})
 }
+
+// The probes are sent before the period. Their answers begin in one of its epochs, and break off in a later one.
+func TestAnswersThatBeginAndBreakOffInAPeriodCountInIt(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const front = "127.0.0.1:9999"
+		c := bubble.Start(t, "--vaults=3", "--epoch=4s", "--samples=2", "--policy=probe=200ms")
+		listener, err := c.Machine("front").Listen(front)
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer := make(chan struct{})
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"stream":true`)) {
+				<-answer
+				io.WriteString(w, `data: {"id":"chatcmpl-`)
+				http.NewResponseController(w).Flush()
+				time.Sleep(6 * time.Second)
+			}
+			panic(http.ErrAbortHandler)
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		undo := c.Redirect(c.Node("tap-0").Public, front)
+		time.Sleep(4 * time.Second)
+		undo()
+		time.Sleep(10 * time.Second)
+		from := time.Now()
+		close(answer)
+		time.Sleep(15 * time.Second)
+
+		life, period := c.Standing().Claims.Coverage, c.StandingBetween(from, time.Time{}).Claims.Coverage
+		if strings.Contains(life.Because, "kept breaking off") && period.State == standing.Holds {
+			t.Error("answers kept breaking off in a period that holds")
+		}
+	})
+}
