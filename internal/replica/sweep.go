@@ -121,11 +121,13 @@ func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 	// The facts that make them needless may be in memory alone, since a disk that is full is also one whose syncs fail.
 	if err := r.store.Sync(); err != nil {
 		synced := r.local()
-		if synced.View = r.store.Synced(); synced.View == nil || synced.LastDrawn() < epoch {
+		synced.View = r.store.Synced()
+		if synced.View == nil || synced.LastDrawn() < epoch {
 			return err
 		}
 		voted, judged, _ := synced.SortOpenings(epoch, hashes)
-		if hashes = append(voted, judged...); len(hashes) == 0 {
+		hashes = append(voted, judged...)
+		if len(hashes) == 0 {
 			return err
 		}
 	}
