@@ -1,12 +1,14 @@
 package restarts
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -76,4 +78,24 @@ func longUnderRace(t *testing.T) {
 	if longtest.Race() && testing.Short() {
 		t.Skip("left to .ci/long")
 	}
+}
+
+// The gap is shorter than the policy's silence, so its lane has no fence. Restarted replicas' short silences then pass for the tap's being heard.
+func TestAGapKeepsItsLengthIfReplicasRestartBeforeItsFence(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=18s", "--policy=silence=15s")
+		c.Chat(1)
+		c.Kill("tap-0")
+		time.Sleep(6 * time.Second)
+		restartReplicasInTurn(c)
+		c.Restart("tap-0")
+		c.WaitAnswer("tap-0", short)
+		c.WaitSealed(1)
+		var broken error
+		if f := waitFinding(t, c, evidence.TapReturned); f.Length < 4*time.Second {
+			broken = fmt.Errorf("a gap of 6 s is given as %v", f.Length)
+		}
+		knownbug.Shows(t, broken, "is given as")
+	})
 }
