@@ -148,3 +148,20 @@ func TestReceiptsForOtherFormsDoNotExcuseOneThatIsNeverAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForOneFormIsNotJudgedByLaterAndStricterTerms(t *testing.T) {
+	a := newBench(t).Accord
+	counters, began := newProbeCounters(), time.Now()
+	counters.enter(a, 1, began)
+	counters.asked("tap-0", probeForm{})
+	links, most := []quorum.Link{{Tap: "tap-0", Lane: 1}}, evidence.MostUnprobed(&a.Policy)
+	counters.pass(links, began)
+	counters.pass(links, began.Add(most))
+	stricter := newBench(t).Accord
+	stricter.Policy.Probe.Duration /= 2
+	counters.enter(stricter, 2, began.Add(most))
+	counters.pass(links, began.Add(most+time.Second))
+	if d := counters.open.Doubt("tap-0"); d.Quiet > 0 {
+		t.Errorf("the new epoch has %+v", d)
+	}
+}

@@ -60,6 +60,9 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 		if err != nil {
 			return err
 		}
+		if info, err := source.Stat(); h.size > 0 && (err != nil || !info.Mode().IsRegular()) {
+			isHistory = true
+		}
 		if err := h.replace(path, earlier, file, evidence.MarshalAccord(a)); isHistory || !errors.Is(err, errNoLeases) && !errors.Is(err, errNoLink) {
 			return err
 		}

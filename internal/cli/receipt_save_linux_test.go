@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -306,4 +307,20 @@ func TestSavingToAnotherFileNeedsNoHardLink(t *testing.T) {
 	out := dir + "/" + strings.Repeat("x", 255-len(lockSuffix))
 	appendText(t, dir+"/in", "first\n")
 	wantText(t, out, "first\n", readToSaveAs(t, dir+"/in", out)())
+}
+
+// What came through the pipe may be the file itself, to which a program is adding.
+func TestAFileIsNotReplacedCarelesslyByWhatCameThroughAPipe(t *testing.T) {
+	out := t.TempDir() + "/" + strings.Repeat("x", 255-len(lockSuffix))
+	appendText(t, out, "first\n")
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	w.WriteString("first\n")
+	w.Close()
+	if err := readToSaveAs(t, fmt.Sprint("/proc/self/fd/", r.Fd()), out)(); !errors.Is(err, errNoLink) {
+		t.Errorf("saving gave %v", err)
+	}
 }
