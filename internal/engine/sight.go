@@ -27,8 +27,9 @@ const (
 	spotCheckRest                     = 100
 
 	// A server that is slow to report its status has one gap after another. For vetRest times as long as it took to vet it
-	// after one, a single known answer is enough.
-	vetRest = 10
+	// after one, a single known answer is enough, unless steadyPolls in a row have had no gap since.
+	vetRest     = 10
+	steadyPolls = 2
 )
 
 // A sight is what a pool has seen of one server. It is safe for concurrent use.
@@ -37,6 +38,8 @@ type sight struct {
 
 	mu       sync.Mutex
 	since    time.Time // the end of the last gap
+	run      int       // polls since then
+	steady   time.Time // when that was last steadyPolls or more
 	polled   time.Time // the start of the last poll, or zero if that failed
 	cameBack time.Time // when a poll last succeeded after one that had not
 	passed   time.Time // the start of the last check that passed
@@ -66,7 +69,9 @@ func (s *sight) notePoll(began time.Time, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil || s.unseen() {
-		s.since = time.Now()
+		s.since, s.run = time.Now(), 0
+	} else if s.run++; s.run >= steadyPolls {
+		s.steady = time.Now()
 	}
 	if err != nil {
 		s.polled = time.Time{}
@@ -94,6 +99,12 @@ func (s *sight) noteCheck(began time.Time, err error) {
 		close(s.checked)
 		s.checked = nil
 	}
+}
+
+func (s *sight) steadySince(t time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.steady.After(t)
 }
 
 func (s *sight) lastCameBack() time.Time {
@@ -140,7 +151,7 @@ func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
 // after a gap, and otherwise asks for one known answer.
 func (p *Pool) spotCheck(ctx context.Context, m *member) {
 	model := p.config.Model
-	var nextVet time.Time
+	var lastVet, nextVet time.Time
 	for next, rest := 0, soonestSpotCheck; ; next++ {
 		select {
 		case <-ctx.Done():
@@ -153,10 +164,10 @@ func (p *Pool) spotCheck(ctx context.Context, m *member) {
 		}
 		began, was := time.Now(), m.inService.Load()
 		var err error
-		if m.sight.mayHaveRestarted() && began.After(nextVet) {
+		if m.sight.mayHaveRestarted() && (began.After(nextVet) || m.sight.steadySince(lastVet)) {
 			err = inference.Vet(ctx, m.server.Replayer(model), model)
 			if err == nil {
-				nextVet = time.Now().Add(vetRest * time.Since(began))
+				lastVet, nextVet = began, time.Now().Add(vetRest*time.Since(began))
 			}
 		} else {
 			err = inference.CheckKnownAnswer(ctx, m.server.Replayer(model), model, next%len(model.KnownAnswers))

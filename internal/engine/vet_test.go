@@ -296,3 +296,34 @@ func TestAServerIsVettedAgainAfterAGap(t *testing.T) {
 		t.Errorf("got %v", got.Finish)
 	}
 }
+
+func TestAGapThatFollowsSteadyPollsIsVettedHoweverLateTheLastVet(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 3)
+	var slow, restarted atomic.Bool
+	pool := newPool(t, m, 0, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if slow.Swap(false) {
+			time.Sleep(2 * time.Second) // which earns a long rest
+		}
+		if restarted.Load() && bytes.Contains(body, []byte("river")) { // the first known answer, which single checks come to last
+			otherBits(w, r)
+		} else {
+			answering(w, r)
+		}
+	}))
+	sight := &pool.members[0].sight
+	slow.Store(true)
+	sight.notePoll(time.Now(), errTimeout)
+	if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Stop {
+		t.Fatalf("after the first gap, got %v", got.Finish)
+	}
+	for range 4 * steadyPolls {
+		sight.notePoll(time.Now(), nil)
+	}
+	restarted.Store(true)
+	sight.notePoll(time.Now(), errTimeout)
+	if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Unavailable {
+		t.Errorf("after the second, got %v", got.Finish)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway asked for the known answers again only after a failed poll or a failed exchange.
 
-**Fix.** A check counts only while the polls since then have had no gap of a second. After a gap, no exchange is sent, and no answer's first event is taken in, until the server has passed [the whole check](server-right-only-while-idle.md) again. While gaps keep coming, one known answer mostly takes its place.
+**Fix.** A check counts only while the polls since then have had no gap of a second. After a gap, no exchange is sent, and no answer's first event is taken in, until the server has passed [the whole check](server-right-only-while-idle.md) again. While gaps come with no steady polls between, one known answer mostly takes its place.
 A gateway also asks for one every 5 to 60 seconds, which ends a change that left no gap.
 
 Our first version had two faults. An unstreamed answer that outlasted its profile's pool waited for a check that nobody made, and exchanges that waited did not count towards their server's load.
@@ -14,4 +14,4 @@ An independent test found three more. After a gap, one known answer let in a ser
 
 **Cost.** Each gateway takes about 1% of one slot's time, or more if a known answer takes over 0.6 s. While a server is slow to report its status, each answer's start waits for a known answer. [A change with no gap](server-wrong-between-checks.md) gives mismatches until the next one.
 
-**Test.** `TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen` and `TestAServerThatChangesWithNoGapSoonLeavesService`. For those faults, `TestAServerIsVettedAgainAfterAGap`, `TestAnAnswerThatOutlastsItsPoolIsStillPassedOn`, `TestAServerThatIsSlowToReportItsStatusStillServes`, `TestAnUnstreamedAnswerOfAServerThatIsDrainedIsPassedOn` and `TestAnExchangeThatWaitsForAKnownAnswerCountsAsRunning`.
+**Test.** `TestNoAnswerComesFromAServerThatGotOtherWeightsUnseen` and `TestAServerThatChangesWithNoGapSoonLeavesService`. For those faults, `TestAGapThatFollowsSteadyPollsIsVettedHoweverLateTheLastVet`, `TestAServerIsVettedAgainAfterAGap`, `TestAnAnswerThatOutlastsItsPoolIsStillPassedOn`, `TestAServerThatIsSlowToReportItsStatusStillServes`, `TestAnUnstreamedAnswerOfAServerThatIsDrainedIsPassedOn` and `TestAnExchangeThatWaitsForAKnownAnswerCountsAsRunning`.
