@@ -299,15 +299,15 @@ func TestAServerIsVettedAgainAfterAGap(t *testing.T) {
 
 func TestAGapThatFollowsSteadyPollsIsVettedHoweverLateTheLastVet(t *testing.T) {
 	t.Parallel()
-	_, m := knowing(t, LlamaCpp, 3)
+	_, m := knowing(t, VLLM, 1)
 	var slow, restarted atomic.Bool
 	pool := newPool(t, m, 0, scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if slow.Swap(false) {
 			time.Sleep(2 * time.Second) // which earns a long rest
 		}
-		if restarted.Load() && bytes.Contains(body, []byte("river")) { // the first known answer, which single checks come to last
-			otherBits(w, r)
+		if restarted.Load() && bytes.Contains(body, []byte(`"schema":{"type":"array"`)) { // No known answer shows a lost grammar flag.
+			respond(400, `{"error":{"message":"Grammar error: Unimplemented keys"}}`)(w, r)
 		} else {
 			answering(w, r)
 		}
