@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -323,4 +324,25 @@ func TestAFileIsNotReplacedCarelesslyByWhatCameThroughAPipe(t *testing.T) {
 	if err := readToSaveAs(t, fmt.Sprint("/proc/self/fd/", r.Fd()), out)(); !errors.Is(err, errNoLink) {
 		t.Errorf("saving gave %v", err)
 	}
+}
+
+// The name is too long for the old file to be given a second one, as on a file system with no hard links.
+func TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile(t *testing.T) {
+	dir := t.TempDir()
+	out := dir + "/" + strings.Repeat("n", 255-len(lockSuffix))
+	appendText(t, dir+"/copy", "first\n")
+	appendText(t, out, "first\n")
+	save := readToSaveAs(t, dir+"/copy", out)
+	writer, _ := os.OpenFile(out, os.O_WRONLY|os.O_APPEND, 0)
+	written := make(chan error)
+	time.AfterFunc(300*time.Millisecond, func() {
+		writer.WriteString("late\n")
+		written <- writer.Close()
+	})
+	_ = save() // It may refuse.
+	broken := <-written
+	if text, _ := os.ReadFile(out); string(text) != "first\nlate\n" {
+		broken = fmt.Errorf("a line is lost: the file has %q", text)
+	}
+	knownbug.MayShow(t, broken, "a line is lost") // On a busy machine, the line may come before the file is read.
 }
