@@ -6,30 +6,42 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../README.md#known-issues).
 
+- [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
+- [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
+- [A wall clock that is set back closes healthy connections (open)](clock-set-back-closes-connections.md)
+- [A crash during a failover leaves coverage unconfirmed (open)](crash-during-a-failover.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
-- [A client is told `expired` for a forged receipt of a moment ago (open)](fresh-forgery-reads-expired.md)
-- [A gateway's crashes can leave an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
-- [A gateway can run its tap out of memory (open)](gateway-exhausts-tap.md)
-- [Under a release schedule, HTTP/2 streams of a prompt reader are reset (open)](http2-window-under-schedule.md)
-- [A receipt from a lost lane looks like concealment](lane-number-used-again.md)
-- [Still open: with every vault's and gateway's disk gone and the tap restarted, `status` does not know of the loss](loss-of-every-operators-disk-unreported.md)
-- [One crash of a gateway can leave coverage unconfirmed for good](one-crash-breaks-many-probes.md)
-- [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
-- [A challenge whose opening is gone from every replica never ends](opening-gone-from-every-replica.md)
-- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
-- [A vault confirms writes while its folder of shards alone is unmounted](shards-folder-unmounted.md)
-- [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
-- [A stalled stream holds up pruning](stalled-stream-holds-up-pruning.md)
-- [Checkers that have lost their disks vouch for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
+- [A few requests from anybody make the answers claim hold (open)](few-requests-pass-for-customers.md)
+- [A finding's date can move after it was listed (open)](finding-date-moves.md)
+- [After a quiet spell, vaults whose disk came late still lose what they have confirmed, if they are stopped first (open)](late-disk-after-a-quiet-spell.md)
+- [A lying replica can stop the audit for good, even once it is turned off (open)](liar-stops-the-audit-for-good.md)
+- [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
+- [Before the first seal, the office's word does not count at a cold start (open)](office-cannot-vouch-in-first-epoch.md)
+- [A challenge whose opening is gone from every replica never ends (open)](opening-gone-from-every-replica.md)
+- [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
+- [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
+- [After every disk of the inspection is restored, a pruned epoch is drawn again (open)](pruned-epoch-drawn-again.md)
+- [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
+- [Replicas leave committed records under a mount (open)](records-left-under-a-mount.md)
+- [After one restart of everything, no forged receipt convicts again (open)](restart-ends-conviction-by-receipt.md)
+- [Replicas that restart before a lane is fenced understate its gap (open)](restarts-shorten-unfenced-gaps.md)
+- [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
+- [A tap's crash during long probes can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
+- [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
 
-## Fixed
+## Fixed, or not reproduced
 
+- [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
+- [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
+- [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
+- [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
+- [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
@@ -37,7 +49,10 @@ These are among [the known issues](../../README.md#known-issues).
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
 - [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
+- [A client's crashes of an engine were charged to the operator](clients-crashes-charged-to-the-operator.md)
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
+- [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
+- [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
 - [Replacing disks one at a time made the replicas forget that their history was in doubt](cold-start-forgotten.md)
 - [A change of a tap's key voided true complaints](complaint-refused-after-rekey.md)
@@ -53,22 +68,34 @@ These are among [the known issues](../../README.md#known-issues).
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
 - [Deeply nested tool arguments got an honest operator mismatches on vLLM](deep-arguments-convicted-on-vllm.md)
 - [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
+- [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
+- [An operator could have its budgets afresh every four seconds](early-seals-reset-budgets.md)
 - [`enact` took out a replica that the others needed, and then hid that it had](enact-lost-the-majority.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
 - [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
 - [After an amendment shortened `probe`, checkers slept on](faster-probes-begin-late.md)
+- [An amendment to faster probes left an honest operator unconfirmed](faster-probes-blame-an-old-wait.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
+- [Too few samples gave an honest operator findings of unexplained compute](few-samples-look-like-training.md)
+- [A period passed once its finding of concealment was dated a moment earlier](finding-leaves-its-period.md)
+- [An accord with no capacity got a finding of unexplained compute](finding-of-compute-with-no-capacity.md)
 - [`verify` called a true finding unsound under the accord as it was signed](finding-unsound-after-amendment.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
+- [Training in the first epoch gave no finding](first-epoch-has-no-account.md)
+- [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
 - [One vault with other terms made every gateway unready, even after it had stopped](foreign-vault-makes-gateways-unready.md)
 - [`receipt verify` passed a line whose `response` was forged](forged-member-passes.md)
 - [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
 - [A tap committed frames that only vaults which had been moved away held](frames-confirmed-by-moved-vaults.md)
+- [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
 - [`fsck` called a sound folder damaged after a tap's key was replaced](fsck-ignores-saved-amendments.md)
+- [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
 - [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
 - [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)
 - [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
+- [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
+- [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
 - [The banner stayed green after the accelerators were withdrawn](green-with-no-accelerators.md)
@@ -78,29 +105,40 @@ These are among [the known issues](../../README.md#known-issues).
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
+- [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
+- [A receipt from a lost lane looked like concealment](lane-number-used-again.md)
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
+- [Vaults that started before their disk was mounted confirmed answers, and lost them](late-disk-loses-new-answers.md)
 - [A dissent in late votes never reached the console](late-dissent.md)
 - [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
 - [A late sync spoiled a clean stop](late-sync-spoils-a-clean-stop.md)
 - [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
 - [Taps went on serving while ledger time stood still, so no deadline ran](ledger-time-stops.md)
+- [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
+- [A lying replica could keep withdrawn weights in service](liar-keeps-withdrawn-weights.md)
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
 - [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
 - [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
 - [`loss declare` with a wrong folder signed that the office had accepted nothing](loss-declared-from-a-wrong-folder.md)
+- [With every vault's and gateway's disk gone and the tap restarted, `status` did not know of the loss](loss-of-every-operators-disk-unreported.md)
 - [After any amendment, `loss resume` failed on the hosts that had lost their disks](loss-resume-after-an-amendment.md)
+- [`loss resume` with a wrong `--data` claimed success, and could not be run again](loss-resume-in-a-wrong-folder.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [Two checkers' lost key files ended all verdicts, although the third had the key](lost-checker-keys-end-verdicts.md)
 - [After a declared loss, the lost period was called compliant](lost-period-compliant.md)
+- [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
 - [Later faults moved a period's mismatches out of it](mismatch-slides.md)
+- [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
+- [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [With every tap gone, no amendment could bring one back](no-amendment-without-a-tap.md)
 - [Gateways did no idle work after an amendment declared a capacity](no-idle-work-after-amendment.md)
 - [A bypass whose answers ended oddly was called an outage](odd-ending-hides-bypass.md)
@@ -111,15 +149,20 @@ These are among [the known issues](../../README.md#known-issues).
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
 - [The runbook's remedy for lost data lost what had been confirmed meanwhile](old-disks-lose-newer-data.md)
 - [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)
+- [One crash of a gateway left coverage unconfirmed for good](one-crash-breaks-many-probes.md)
 - [One cut link between two replicas made a tap refuse 40% of its requests](one-cut-link-stops-service.md)
+- [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
 - [The console said "may be training" of a known outage](outage-looks-like-training.md)
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
+- [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
+- [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
 - [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
+- [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
@@ -128,11 +171,15 @@ These are among [the known issues](../../README.md#known-issues).
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
 - [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
 - [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)
+- [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
+- [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
 - [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
 - [One replica could run the others out of memory](replica-exhausts-replica.md)
+- [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
+- [A replica that is restored with its memory forgets its promises](replica-restored-with-its-memory.md)
 - [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
 - [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)
@@ -140,6 +187,8 @@ These are among [the known issues](../../README.md#known-issues).
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
+- [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
+- [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
 - [`keys retention add` from an old copy of the key folder destroyed the key in use](retention-add-from-old-key-files.md)
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)
@@ -148,36 +197,57 @@ These are among [the known issues](../../README.md#known-issues).
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
+- [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)
 - [`--save FILE FILE` put two exchanges on one line](save-glues-appended-lines.md)
+- [Saving to another file kept half lines in it for good](save-keeps-half-lines.md)
+- [Saving to another file failed on a file system with no hard links](save-needs-hard-links.md)
+- [`--save FILE FILE` left lines in a file that nothing read](save-strands-lines.md)
 - [`--save FILE FILE` by root took the file away from the program](save-takes-file-from-its-owner.md)
+- [With no hard links, saving what came through a pipe could lose a line](save-through-a-pipe-without-links.md)
 - [`--save OUT FILE` deleted the proofs of earlier runs](save-to-another-file-drops-proofs.md)
 - [`export --saved` needed a majority after a restart](saved-export-needs-a-majority.md)
 - [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
 - [Saving in place dropped the file's access control list](saving-drops-the-acl.md)
 - [Two paused replicas of six made a false finding of seal-overdue](seal-seen-late.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
+- [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
+- [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
 - [A second suspension of the replicas within a minute counted as recorded time](second-suspension-hidden.md)
+- [Nodes used a server that was not set up as in the recipe](server-right-only-while-idle.md)
 - [A server with another chat template was taken for the declared one](server-taken-for-another-profile.md)
 - [A llama-server's own stop string reached answers](servers-stop-string-reached-answers.md)
+- [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
 - [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
+- [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
+- [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
 - [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
+- [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
 - [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)
 - [After a power cut, vaults without their disks went on confirming writes](stand-in-disks-after-a-power-cut.md)
 - [The standing called verdicts overdue before the reveals were due](standing-ignores-longer-deadline.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
+- [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
 - [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
 - [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
 - [Storage that was away for twenty seconds under running vaults gave final misses](storage-away-for-a-while.md)
+- [A tap and a checker's replayers were stranded by changes of address](stranded-by-a-change-of-address.md)
 - [A stranger with 512 addresses had the inspectors' connections closed](strangers-evict-inspectors.md)
+- [A successor applies amendments that were not yet in force](successor-applies-later-amendments.md)
+- [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
+- [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
+- [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
+- [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
+- [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
 - [Nodes of an accord and of its successor worked together](two-accords-work-together.md)
 - [Two clocks that stepped forwards invented an outage and training](two-clock-steps.md)
 - [Two lost disks lost confirmed text while `status` said three, and ruined later answers too](two-disks-lost-while-status-says-three.md)
 - [With two replicas' hosts lost, no loss could be declared](two-replica-hosts-lost.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
+- [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
@@ -185,8 +255,18 @@ These are among [the known issues](../../README.md#known-issues).
 - [A vault that lacked the retention key in use said that it was ready](vault-ready-without-the-key.md)
 - [A vault started on a copy of another vault's folder](vault-starts-on-a-peers-folder.md)
 - [A vault did not notice that its folder had been swapped for another of its own](vaults-folder-swapped.md)
+- [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
+- [`tapseal verify` printed OVER BUDGET because of wrong clocks](verify-over-budget-by-a-clock.md)
+- [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
+- [Three waits in tests hid no wrong answer, and one skip was too wide](waits-that-hid-nothing.md)
+- [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
+- [Under a successor accord, new violations were posted under the ids of old ones](webhook-reuses-ids.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
+- [After a power cut at the office, the webhook's last word stayed compliant](webhook-stale-after-restore.md)
+- [After a restore with a change waiting, the webhook's last word stayed compliant](webhook-stale-with-a-queue.md)
+- [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
+- [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
 - [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)
 - [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
 - [A restart made the office report that its witness had seen another history](witness-conflict-after-restart.md)
