@@ -263,6 +263,8 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	switch {
 	case found == dark && liveThroughout && ended.Sub(sent) >= patience: // A tap ends every exchange sooner.
 		found = broken
+	case found == dark && outwaited.Load(): // Such failures can come in bursts, which no link is failing for long enough to show.
+		found = broken
 	case found == broken:
 		found = p.explainBreak(ctx, link)
 		switch {

@@ -1,4 +1,4 @@
-# A link that answers few streamed probes can keep its coverage (open)
+# A link that answers few streamed probes could keep its coverage
 
 **Found by** an independent test of [the fix for probes that are held until a gap](probes-held-until-a-gap.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** A link is failing only once failures have been ahead for `silence`, and these all come in one moment. One receipt ends a form's wait.
 
-**Fix.** None yet. A period could be unconfirmed if two checkers each had more than some share of their probes fail. The reports have those counts.
+**Fix.** A probe that has waited ten seconds at a running tap, and then gets no receipt, counts as broken. Those have a budget that bursts do not escape.
 
-**Cost.** None.
+**Cost.** An honest link that keeps three probes of two checkers waiting so long, and then refuses them or crashes, leaves that period's coverage unconfirmed.
 
-**Test.** `TestALinkThatAnswersFewStreamedProbesDoesNotHold`, in `test/coverage`, which is expected to fail.
+**Test.** `TestALinkThatAnswersFewStreamedProbesDoesNotHold`, in `test/coverage`.

@@ -3,7 +3,6 @@ package coverage
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -75,10 +73,8 @@ func TestALinkThatAnswersFewStreamedProbesDoesNotHold(t *testing.T) {
 		undo()
 		time.Sleep(3 * time.Second)
 
-		var broken error
 		if got := c.Standing().Claims.Coverage; got.State == standing.Holds && held.Load() > 20 {
-			broken = fmt.Errorf("%d probes were never answered, and coverage holds", held.Load())
+			t.Errorf("%d probes were never answered, and coverage holds", held.Load())
 		}
-		knownbug.MayShow(t, broken, "were never answered") // Probes come at random.
 	})
 }
