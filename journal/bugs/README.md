@@ -25,6 +25,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Replicas leave committed records under a mount (open)](records-left-under-a-mount.md)
 - [After one restart of everything, no forged receipt convicts again (open)](restart-ends-conviction-by-receipt.md)
 - [Replicas that restart before a lane is fenced understate its gap (open)](restarts-shorten-unfenced-gaps.md)
+- [With no hard links, `--save FILE COPY` can lose a line that is appended meanwhile (open)](save-from-a-copy-without-links.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A tap's crash during long probes can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
 - [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
@@ -104,6 +105,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
+- [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
