@@ -69,6 +69,10 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 		if err := errors.Join(file.Truncate(0), h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
 			return err
 		}
+		// Only a program that keeps its own history there would have added to it.
+		if info, err := earlier.Stat(); err != nil || info.Size() != h.size {
+			return fmt.Errorf("%s has changed meanwhile, so nothing was saved: give --save another file", path)
+		}
 		return errors.Join(os.Rename(file.Name(), path), syncDirOf(path))
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/receipt"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -340,9 +339,8 @@ func TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile(t *t
 		written <- writer.Close()
 	})
 	_ = save() // It may refuse.
-	broken := <-written
-	if text, _ := os.ReadFile(out); string(text) != "first\nlate\n" {
-		broken = fmt.Errorf("a line is lost: the file has %q", text)
+	err := <-written
+	if text, _ := os.ReadFile(out); err != nil || string(text) != "first\nlate\n" {
+		t.Errorf("a line is lost: the file has %q: %v", text, err)
 	}
-	knownbug.MayShow(t, broken, "a line is lost") // On a busy machine, the line may come before the file is read.
 }

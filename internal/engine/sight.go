@@ -70,8 +70,11 @@ func (s *sight) notePoll(began time.Time, err error) {
 	defer s.mu.Unlock()
 	if err != nil || s.unseen() {
 		s.since, s.run = time.Now(), 0
-	} else if s.run++; s.run >= steadyPolls {
-		s.steady = time.Now()
+	} else {
+		s.run++
+		if s.run >= steadyPolls {
+			s.steady = time.Now()
+		}
 	}
 	if err != nil {
 		s.polled = time.Time{}

@@ -25,7 +25,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [Replicas leave committed records under a mount (open)](records-left-under-a-mount.md)
 - [After one restart of everything, no forged receipt convicts again (open)](restart-ends-conviction-by-receipt.md)
 - [Replicas that restart before a lane is fenced understate its gap (open)](restarts-shorten-unfenced-gaps.md)
-- [With no hard links, `--save FILE COPY` can lose a line that is appended meanwhile (open)](save-from-a-copy-without-links.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A tap's crash during long probes can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
 - [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
@@ -200,6 +199,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
 - [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)
+- [With no hard links, `--save FILE COPY` could lose a line that was appended meanwhile](save-from-a-copy-without-links.md)
 - [`--save FILE FILE` put two exchanges on one line](save-glues-appended-lines.md)
 - [Saving to another file kept half lines in it for good](save-keeps-half-lines.md)
 - [Saving to another file failed on a file system with no hard links](save-needs-hard-links.md)

@@ -1,4 +1,4 @@
-# With no hard links, `--save FILE COPY` can lose a line that is appended meanwhile (open)
+# With no hard links, `--save FILE COPY` could lose a line that was appended meanwhile
 
 **Found by** an independent test of the fixes to `--save`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** If the link fails, and FILE had no unproved lines of its own when it was read, `save` writes the new file again and renames it with no lease. That drops what was added since. A system with no leases takes the same path. [Only a pipe](save-through-a-pipe-without-links.md) is refused.
 
-**Fix.** None yet. Refuse that rename if FILE has grown since it was read. Where there are leases, keep the lines that were copied, and rename under the lease.
+**Fix.** That rename is refused if FILE has grown since it was read.
 
-**Cost.** None.
+**Cost.** None. A program that opens FILE in the instant between that check and the rename still writes to the old file, and with no second name nothing can find its line. So do not save over a file that is in use on such a file system.
 
-**Test.** `TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile`, in `internal/cli`, which is expected to fail.
+**Test.** `TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile`, in `internal/cli`.
