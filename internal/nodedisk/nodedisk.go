@@ -26,11 +26,12 @@ func Of(self *node.Self, name ...string) disk.Disk {
 }
 
 // Pin ties a node to the folders that it finds at its start: see [disk.Pinned]. It is for the roles that tell others that
-// data is safely on disk. Call it before anything else uses the node.
-func Pin(self *node.Self) {
+// data is safely on disk. Call it before anything else uses the node. It pins the data folder, and the folder store in it, at once.
+func Pin(self *node.Self, store string) {
 	data := filepath.Clean(self.Dir)
 	m := &pinning{Machine: self.Machine, data: disk.Pin(disk.Folder(data), nil)}
 	m.folders.Store(data, m.data)
+	m.Folder(filepath.Join(data, store))
 	self.Machine = m
 }
 

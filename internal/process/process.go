@@ -9,6 +9,7 @@ import (
 	"net/http"
 	_ "net/http/pprof" // served only under --profile
 	"os"
+	"path/filepath"
 
 	"github.com/alecthomas/kong"
 
@@ -26,6 +27,9 @@ type Flags struct {
 	Profile bool `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof at --monitor too."`
 }
 
+// Stores names, for each role that tells others that data is safely on disk, the folder in its data folder that holds most of it.
+var Stores = map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"}
+
 // Run runs a role as the node that the flags name, and follows amendments meanwhile: see [daemon.Following].
 func (f Flags) Run(ctx context.Context, role daemon.Role) error {
 	return f.RunAlone(ctx, daemon.Tuned(daemon.Following(role)))
@@ -41,13 +45,19 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 	defer self.Close()
 	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
 	// folder could overwrite that data, and a disk that is mounted or unmounted could hide it.
-	if kind := self.Node().Role; kind == wire.Replica || kind == wire.Vault {
+	if store, ok := Stores[self.Node().Role]; ok {
 		lock, err := Lock(f.Data)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
-		nodedisk.Pin(self)
+		nodedisk.Pin(self, store)
+		if table, err := os.ReadFile("/proc/self/mountinfo"); err == nil { // Only Linux has it.
+			note := filepath.Join(noteFolder(f.Key), self.Name+mountsSuffix)
+			if err := checkMounts(parseMounts(string(table)), note, self.Log, f.Data, filepath.Join(f.Data, store)); err != nil {
+				return err
+			}
+		}
 	}
 	if err := CheckFormat(f.Data); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
@@ -47,7 +48,7 @@ func (g *Given) Check(roles ...wire.Role) error {
 
 // checkFolder refuses a data folder that has the store of a role other than the node's.
 func checkFolder(self *node.Self) error {
-	for role, store := range map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"} {
+	for role, store := range process.Stores {
 		if _, err := os.Stat(filepath.Join(self.Dir, store)); err == nil && role != self.Node().Role {
 			return fmt.Errorf("%s is a %s's data folder, and this key is that of %s: check --data and --key", self.Dir, role, self.Name)
 		}

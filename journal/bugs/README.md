@@ -13,7 +13,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
 - [A few requests from anybody make the answers claim hold (open)](few-requests-pass-for-customers.md)
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
-- [After a quiet spell, vaults whose disk came late still lose what they have confirmed, if they are stopped first (open)](late-disk-after-a-quiet-spell.md)
 - [A lying replica can stop the audit for good, even once it is turned off (open)](liar-stops-the-audit-for-good.md)
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
 - [Before the first seal, the office's word does not count at a cold start (open)](office-cannot-vouch-in-first-epoch.md)
@@ -22,7 +21,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
 - [After every disk of the inspection is restored, a pruned epoch is drawn again (open)](pruned-epoch-drawn-again.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
-- [Replicas leave committed records under a mount (open)](records-left-under-a-mount.md)
 - [After one restart of everything, no forged receipt convicts again (open)](restart-ends-conviction-by-receipt.md)
 - [Replicas that restart before a lane is fenced understate its gap (open)](restarts-shorten-unfenced-gaps.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
@@ -113,6 +111,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
 - [A receipt from a lost lane looked like concealment](lane-number-used-again.md)
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
+- [After a quiet spell, vaults whose disk came late lost what they had confirmed](late-disk-after-a-quiet-spell.md)
 - [Vaults that started before their disk was mounted confirmed answers, and lost them](late-disk-loses-new-answers.md)
 - [A dissent in late votes never reached the console](late-dissent.md)
 - [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
@@ -169,6 +168,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
+- [Replicas left committed records under a mount](records-left-under-a-mount.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
 - [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
 - [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)

@@ -8,6 +8,6 @@
 
 **Fix.** [Its folders are pinned](shards-folder-unmounted.md), so it writes nothing while the path leads elsewhere. If it finds other lanes there, it exits, to be started on them.
 
-**Cost.** Something must start it again. If three replicas then run on old folders under their mount points, and the fourth dies before their disks return, a majority is on old copies. `status` says that the history is lost, and the newest records lie under the mounts. We lacked the time to carry them over, as [a vault does](late-disk-after-a-quiet-spell.md).
+**Cost.** Something must start it again. It then [refuses to run on a bare mount point](records-left-under-a-mount.md).
 
 **Test.** `TestReplicasWhoseFoldersAreSwappedConfirmNothing`.

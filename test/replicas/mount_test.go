@@ -2,14 +2,12 @@ package replicas
 
 import (
 	"errors"
-	"io"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // To a process, a folder that is moved away and replaced by another is like a disk that is mounted or unmounted. The replicas' open
@@ -43,52 +41,36 @@ func TestReplicasWhoseFoldersAreSwappedConfirmNothing(t *testing.T) {
 	c.WantSealed(answers...)
 }
 
-// Three replicas start in turn before their disks, and catch up on the mount points. The fourth is down when the disks come.
+// Three replicas start in turn before their disks. If they ran on the mount points, they would catch up there. The fourth is down
+// when the disks come.
 func TestRecordsThatWereCommittedOnMountPointsOutlastTheMount(t *testing.T) {
 	c := harness.Start(t, "--taps=1", "--vaults=1", "--epoch=2s", "--samples=4")
-	late, link, hello := c.Nodes("replica")[:3], c.Links[0], harness.Request("Hello", 5, false)
-	for _, n := range late {
-		c.Stop(n.Name)
-		if err := os.Rename(n.Data, n.Data+".disk"); err != nil {
-			t.Fatal(err)
+	late, link, hello := []string{"replica-0", "replica-1", "replica-2"}, c.Links[0], harness.Request("Hello", 5, false)
+	mount := c.FitDisks("", late...)
+	answers := []harness.Answer{harness.WaitAnswer(t, link, hello)}
+	running := 0
+	for _, name := range late {
+		c.Stop(name)
+		c.Restart(name)
+		if c.RunsWithoutDisk(name) {
+			running++
 		}
-		c.Restart(n.Name)
-		c.WaitReady(n.Name)
 	}
 	c.Kill("replica-3")
-	harness.WaitAnswer(t, link, hello)
-	for _, n := range late {
-		c.Pause(n.Name)
+	if running == len(late) {
+		answers = append(answers, harness.WaitAnswer(t, link, hello))
 	}
-	for _, n := range late {
-		if err := errors.Join(os.Rename(n.Data, n.Data+".hidden"), os.Rename(n.Data+".disk", n.Data)); err != nil {
-			t.Fatal(err)
-		}
-		c.Resume(n.Name)
-	}
-	readyz := func(monitor string) string {
-		reply, err := http.Get(monitor + "/readyz")
-		if err != nil {
-			return ""
-		}
-		defer reply.Body.Close()
-		text, _ := io.ReadAll(reply.Body)
-		return string(text)
-	}
-	for _, n := range late {
-		harness.Eventually(t, n.Name+" to exit", func() bool { return readyz(n.Monitor) == "" })
-	}
-	for _, n := range c.Nodes("replica") {
-		c.Restart(n.Name)
-	}
-	var broken error
-	harness.Eventually(t, "an answer, or word of a loss", func() bool {
+	c.Kill(late...)
+	mount(late...)
+	c.Restart("replica-3")
+	harness.Eventually(t, "an answer", func() bool {
 		for _, n := range c.Nodes("replica") {
-			if text := readyz(n.Monitor); strings.Contains(text, "history is lost") {
-				broken = errors.New(text)
+			if err := cluster.Ready(t.Context(), n.Monitor); err != nil && strings.Contains(err.Error(), "history is lost") {
+				t.Fatal(err)
 			}
 		}
-		return broken != nil || harness.Post(link, hello).Whole()
+		return harness.Post(link, hello).Whole()
 	})
-	knownbug.MayShow(t, broken, "history is lost")
+	c.WantClean()
+	c.WantSealed(answers...)
 }

@@ -1,39 +1,33 @@
 package retention
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// With all earlier output audited, nothing is missing from the mount points, so they pass for sound disks. The vaults are
-// killed before the disks are mounted, so they cannot carry their shards over.
+// With all earlier output audited, nothing is missing from the mount points, so they would pass for sound disks. The vaults are
+// killed before the disks are mounted, so they could not carry their shards over.
 func TestVaultsThatStartBeforeTheirDisksAfterAQuietSpellLoseNoAnswer(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--taps=1", "--gateways=1", "--vaults=3", "--epoch=5s", "--samples=4", "--deadline=2s", "--policy=probe=1000h")
-		c.Chat(3)
-		c.WantClean()
-		time.Sleep(10 * time.Second)
-		c.Stop("office-0", "vault") // With no office, nothing is drawn before the disks are back.
-		mount := backUp(c, c.Names("vault")...)
-		c.Wipe("vault")
-		c.Restart("vault")
-		for range 5 {
-			time.Sleep(time.Second)
-			c.Post("tap-0", greeting)
+	c := startProcesses(t, "--gateways=1", "--vaults=3", "--epoch=1s", "--samples=4", "--deadline=2s", "--policy=probe=1000h")
+	all := c.Names("vault")
+	mount := c.FitDisks("shards", all...)
+	c.Stop("office-0") // With no office, nothing is drawn before the disks are back.
+	c.Stop(all...)
+	c.Restart(all...)
+	for _, name := range all {
+		if c.RunsWithoutDisk(name) {
+			harness.WaitAnswer(t, c.Links[0], greeting)
 		}
-		mount()
-		c.Restart("vault", "office-0")
-		var broken error
-		if sum := c.Settle(); sum.RevealMissed > 0 {
-			broken = fmt.Errorf("%d reveals were missed", sum.RevealMissed)
-		}
-		knownbug.Shows(t, broken, "reveals were missed")
-	})
+	}
+	c.Kill(all...)
+	mount(all...)
+	c.Restart("office-0")
+	harness.WaitAnswer(t, c.Links[0], greeting)
+	c.WantClean()
 }
 
 // Two vaults die, and one that has long been down is started to bring service back.

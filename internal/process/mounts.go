@@ -1,0 +1,108 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// This file stops a replica or a vault from running while its disk is not mounted. It would take the mount point for an empty or
+// old disk, catch up, and confirm data there, which the disk would hide when it came. Nothing in the folder can show the
+// difference. So the node keeps a note, off that disk, of the mount points at which it has found its data, one to a line.
+// Any disk that is mounted there will do, so a replacement needs no person.
+
+const mountsSuffix = ".mounts"
+
+// noteFolder returns where a node keeps that note. Under systemd the key's folder is read-only, and the unit provides another.
+func noteFolder(keyFile string) string {
+	provided, _, _ := strings.Cut(os.Getenv("CACHE_DIRECTORY"), ":")
+	return cmp.Or(provided, filepath.Dir(keyFile))
+}
+
+// checkMounts fails if one of the folders lies where the note says that a disk belongs, and none is mounted there. Otherwise it adds
+// the folders' mount points to the note. A node that cannot use the note still runs, since its host may see to the mounts.
+func checkMounts(table mountTable, note string, log *slog.Logger, folders ...string) error {
+	noteDir, name := disk.Folder(filepath.Dir(note)), filepath.Base(note)
+	text, err := disk.ReadFile(noteDir, name)
+	if disk.Classify(err) == disk.Absent {
+		err = nil
+	}
+	points := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+	known := len(points)
+	for _, folder := range folders {
+		folder = resolve(folder)
+		mounted := table.diskOf(folder)
+		for _, point := range points {
+			if inside(folder, point) && !inside(mounted, point) {
+				return fmt.Errorf("no disk is mounted at %s, where this node's data was: mount it, or a new one; if the data no longer has a disk of its own there, delete %s", point, note)
+			}
+		}
+		if !inside(resolve(note), mounted) && !slices.Contains(points, mounted) {
+			points = append(points, mounted)
+		}
+	}
+	if err == nil && len(points) > known {
+		err = disk.Replace(noteDir, name, []byte(strings.Join(points, "\n")+"\n"))
+	}
+	if err != nil {
+		log.Warn("cannot note where its disk is mounted, so see to it that this node never starts before that disk", "err", err)
+	}
+	return nil
+}
+
+// resolve follows the symbolic links in as much of an absolute path as exists.
+func resolve(path string) string {
+	resolved, err := filepath.EvalSymlinks(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return cmp.Or(resolved, path)
+}
+
+// inside reports whether a path is a folder, or lies in it.
+func inside(path, folder string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
+}
+
+// A mount shows the folder root of a device's file system at a mount point.
+type mount struct{ device, root, point string }
+
+// A mountTable has the mounts that a process sees, those nearest to "/" first.
+type mountTable []mount
+
+// parseMounts reads the format of /proc/self/mountinfo.
+func parseMounts(text string) (table mountTable) {
+	unescape := func(s string) string { // Spaces and the like are in octal.
+		plain, _ := strconv.Unquote(`"` + strings.ReplaceAll(s, `"`, `\"`) + `"`)
+		return cmp.Or(plain, s)
+	}
+	for line := range strings.Lines(text) {
+		if fields := strings.Split(line, " "); len(fields) > 4 {
+			table = append(table, mount{fields[2], unescape(fields[3]), unescape(fields[4])})
+		}
+	}
+	slices.SortStableFunc(table, func(a, b mount) int { return cmp.Compare(len(a.point), len(b.point)) })
+	return table
+}
+
+// diskOf returns the mount point of the disk that holds a path. A sandbox may mount a folder onto itself, to make it writable.
+// That is no disk.
+func (t mountTable) diskOf(path string) string {
+	found := mount{point: "/"}
+	for _, m := range t {
+		onItself := m.device == found.device && m.root == filepath.Join(found.root, strings.TrimPrefix(m.point, found.point))
+		if inside(path, m.point) && !onItself {
+			found = m
+		}
+	}
+	return found.point
+}

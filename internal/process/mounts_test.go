@@ -1,0 +1,63 @@
+package process
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestANodeRunsOnlyWhileSomeDiskIsMountedWhereItsDataWas(t *testing.T) {
+	// Each mount is a device, its root and a mount point, in which ~ is the test's folder. The data is in "~/my disk/data".
+	const above, own, store = `8:1 / ~/my\040disk`, `8:1 / ~/my\040disk/data`, `8:1 / ~/my\040disk/data/store`
+	const sandboxOnDisk, sandboxOnRoot = `8:1 /data ~/my\040disk/data`, `8:0 ~/my\040disk/data ~/my\040disk/data`
+	for name, c := range map[string]struct {
+		before, after []string
+		refused       bool
+	}{
+		"it never had a disk":             {nil, nil, false},
+		"it gets its first disk":          {nil, []string{own}, false},
+		"the same disk":                   {[]string{above}, []string{above}, false},
+		"a new disk":                      {[]string{own}, []string{`8:2 /other ~/my\040disk/data`}, false},
+		"a new disk, further in":          {[]string{above}, []string{own}, false},
+		"a neighbour's disk is missing":   {[]string{`8:1 / ~/my\040disk/dat`}, nil, false},
+		"it leaves a sandbox":             {[]string{sandboxOnRoot}, nil, false},
+		"the disk above is missing":       {[]string{above}, nil, true},
+		"its own disk is missing":         {[]string{own, `8:2 / ~/my\040disk`}, []string{`8:2 / ~/my\040disk`}, true},
+		"its store's disk is missing":     {[]string{store}, nil, true},
+		"a bind mount is missing":         {[]string{`8:0 /elsewhere ~/my\040disk/data`}, nil, true},
+		"the disk is missing, in sandbox": {[]string{above, sandboxOnDisk}, []string{sandboxOnRoot}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := resolve(t.TempDir())
+			note := filepath.Join(dir, "node.mounts")
+			if err := os.Symlink(dir, filepath.Join(dir, "link")); err != nil {
+				t.Fatal(err)
+			}
+			start := func(folder string, mounts []string) error {
+				var table string
+				for _, m := range append(mounts, "8:0 / /") {
+					table += fmt.Sprintf("2 1 %s rw - ext4 /dev/x rw\n", strings.ReplaceAll(m, "~", dir))
+				}
+				data := filepath.Join(dir, "link", folder)
+				return checkMounts(parseMounts(table), note, slog.New(slog.DiscardHandler), data, filepath.Join(data, "store"))
+			}
+			if err := start("my disk/data", c.before); err != nil {
+				t.Fatal(err)
+			}
+			if err := start("other", []string{"8:3 / ~/other"}); err != nil {
+				t.Fatalf("on another folder: %v", err)
+			}
+			for range 2 {
+				if err := start("my disk/data", c.after); (err != nil) != c.refused {
+					t.Fatalf("got %v, and want a refusal: %v", err, c.refused)
+				}
+			}
+			if err := os.Remove(note); err != nil || start("my disk/data", c.after) != nil {
+				t.Errorf("deleting the note does not help (%v)", err)
+			}
+		})
+	}
+}
