@@ -84,7 +84,7 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
 		// Use a new connection for each probe. An old one would still reach the tap after something
 		// else had taken over its address.
-		sender: sender{transport: &http.Transport{
+		sender: sender{accord: self.Accord, transport: &http.Transport{
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
 			MaxResponseHeaderBytes: probeCost,
 		}},

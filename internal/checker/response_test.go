@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -106,5 +107,17 @@ func TestAFormThatIsRefusedIsTriedAgain(t *testing.T) {
 	}
 	if l := p.counters.record("tap-0"); !l.failing || len(forms) != 1 {
 		t.Errorf("after refusals of the forms %v, the link's history is %+v", forms, l)
+	}
+}
+
+func TestAResponseThatNeverEndsIsNotHarmlessForHavingAReceipt(t *testing.T) {
+	b := newBench(t)
+	request := pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"}).Body
+	x := probeResult{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello"), status: 200}
+	for err, want := range map[error]sighting{nil: receipted, errStalled: broken, errNoRoom: broken, context.DeadlineExceeded: broken} {
+		x.err = err
+		if got, _ := x.examine(b.Accord, "tap-0"); got != want {
+			t.Errorf("after %v it counts as %q, want %q", err, got, want)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -29,7 +30,8 @@ const (
 	leastPatience = 10 * time.Minute
 
 	// Once a response's body has begun, the probe ends when its answer has not grown for stalledAfter. Otherwise a bypass could
-	// put off being found by never closing the connection.
+	// put off being found by never closing the connection. But a probe waits on while it has a valid receipt for all that has
+	// come, since nothing has been found yet, and a bypass could add its own text afterwards.
 	stalledAfter = 15 * time.Second
 
 	probeBytes = 16 << 20 // the most of a response that is read
@@ -56,6 +58,11 @@ type probeResult struct {
 
 // garbled reports whether the link sent something that Go does not take for HTTP. Other clients may.
 func (x probeResult) garbled() bool { return x.begun && x.status == 0 && networkError(x.err) == nil }
+
+// abandoned reports whether the checker hung up. A customer who waited longer might have got more.
+func (x probeResult) abandoned() bool {
+	return errors.Is(x.err, errStalled) || errors.Is(x.err, errNoRoom) || errors.Is(x.err, context.DeadlineExceeded)
+}
 
 // failure says why a probe got no receipt, in text that is safe to log.
 func (x probeResult) failure() string {
@@ -93,6 +100,7 @@ type sender struct {
 	// transport is used with no http.Client, so that no redirect is followed. The operator could otherwise have a checker
 	// send requests into the checker's own network.
 	transport http.RoundTripper
+	accord    func() *wire.Accord
 	held      atomic.Int64 // of sendingBytes
 }
 
@@ -143,7 +151,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
-	go endIfStalled(ctx, cancel, x, &received)
+	go s.endIfStalled(ctx, cancel, x, &received)
 	x.firstBytes, x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
 	x.response = *received.Load()
 	return x
@@ -170,14 +178,17 @@ func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first t
 }
 
 // endIfStalled cancels a probe whose answer has stalled, unless ctx ends first.
-func endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
+func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
 	most, grew := 0, time.Now()
 	for sleep.For(ctx, stalledAfter/3) {
 		x.response = *received.Load()
 		if size := x.answerSize(); size > most || len(x.response) == 0 {
 			most, grew = size, time.Now()
 		} else if time.Since(grew) >= stalledAfter {
-			cancel(errStalled)
+			if _, release := x.examine(s.accord(), ""); release == nil {
+				cancel(errStalled)
+			}
+			grew = time.Now()
 		}
 	}
 }

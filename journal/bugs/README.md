@@ -39,6 +39,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
 - [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
+- [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
 - [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
