@@ -163,6 +163,9 @@ func (c *conn) receive(ctx context.Context) error {
 			c.capacity = int(min(msg.Capacity, maxOpen))
 			c.session.add(c)
 		}
+		if !msg.Refusing {
+			c.session.offered.Store(true)
+		}
 		if len(msg.Data) == 0 {
 			if msg.Renew > 0 {
 				if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {

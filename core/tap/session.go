@@ -50,21 +50,21 @@ type session struct {
 	started     time.Time
 	connections sync.WaitGroup
 	halted      atomic.Bool   // the tap was refusing requests when maintain last looked, so it hands out no seeds
+	offered     atomic.Bool   // some gateway has said that it is serving
 	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
-	mu        sync.Mutex
-	counters  wire.Counters
-	open      list.List         // of *exchange, oldest first
-	gateways  []string          // every gateway that the session has dialled, preferred first
-	conns     []*conn           // in the order of gateways
-	connected bool              // whether any gateway has answered yet
-	connBase  uint32            // what the connections' numbers count from; see newSession
-	lastConn  uint32            // how many have been numbered
-	closed    []link.ClosedConn // recently closed connections; see announce
-	appended  bool              // whether any record was appended since the last heartbeat
-	renewal   renewal
+	mu       sync.Mutex
+	counters wire.Counters
+	open     list.List         // of *exchange, oldest first
+	gateways []string          // every gateway that the session has dialled, preferred first
+	conns    []*conn           // in the order of gateways
+	connBase uint32            // what the connections' numbers count from; see newSession
+	lastConn uint32            // how many have been numbered
+	closed   []link.ClosedConn // recently closed connections; see announce
+	appended bool              // whether any record was appended since the last heartbeat
+	renewal  renewal
 
 	ticker *ticker // nil unless the accord sets a release schedule
 }
@@ -167,10 +167,11 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	c := s.pick(&request.Profile)
+	if (c == nil || c.refusing.Load()) && !s.offered.Load() && time.Since(s.started) < deadAfter {
+		// The tap is still dialling, or the vaults have started with it, and are waiting to hear from it.
+		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
+	}
 	if c == nil {
-		if !s.connected && time.Since(s.started) < deadAfter { // The tap is still dialling.
-			return s.turnAway(wire.ByTap, openai.ErrUnavailable)
-		}
 		return s.turnAway(wire.ByOperator, openai.ErrUnavailable)
 	}
 	if c.full() {
@@ -358,7 +359,7 @@ func (s *session) dropOverdue(c *conn) {
 func (s *session) add(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conns, s.connected = append(s.conns, c), true
+	s.conns = append(s.conns, c)
 	s.sortConns()
 	c.tell(s.closed...)
 }

@@ -139,6 +139,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
+- [A request in a lane's first moments was counted as the operator's refusal](new-lane-charges-the-operator.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [With every tap gone, no amendment could bring one back](no-amendment-without-a-tap.md)
 - [Gateways did no idle work after an amendment declared a capacity](no-idle-work-after-amendment.md)

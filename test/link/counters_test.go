@@ -80,6 +80,23 @@ func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
 	})
 }
 
+// A vault that starts confirms nothing until it has heard from a tap. So a tap that starts with it meets a gateway that refuses.
+func TestAGatewayThatIsNotReadyForANewLaneIsChargedOnlyAfterAMoment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.refusing.Store(true)
+		began := time.Now()
+		_, x := r.ask(false)
+		x.answer("", wire.Unavailable)
+		if spared := time.Since(began); spared < 2*time.Second || spared > 3*time.Second {
+			t.Errorf("the operator was first charged after %v", spared)
+		}
+		if got := r.sealedCounters(1); got.Refused[wire.ByOperator] != 1 || got.TurnedAway[wire.ByOperator] != 0 {
+			t.Errorf("counters %+v", got)
+		}
+	})
+}
+
 // A gateway refuses when its vaults are nearly full, and a client can fill both them and the gateway.
 func TestAFloodOnAFullGatewayIsNotTheOperatorsEvenWhileItRefuses(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
