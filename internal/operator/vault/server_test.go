@@ -82,7 +82,7 @@ func TestAVaultWhoseFolderIsSwappedForAnEarlierRunsStoresNothingAndStops(t *test
 func TestAVaultWhoseFolderOfShardsAloneIsUnmountedStoresNothing(t *testing.T) {
 	t.Parallel()
 	self := nodetest.New(t, nodetest.Counts{wire.Vault: 1}).Self("vault-0")
-	nodedisk.Pin(self)
+	nodedisk.Pin(self, "shards")
 	v, err := Open(self, 0)
 	if err != nil {
 		t.Fatal(err)
