@@ -15,8 +15,8 @@ func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
 	return c.RemindOfAudit(ctx, accepted, 0, false)
 }
 
-// RemindOfAudit is like [Client.Remind], for a checker, which also says up to which epoch the challenges had all been revealed.
-// sawNoSeal tells one that remembers a ledger without seals from one that remembers nothing.
+// RemindOfAudit is like [Client.Remind], but a checker also says up to which epoch the challenges had all been revealed.
+// sawNoSeal tells a node that remembers a ledger without seals from one that remembers nothing.
 func (c *Client) RemindOfAudit(ctx context.Context, accepted *wire.Published, settled uint64, sawNoSeal bool) error {
 	req := &replicapb.Reminder{Settled: settled, SawNoSeal: sawNoSeal}
 	if accepted != nil {

@@ -40,11 +40,13 @@ import (
 var errRewritten = errors.New("the replicas' history contradicts the last root that the office accepted")
 
 // An office follows the ledger and draws each epoch. Its only durable state is the last accepted seal
-// (accepted.go).
+// (accepted.go), or that there was none (remind.go).
 type office struct {
 	self   *node.Self
 	ledger *ledger.Client
 	last   atomic.Pointer[wire.Published] // the last accepted seal, or nil
+
+	sawNoSeal atomic.Bool // see unsealedFile
 
 	stopped sync.Map // the names of the replicas that say that the history is lost
 
@@ -81,6 +83,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 		g.Go(func() error { archive.Run(ctx, self, archiveAt, o.accepted.Load); return nil })
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
+	g.Go(func() error { o.watchFirstEpoch(ctx); return nil })
 	for _, replica := range self.Accord().Names(wire.Replica) {
 		g.Go(func() error { o.remind(ctx, replica); return nil })
 	}

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // remindEvery is the pause between two reminders to one replica. A replica that has just started waits a
@@ -27,7 +30,7 @@ func (o *office) remind(ctx context.Context, replica string) {
 	client := o.ledger.Pinned(replica)
 	for ctx.Err() == nil {
 		accepted := o.last.Load()
-		err := client.Remind(ctx, accepted)
+		err := client.RemindOfAudit(ctx, accepted, 0, accepted == nil && o.sawNoSeal.Load())
 		if err == nil {
 			o.reminded.Store(replica, time.Now())
 		}
@@ -37,6 +40,34 @@ func (o *office) remind(ctx context.Context, replica string) {
 		}
 		sleep.For(ctx, remindEvery)
 	}
+}
+
+// unsealedFile holds only the header of acceptedFile. It is there from when the office has seen a ledger with no seal, until it accepts one.
+// An office with neither file has lost its disk, and so finds nothing missing from any copy of the replicas'.
+const unsealedFile = "unsealed"
+
+// watchFirstEpoch keeps o.sawNoSeal and its file, and returns once the office has accepted a seal or ctx ends. The office works without the file.
+func (o *office) watchFirstEpoch(ctx context.Context) {
+	folder := nodedisk.Of(o.self)
+	saved, _ := disk.ReadFile(folder, unsealedFile)
+	for kept := bytes.Equal(saved, acceptedHeader(o.self)); o.last.Load() == nil; {
+		if kept || o.sawNoSeal.Load() || o.ledgerHasNoSeal(ctx) {
+			o.sawNoSeal.Store(true)
+			kept = kept || folder.Mkdir() == nil && disk.Replace(folder, unsealedFile, acceptedHeader(o.self)) == nil
+		}
+		if !sleep.For(ctx, remindEvery) {
+			return
+		}
+	}
+	_ = folder.Remove(unsealedFile) // The next start tries again.
+}
+
+// ledgerHasNoSeal reports whether a majority of the replicas says so. Those that await reminders give no status, so they cannot make their own witness.
+func (o *office) ledgerHasNoSeal(ctx context.Context) bool {
+	statuses, err := quorum.FromMajority(ctx, quorum.New(o.self), func(ctx context.Context, replica *quorum.Client) (quorum.Status, error) {
+		return replica.Status(ctx)
+	})
+	return err == nil && !slices.ContainsFunc(statuses, func(s quorum.Status) bool { return s.Published > 0 })
 }
 
 // cutOffAfter is how long a replica may take no reminder before it counts as out of reach.

@@ -67,3 +67,25 @@ func TestSoundReplicasGoOnAfterAColdStartIfNobodyWhoIsSilentCanKnowBetter(t *tes
 		c.WaitReady("replica")
 	})
 }
+
+// Before the first seal the office has none to remind the replicas of. It still vouches for them, unless it has lost its disk.
+func TestTheOfficeAndOneCheckerEndAColdStartInTheFirstEpoch(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1h")
+		time.Sleep(2 * time.Second)
+		c.Kill("checker-1", "checker-2", "replica")
+		c.Restart("replica")
+		c.WaitReady("replica")
+
+		c.Crash("replica", "office")
+		c.Restart("replica", "office")
+		c.WaitReady("replica")
+
+		c.Kill("replica")
+		c.Wipe("office")
+		c.Restart("replica", "office")
+		time.Sleep(5 * time.Second)
+		c.waitReason("replica-0", "waiting to hear from checker-1, checker-2")
+	})
+}

@@ -508,7 +508,7 @@ type Reminder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`                        // from a checker: the last epoch that a majority has called settled
-	SawNoSeal     bool                   `protobuf:"varint,3,opt,name=saw_no_seal,json=sawNoSeal,proto3" json:"saw_no_seal,omitempty"` // from a checker that sends no seal: it has lost none, but remembers that the ledger had none
+	SawNoSeal     bool                   `protobuf:"varint,3,opt,name=saw_no_seal,json=sawNoSeal,proto3" json:"saw_no_seal,omitempty"` // from the office or a checker that sends no seal: it has lost none, but remembers that the ledger had none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
