@@ -42,11 +42,11 @@ func (r *replica) watchLanes() task {
 // listen asks a majority how long each open lane has been silent, and returns when the live ones were last heard.
 func (r *replica) listen(ctx context.Context, state rules.State) (rules.LastHeard, error) {
 	ids := state.OpenLanes()
-	silences, err := r.lanes.Silence(ctx, ids)
+	silences, atMost, err := r.lanes.Silence(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	r.observer.Hear(state, ids, silences)
+	r.observer.Hear(state, ids, atMost)
 	heard := state.UpdateLastHeard(*r.lastHeard.Load(), ids, silences)
 	maps.DeleteFunc(heard, func(id wire.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 	r.lastHeard.Store(&heard)

@@ -1,14 +1,12 @@
 package restarts
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -80,22 +78,23 @@ func longUnderRace(t *testing.T) {
 	}
 }
 
-// The gap is shorter than the policy's silence, so its lane has no fence. Restarted replicas' short silences then pass for the tap's being heard.
+// The gap is shorter than the policy's silence, so its lane has no fence. The replicas' restarts must not pass for the tap's being heard.
 func TestAGapKeepsItsLengthIfReplicasRestartBeforeItsFence(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=18s", "--policy=silence=15s")
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=18s", "--policy=silence=15s", "--policy=gap_budget=4s")
 		c.Chat(1)
+		began := time.Now()
 		c.Kill("tap-0")
 		time.Sleep(6 * time.Second)
 		restartReplicasInTurn(c)
 		c.Restart("tap-0")
 		c.WaitAnswer("tap-0", short)
+		down := time.Since(began)
 		c.WaitSealed(1)
-		var broken error
-		if f := waitFinding(t, c, evidence.TapReturned); f.Length < 4*time.Second {
-			broken = fmt.Errorf("a gap of 6 s is given as %v", f.Length)
+		if f := waitFinding(t, c, evidence.TapReturned); f.Length < 4*time.Second || f.Length > down+time.Second/2 {
+			t.Errorf("a gap of %v is given as %v", down, f.Length)
 		}
-		knownbug.Shows(t, broken, "is given as")
+		waitFinding(t, c, evidence.GapsOverBudget)
 	})
 }

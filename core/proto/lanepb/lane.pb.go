@@ -1415,6 +1415,7 @@ type Lane struct {
 	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`                            // the head at which a seal closed the lane, if one has
 	Pruned        uint64                 `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`                     // records below this index have expired
 	SilentNs      int64                  `protobuf:"varint,5,opt,name=silent_ns,json=silentNs,proto3" json:"silent_ns,omitempty"` // for how long the replica has not heard from the lane's tap
+	Unheard       bool                   `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`                   // it has not since it began to listen, so the tap may have been silent for longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1483,13 @@ func (x *Lane) GetSilentNs() int64 {
 		return x.SilentNs
 	}
 	return 0
+}
+
+func (x *Lane) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 // RecordRange is consecutive records, with the proof that ties them to a head. See logstore.RecordRange.
@@ -1898,13 +1906,14 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"y\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x93\x01\n" +
 	"\x04Lane\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x16\n" +
 	"\x06pruned\x18\x04 \x01(\x04R\x06pruned\x12\x1b\n" +
-	"\tsilent_ns\x18\x05 \x01(\x03R\bsilentNs\"g\n" +
+	"\tsilent_ns\x18\x05 \x01(\x03R\bsilentNs\x12\x18\n" +
+	"\aunheard\x18\x06 \x01(\bR\aunheard\"g\n" +
 	"\vRecordRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +

@@ -331,7 +331,7 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 	for i, l := range lanes {
 		ids[i], edges[i].Previous = l.Lane(), l.last()
 	}
-	silent, err := inc.silences(context.Background(), ids)
+	silent, _, err := inc.silences(context.Background(), ids)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -140,7 +141,7 @@ func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 // With four or six replicas the two majorities share two. So it takes the second shortest silence, and one liar
 // cannot make a dead tap look alive either. If the liar is one of those two, it could instead tip the balance against a
 // live tap. So when only one replica claims to hear a tap, the replicas that did not answer get a moment to do so.
-func (inc *incarnation) silences(ctx context.Context, lanes []wire.LaneID) ([]time.Duration, error) {
+func (inc *incarnation) silences(ctx context.Context, lanes []wire.LaneID) (atLeast, atMost []time.Duration, _ error) {
 	edges := make([]Edge, len(lanes))
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
@@ -148,16 +149,25 @@ func (inc *incarnation) silences(ctx context.Context, lanes []wire.LaneID) ([]ti
 	nth := inc.accord().Overlap() - 1
 	replies := inc.poll(ctx, edges, shortTimeout, func(replies []reply) bool { return inc.isMajority(len(replies)) })
 	if !inc.isMajority(len(replies)) {
-		return nil, ErrNoMajority
+		return nil, nil, ErrNoMajority
 	}
-	shortest, second := nthSilences(replies, 0), nthSilences(replies, nth)
+	shortest, second := nthSilences(replies, 0, shortestSilence), nthSilences(replies, nth, shortestSilence)
 	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
 		all := inc.poll(ctx, edges, stragglerTimeout, func([]reply) bool { return false })
 		if len(all) > len(replies) {
-			second = nthSilences(all, nth)
+			replies = all
 		}
 	}
-	return second, nil
+	return nthSilences(replies, nth, shortestSilence), nthSilences(replies, nth, longestSilence), nil
+}
+
+func shortestSilence(l *pb.Lane) time.Duration { return time.Duration(max(0, l.SilentNs)) }
+
+func longestSilence(l *pb.Lane) time.Duration {
+	if l.Unheard {
+		return math.MaxInt64
+	}
+	return shortestSilence(l)
 }
 
 // poll surveys the ready replicas until enough returns true for their replies, or no more come. It ignores incarnation numbers,
@@ -179,12 +189,12 @@ func (inc *incarnation) poll(ctx context.Context, edges []Edge, timeout time.Dur
 const silencesAgreeWithin = time.Second
 
 // nthSilences returns, for each lane of a survey, the silence at index n when the replies' are sorted.
-func nthSilences(replies []reply, n int) []time.Duration {
+func nthSilences(replies []reply, n int, silence func(*pb.Lane) time.Duration) []time.Duration {
 	nth := make([]time.Duration, len(replies[0].Lanes))
 	for i := range nth {
 		var all []time.Duration
 		for _, r := range replies {
-			all = append(all, time.Duration(max(0, r.Lanes[i].SilentNs)))
+			all = append(all, silence(r.Lanes[i]))
 		}
 		slices.Sort(all)
 		nth[i] = all[n]
@@ -238,7 +248,8 @@ func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Ans
 		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence && !refused[id]})
 		l := wireState(surveyed[id])
 		if inc.mayBeSilent(id) {
-			l.SilentNs = int64(inc.silence(id))
+			silence, unheard := inc.silence(id)
+			l.SilentNs, l.Unheard = int64(silence), unheard
 		}
 		a.Lanes = append(a.Lanes, l)
 	}

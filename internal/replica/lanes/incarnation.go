@@ -86,11 +86,17 @@ type incarnation struct {
 	redeemed    atomic.Pointer[pb.Stop] // set by resumeInPair
 	tokens      handover.Keeper         // the tokens given to other replicas when they stopped (handover.go)
 
-	mu        sync.Mutex                    // guards the fields below
-	uptime    time.Duration                 // for how long it has been ready and not paused
-	lastHeard map[wire.LaneID]time.Duration // the uptime at which each watched lane's tap last sent a batch
-	damaged   map[tile.Damage]bool          // tiles that await a copy from another replica
-	raises    []uint64                      // for each replica, how often raiseNumber was called (numbers.go)
+	mu        sync.Mutex              // guards the fields below
+	uptime    time.Duration           // for how long it has been ready and not paused
+	lastHeard map[wire.LaneID]hearing // of each watched lane
+	damaged   map[tile.Damage]bool    // tiles that await a copy from another replica
+	raises    []uint64                // for each replica, how often raiseNumber was called (numbers.go)
+}
+
+// A hearing is the uptime at which a lane's tap last sent a batch. If it has sent none, it is when the watch began.
+type hearing struct {
+	at    time.Duration
+	heard bool
 }
 
 // open starts an incarnation, which is not yet ready. It recovers what the disk holds, and checks it.
@@ -98,7 +104,7 @@ type incarnation struct {
 func (env *environment) open(random uint64) (*incarnation, error) {
 	inc := &incarnation{
 		environment: env, runID: random,
-		lastHeard: map[wire.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
+		lastHeard: map[wire.LaneID]hearing{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
 	}
 	var inLanes, inBlobs []error
 	var err error
@@ -188,18 +194,19 @@ func (inc *incarnation) heardFrom(id wire.LaneID) {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	if _, watched := inc.lastHeard[id]; watched {
-		inc.lastHeard[id] = inc.uptime
+		inc.lastHeard[id] = hearing{inc.uptime, true}
 	}
 }
 
 // silence returns for how long a lane's tap has sent nothing. The first call for a lane starts watching it, and returns zero.
-func (inc *incarnation) silence(id wire.LaneID) time.Duration {
+// unheard says that the silence has lasted since that call.
+func (inc *incarnation) silence(id wire.LaneID) (_ time.Duration, unheard bool) {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	if _, ok := inc.lastHeard[id]; !ok {
-		inc.lastHeard[id] = inc.uptime
+		inc.lastHeard[id] = hearing{inc.uptime, false}
 	}
-	return inc.uptime - inc.lastHeard[id]
+	return inc.uptime - inc.lastHeard[id].at, !inc.lastHeard[id].heard
 }
 
 // snapshotIfDue makes a snapshot of the log store once its journal fills three quarters of the space reserved for it.
@@ -260,7 +267,7 @@ func (inc *incarnation) sweep() error {
 	lanes := inc.logStore.Lanes()
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
-	maps.DeleteFunc(inc.lastHeard, func(id wire.LaneID, _ time.Duration) bool {
+	maps.DeleteFunc(inc.lastHeard, func(id wire.LaneID, _ hearing) bool {
 		_, kept := slices.BinarySearchFunc(lanes, id, wire.LaneID.Compare)
 		return !kept
 	})

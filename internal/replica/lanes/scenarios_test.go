@@ -207,7 +207,7 @@ func TestOnePartitionedReplicaDoesNotFindALaneSilent(t *testing.T) {
 	heartbeat()
 	silence := func() (silent time.Duration) {
 		must(t, s.on(C, func(inc *incarnation) error {
-			all, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
+			all, _, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
 			silent = slices.Max(append(all, 0))
 			return err
 		}))
@@ -228,7 +228,8 @@ func TestARefusedTapIsNotSilent(t *testing.T) {
 	}
 	s.append(1, A, B, C)
 	s.want(s.Err(s.cluster.now) == lanewriter.ErrNoMajority && s.holds(A) == 0, "the tap should refuse")
-	s.want(s.replica(A).inc.silence(s.Lane()) < time.Second, "time for which it was refused counts as silence")
+	silence, _ := s.replica(A).inc.silence(s.Lane())
+	s.want(silence < time.Second, "time for which it was refused counts as silence")
 	s.replica(A).inc.Admit, s.replica(B).inc.Admit = nil, nil
 	s.wait()
 	s.want(s.Err(s.cluster.now) == nil && s.Committed() == 1, "the tap should resume by itself")
@@ -518,7 +519,7 @@ func TestOneReplicaCannotKeepADeadTapFromBeingSilent(t *testing.T) {
 			s := newScript(t, replicas)
 			silence := func() (silent time.Duration) {
 				must(t, s.on(B, func(inc *incarnation) error {
-					all, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
+					all, _, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
 					silent = slices.Max(append(all, 0))
 					return err
 				}))

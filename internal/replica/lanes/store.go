@@ -205,10 +205,12 @@ func (s *Store) Hold(ctx context.Context, heads, previous []wire.Head) error {
 // Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer,
 // or the second shortest if there are four or six replicas.
 // A replica starts to measure when it is first asked about a lane, and counts only the time in which it is running and ready.
-func (s *Store) Silence(ctx context.Context, lanes []wire.LaneID) ([]time.Duration, error) {
+//
+// So one that has restarted, and has not heard the tap since, knows only a lower bound. In atMost its silence counts as endless.
+func (s *Store) Silence(ctx context.Context, lanes []wire.LaneID) (atLeast, atMost []time.Duration, _ error) {
 	inc, err := s.ready()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return inc.silences(ctx, lanes)
 }

@@ -61,7 +61,7 @@ func (o *Observer) Save(s State) kv.Txn {
 	}
 	var v observed
 	for _, id := range slices.SortedFunc(maps.Keys(o.lanes), wire.LaneID.Compare) {
-		if l := o.lanes[id]; o.hasEnded(s, id, l) && !l.spent {
+		if l := o.lanes[id]; (l.closed || l.carried > 0 || o.isSilent(l)) && !l.spent {
 			g := observedGap{id, l.heardWall.UnixMilli(), l.away(), l.counted}
 			if !l.succeeded {
 				g.away = g.away.Truncate(time.Second)
@@ -98,7 +98,11 @@ func (o *Observer) resume(s State) {
 	v := observedKey.get(s)
 	for _, g := range v.gaps {
 		l := o.lane(s, g.lane)
-		l.closed, l.heardWall, l.earlier, l.counted = true, time.UnixMilli(g.beganMilli), l.earlier+g.away, l.counted+g.counted
+		l.closed = !s.IsOpen(g.lane) || s.HasGap(g.lane) || s.LaneClaim(successor(g.lane)) != nil
+		if !l.closed {
+			l.carried = g.away
+		}
+		l.heardWall, l.earlier, l.counted = time.UnixMilli(g.beganMilli), l.earlier+g.away, l.counted+g.counted
 		o.timeGap(s, g.lane, l)
 	}
 	if missed := s.Seal(v.published + 1); missed != nil && len(v.gaps) > 0 && v.published < o.published {

@@ -125,6 +125,7 @@ type observedLane struct {
 	endedAt    time.Duration // when that was first seen
 
 	absence, earlier time.Duration // the tap's latest absence in the gap, and the sum of those before it
+	carried          time.Duration // the part of earlier that an earlier process counted, if the lane had not ended by this one's start
 	counted          time.Duration // how much of both the last seal has counted against the budget
 	spent            bool          // that was all of the gap
 
@@ -191,18 +192,21 @@ func (o *Observer) lane(s State, id wire.LaneID) *observedLane {
 	return o.lanes[id]
 }
 
-// Hear takes the silences of the open lanes, which are as for [State.UpdateLastHeard].
+// Hear takes the silences of the open lanes, which are as for [State.UpdateLastHeard]. But one is endless if the replicas have
+// restarted and not heard the tap since, so that their restart does not pass for its being heard.
 func (o *Observer) Hear(s State, ids []wire.LaneID, silences []time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.listenedAt = o.now
 	for i, id := range ids {
 		l, at := o.lane(s, id), o.now-silences[i]
+		if silences[i] < l.carried { // The tap came back while this replica was down.
+			l.heardWall, l.earlier, l.carried = s.Wall.Add(-silences[i]), l.earlier-l.carried, 0
+		}
 		if at <= l.heardAt {
 			continue
 		}
-		// A replica that restarts reports a short silence, once. So the tap of a lane with a gap must be heard twice running. Several
-		// that restart in turn do so too, so the tap must also be calling.
+		// A stray batch can end a silence, once. So the tap of a lane with a gap must be heard twice running, and must also be calling.
 		if s.HasGap(id) || l.succeeded {
 			before, c := max(l.rumouredAt, l.heardAt), o.caller(id.Tap)
 			if at < before+silentAfter/2 || c.calledReal == 0 || c.absence > awayAfter {
@@ -213,7 +217,7 @@ func (o *Observer) Hear(s State, ids []wire.LaneID, silences []time.Duration) {
 				continue
 			}
 		}
-		l.heardAt, l.heardWall, l.absence, l.earlier, l.dark = at, s.Wall.Add(-silences[i]), 0, 0, nil
+		l.heardAt, l.heardWall, l.absence, l.earlier, l.carried, l.dark = at, s.Wall.Add(-silences[i]), 0, 0, 0, nil
 	}
 }
 
@@ -327,8 +331,10 @@ func (o *Observer) timeGap(s State, id wire.LaneID, l *observedLane) {
 // hasEnded reports whether a lane has a gap. A liar can keep a claim to the next lane for later, so a
 // majority must also have stopped hearing the lane.
 func (o *Observer) hasEnded(s State, id wire.LaneID, l *observedLane) bool {
-	return l.closed || (s.HasGap(id) || l.succeeded) && o.listenedAt-l.heardAt >= silentAfter
+	return l.closed || (s.HasGap(id) || l.succeeded) && o.isSilent(l)
 }
+
+func (o *Observer) isSilent(l *observedLane) bool { return o.listenedAt-l.heardAt >= silentAfter }
 
 // measureGap signs what is known of the gap after a lane. A gap that is still going on is unexplained (TapSilent). Once
 // the tap is back, the gap is a mere outage (TapReturned), provided that no probe got output meanwhile and that the
@@ -375,7 +381,7 @@ func (o *Observer) Probed(p *evidence.Probe) {
 	if l != nil && p.Outcome != evidence.ProbeDark { // Only a checker's first is saved.
 		l.sightedAt = o.now
 	}
-	if p.Outcome != evidence.ProbeDark || l == nil || o.listenedAt-l.heardAt < silentAfter {
+	if p.Outcome != evidence.ProbeDark || l == nil || !o.isSilent(l) {
 		return
 	}
 	if l.dark == nil {

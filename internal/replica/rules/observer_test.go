@@ -222,3 +222,24 @@ func TestConcealmentGetsItsTrueDateOnceWhateverTheClocksSay(t *testing.T) {
 		})
 	}
 }
+
+// The replicas save a count during a pause of the tap, and are down while it ends.
+func TestASavedSilenceIsNotAddedToALaterGap(t *testing.T) {
+	w := rulestest.New(t, 1, func(terms *wire.Terms) { terms.Policy.Silence.Duration = time.Minute })
+	id := w.Open("tap-0")
+	w.Pass(2 * time.Second)
+	w.Kill(id)
+	w.Pass(20 * time.Second)
+	w.Commit(w.Observers.Observers[0].Save(w.State()))
+	w.Observers.Observers, w.Lanes[id].Dead = nil, false
+	w.Pass(time.Second)
+	w.Kill(id)
+	w.Pass(2 * time.Second)
+	w.StartObservers()
+	w.Pass(3 * time.Second)
+	w.Open("tap-0")
+	w.Pass(3 * time.Second)
+	if f := w.WantFindings(evidence.TapReturned)[0]; f.Length > 5*time.Second {
+		t.Errorf("a gap of 5 s is given as %v", f.Length)
+	}
+}
