@@ -142,8 +142,8 @@ func (r *replica) timeWait(ctx context.Context, state rules.State) error {
 		}
 	}
 	r.endWaitIfOver()
-	if grown := state.ClearGrown(r.laneSize); len(grown.DeletePrefix) > 0 {
-		r.change(func(state rules.State) kv.Txn { return state.ClearGrown(r.laneSize) })
+	if due := state.TidyColdNotes(r.laneSize); len(due.DeletePrefix)+len(due.Put) > 0 {
+		r.change(func(state rules.State) kv.Txn { return state.TidyColdNotes(r.laneSize) })
 	}
 	return nil
 }

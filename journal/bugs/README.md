@@ -15,14 +15,12 @@ These are among [the known issues](../../README.md#known-issues).
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
 - [A lying replica can stop the audit for good, even once it is turned off (open)](liar-stops-the-audit-for-good.md)
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
-- [Before the first seal, the office's word does not count at a cold start (open)](office-cannot-vouch-in-first-epoch.md)
 - [A challenge whose opening is gone from every replica never ends (open)](opening-gone-from-every-replica.md)
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
 - [After every disk of the inspection is restored, a pruned epoch is drawn again (open)](pruned-epoch-drawn-again.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
-- [After one restart of everything, no forged receipt convicts again (open)](restart-ends-conviction-by-receipt.md)
-- [Replicas that restart before a lane is fenced understate its gap (open)](restarts-shorten-unfenced-gaps.md)
+- [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A tap's crash during long probes can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
 - [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
@@ -146,6 +144,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A bypass whose answers ended oddly was called an outage](odd-ending-hides-bypass.md)
 - [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
 - [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)
+- [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
 - [An office that was once started with a wrong accord forgot its last accepted root](office-forgets-last-root.md)
 - [An office key that lacked the old draw key passed every check, and stopped the draws](office-key-lacked-the-old-draw-key.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
@@ -192,6 +191,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
 - [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
+- [Replicas that restart before a lane is fenced understated its gap](restarts-shorten-unfenced-gaps.md)
 - [`keys retention add` from an old copy of the key folder destroyed the key in use](retention-add-from-old-key-files.md)
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)

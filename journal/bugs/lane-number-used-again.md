@@ -12,6 +12,6 @@ We did not put a random tag for each lane into receipts. It would change four ve
 
 **What is left.** Copies from before both the first seal and the tap's first lane are the disks of a new cluster. To doubt those would be to doubt every complaint.
 
-**Cost.** After a tap has restarted together with most replicas, as in an upgrade, no user's complaint can convict it. The finding and the unconfirmed coverage remain. A shard's full header grows by up to three bytes. No format changes.
+**Cost.** After a tap has restarted together with most replicas, as in an upgrade, no user's complaint can convict it [until it has a new key](restart-ends-conviction-by-receipt.md). The finding and the unconfirmed coverage remain. A shard's full header grows by up to three bytes. No format changes.
 
 **Test.** `TestAReceiptFromALostLaneIsNoConcealment`, `TestProbesConvictAForgerOfReceiptsAfterAColdStart` and `TestAColdStartThatATapOutlivesExcusesNoReceipt`, in `test/replicas`.

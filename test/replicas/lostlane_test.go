@@ -68,10 +68,7 @@ func TestAColdStartThatATapOutlivesExcusesNoReceipt(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		c.Restart("tap")
-		forged := c.receipt(0).Release
-		forged.Root[0] ^= 1
-		c.As("tap-0").Sign(&forged)
-		if cause := c.causeOfComplaint(forged); cause != evidence.ReceiptMissing {
+		if cause := c.causeOfComplaint(c.forge()); cause != evidence.ReceiptMissing {
 			t.Errorf("a false receipt gives %v", cause)
 		}
 	})
@@ -121,5 +118,57 @@ func TestProbesConvictAForgerOfReceiptsAfterAColdStart(t *testing.T) {
 		bubble.Eventually(t, "a finding of concealment", func() bool {
 			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == "concealment" && f.Subject == "tap-0" })
 		})
+	})
+}
+
+// forge returns a release that tap-0's present key has signed, for an index of its latest lane that has another record.
+func (c *testCluster) forge() wire.Release {
+	forged := c.receipt(0).Release
+	forged.Root[0] ^= 1
+	c.As("tap-0").Sign(&forged)
+	return forged
+}
+
+func TestANewKeyEndsTheDoubtThatAColdStartLeaves(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=2s")
+		c.Stop("tap")
+		c.Stop(c.Names()...)
+		c.Restart(c.Names()...)
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitSealed(c.Progress().Published + 1)
+		c.WaitSealed(c.Amend(c.NewKey("tap-0")))
+		c.Restart("replica") // A cold start that the tap outlives must not bring the doubt back.
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		time.Sleep(time.Second)
+		c.Restart("tap")
+		if cause := c.causeOfComplaint(c.forge()); cause != evidence.ReceiptMissing {
+			t.Errorf("a false receipt gives %v", cause)
+		}
+	})
+}
+
+// The tap was down when it was given its key, so the lane that the cold start notes is the old key's, and was closed long before (P7).
+func TestAKeyFromBeforeAColdStartEndsNoDoubt(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=2s", "--policy=silence=1s")
+		c.Kill("tap")
+		c.Restart("replica")
+		c.WaitReady("replica")
+		c.WaitSealed(c.Progress().Published + 1)
+		c.WaitSealed(c.Amend(c.NewKey("tap-0")))
+		restore := c.backUpAll(c.Names()...)
+		c.Restart("tap")
+		lost := c.receipt(0).Release
+		restore()
+		c.Restart(c.Names()...)
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitSealed(c.Progress().Published + 1)
+		c.WaitSealed(c.Amend(c.SetPolicy("samples=5")))
+		if cause := c.causeOfComplaint(lost); cause != evidence.ReceiptUnproven {
+			t.Errorf("a true receipt from lane %v gives %v", lost.Lane, cause)
+		}
 	})
 }

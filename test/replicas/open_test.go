@@ -58,7 +58,7 @@ func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedDoesNotStopTheService(t *testing
 	})
 }
 
-// Nothing is lost, and every node says so. Yet the doubt about lanes that follow a cold start has no end.
+// Nothing is lost, and every node says so. But they would say the same if all their disks had gone back, so the doubt lasts as long as the tap's key.
 func TestAForgedReceiptConvictsLongAfterACleanRestartOfEverything(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
@@ -70,28 +70,10 @@ func TestAForgedReceiptConvictsLongAfterACleanRestartOfEverything(t *testing.T) 
 		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 		c.WaitSealed(c.Progress().Published + 2)
 		c.Restart("tap")
-		forged := c.receipt(0).Release
-		forged.Root[0] ^= 1
-		c.As("tap-0").Sign(&forged)
 		var broken error
-		if cause := c.causeOfComplaint(forged); cause != evidence.ReceiptMissing {
+		if cause := c.causeOfComplaint(c.forge()); cause != evidence.ReceiptMissing {
 			broken = fmt.Errorf("a false receipt gives %v", cause)
 		}
 		knownbug.Shows(t, broken, "gives receipt-unproven")
-	})
-}
-
-// Before the first seal the office's reminder is empty, as if it had lost its disk.
-func TestTheOfficeAndOneCheckerEndAColdStartInTheFirstEpoch(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=1h")
-		time.Sleep(2 * time.Second)
-		c.Kill("checker-1", "checker-2", "replica")
-		c.Restart("replica")
-		bubble.Within(15*time.Second, func() bool { return c.Ready("replica-0") == nil })
-		knownbug.Shows(t, c.Ready("replica-0"), "waiting to hear from checker-1, checker-2")
-		c.Restart("checker-1")
-		c.WaitReady("replica")
 	})
 }

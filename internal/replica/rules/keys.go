@@ -94,6 +94,9 @@ var (
 	// cold/TAP/LANE holds the size that the lane had at the latest cold start at which it was open, or its tap's last. That is lane 0 if the tap had none.
 	coldSizes = byLane(own+"cold/", expiredKey.codec)
 
+	// cold-epoch/TAP/LANE holds the epoch that was open at that cold start, or a later one.
+	coldEpochs = byLane(own+"cold-epoch/", expiredKey.codec)
+
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
 

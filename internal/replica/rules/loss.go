@@ -66,9 +66,18 @@ func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	}
 	for _, id := range lanes {
 		closed, _ := s.Closed(id)
-		change.Put = append(change.Put, coldSizes.at(id).entry(max(sizes[id], closed.Size)))
+		change.Put = append(change.Put, coldSizes.at(id).entry(max(sizes[id], closed.Size)), coldEpochs.at(id).entry(s.coldEpoch()))
 	}
 	return change
+}
+
+// coldEpoch returns the epoch by which to date a cold start that happens now. An amendment that this replica has only heard of may
+// have been decided in the lost time, so the date is no earlier than that could be decided again.
+func (s State) coldEpoch() uint64 {
+	if s.Accord.AmendmentCount() > s.AmendmentCount() {
+		return max(s.LastSealed()+1, s.Accord.LastAmendment().From)
+	}
+	return s.LastSealed() + 1
 }
 
 // AwaitsReminders reports whether this replica has had a cold start, and must not yet count in any majority.
@@ -148,33 +157,46 @@ func (s State) UnheardSinceColdStart(tap string, size func(wire.LaneID) uint64) 
 // MayHaveLost reports whether a proof that a record is missing could also follow from old copies that nobody noticed. That is so if it
 // rests on the end of a lane that has not grown since a cold start, or if it is about any later lane of that tap. The tap may have
 // opened others in the lost time, whose numbers it has since used again, and a release names its lane by nothing else.
+//
+// A key that the tap was given after the cold start has signed nothing in the lost time, so there is no such doubt about its releases.
 func (s State) MayHaveLost(p *evidence.NonInclusionProof) bool {
 	id := p.Release.Lane
-	switch {
-	case s.followsColdEnd(id):
-		return true
-	case p.Head != nil:
-		return false
-	case p.Closing != nil:
-		was, noted := coldSizes.at(id).lookup(s)
-		return noted && HeadIn(&p.Closing.Seal, id).Size <= was
-	}
-	return s.LatestLane(id.Tap) > 0 && s.UnheardSinceColdStart(id.Tap, func(wire.LaneID) uint64 { return 0 })
-}
-
-// followsColdEnd reports whether a lane's tap has an earlier one that has not grown since a cold start.
-func (s State) followsColdEnd(id wire.LaneID) bool {
 	return slices.ContainsFunc(coldSizes.lanes(s), func(cold wire.LaneID) bool {
-		closed, _ := s.Closed(cold)
-		return cold.Tap == id.Tap && cold.Number < id.Number && closed.Size <= coldSizes.at(cold).get(s)
+		if cold.Tap != id.Tap {
+			return false
+		}
+		end, _ := s.Closed(cold)
+		if cold == id && p.Closing != nil {
+			end.Size = HeadIn(&p.Closing.Seal, id).Size
+		}
+		affected := cold.Number < id.Number || cold == id && p.Head == nil
+		return affected && end.Size <= coldSizes.at(cold).get(s) && !s.hasLaterKey(&p.Release, cold)
 	})
 }
 
-// ClearGrown deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it.
-func (s State) ClearGrown(size func(wire.LaneID) uint64) (change kv.Txn) {
+// hasLaterKey reports whether a verified release's key was first listed by an amendment that was decided in a later epoch than a lane's cold start.
+func (s State) hasLaterKey(release *wire.Release, cold wire.LaneID) bool {
+	epoch, dated := coldEpochs.at(cold).lookup(s)
+	for f := range amendments.values(s) {
+		if dated && f.Slot.Epoch > epoch {
+			known := s.Accord
+			for known.AmendmentCount() > f.Slot.Number {
+				known = known.Previous()
+			}
+			return release.Verify(known) != nil
+		}
+	}
+	return false
+}
+
+// TidyColdNotes deletes the notes on lanes that have grown since the cold start, and so cannot have lost their ends in it. It gives
+// the present date to those that have none.
+func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
 		if s.IsOpen(id) && size(id) > coldSizes.at(id).get(s) {
-			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name)
+			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
+		} else if !coldEpochs.at(id).exists(s) {
+			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))
 		}
 	}
 	return change
@@ -184,7 +206,7 @@ func (s State) ClearGrown(size func(wire.LaneID) uint64) (change kv.Txn) {
 type ColdNotes struct {
 	rolledBack bool
 	reminders  []string
-	lanes      []ClosedLane // each with its size at a cold start, and no epoch
+	lanes      []ClosedLane // each with its size at a cold start, and the date of that or 0
 }
 
 func (n *ColdNotes) Code(c *canon.Coder) {
@@ -202,7 +224,7 @@ func (s State) ColdNotes() *ColdNotes {
 		}
 	}
 	for _, id := range coldSizes.lanes(s) {
-		n.lanes = append(n.lanes, ClosedLane{Lane: id, Size: coldSizes.at(id).get(s)})
+		n.lanes = append(n.lanes, ClosedLane{Lane: id, Epoch: coldEpochs.at(id).get(s), Size: coldSizes.at(id).get(s)})
 	}
 	return n
 }
@@ -210,17 +232,18 @@ func (s State) ColdNotes() *ColdNotes {
 // Inherit returns the change that adds what other replicas have noted. It takes the word of as many as two majorities share, so
 // that one of four or six cannot put a history in doubt. A sound disk is not marked as rolled back, since it may be the one that is not.
 func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
-	enough, rolledBack, sizes := s.Accord.Overlap(), 0, map[wire.LaneID][]uint64{}
+	enough, rolledBack := s.Accord.Overlap(), 0
+	sizes, epochs := map[wire.LaneID][]uint64{}, map[wire.LaneID][]uint64{}
 	for _, n := range sources {
 		if n.rolledBack {
 			rolledBack++
 		}
-		own := map[wire.LaneID]uint64{}
+		own := map[wire.LaneID]ClosedLane{}
 		for _, l := range n.lanes {
-			own[l.Lane] = l.Size
+			own[l.Lane] = l
 		}
-		for id, size := range own {
-			sizes[id] = append(sizes[id], size)
+		for id, l := range own {
+			sizes[id], epochs[id] = append(sizes[id], l.Size), append(epochs[id], l.Epoch)
 		}
 	}
 	if rolledBack >= enough && !s.IsWhole() {
@@ -240,6 +263,10 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		size := sizes[id][len(sizes[id])-enough]
 		if was, noted := coldSizes.at(id).lookup(s); !noted || size > was {
 			change.Put = append(change.Put, coldSizes.at(id).entry(size))
+		}
+		slices.Sort(epochs[id])
+		if epoch := epochs[id][len(epochs[id])-enough]; epoch > coldEpochs.at(id).get(s) {
+			change.Put = append(change.Put, coldEpochs.at(id).entry(epoch))
 		}
 	}
 	return change
