@@ -44,6 +44,7 @@ Except where the text says otherwise, each drill was run once, on four cores of 
 For every cheat, the predicted share of epochs is inside the 95% interval of the measured share. Three rows need a comment.
 
 - `one-step` changes the model so little that the text is usually the same. In 74 of its 79 failures, only the hash of the model's state gave it away.
+  It changes 1,020 of 15,264 weights, and 28% of its answers of one token, and 8% of those of two, are the declared model's in every bit. So under a load of very short answers some of its samples rightly match. Of the other answers of one token, 1 in 78 would pass without the final hash.
 - `truncate` is caught less often, because its answers have only half as many bytes, and half of the samples are drawn by byte.
 - `exfiltrate` is caught more often, because its answers have 64 times as many bytes.
 

@@ -3,7 +3,9 @@ package checker
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -391,5 +393,77 @@ func TestAReplayerWithNoJobsNoticesThatItsEngineHasGone(t *testing.T) {
 		if !p.lacks(nano.Digest()) {
 			t.Error("it still offers slots")
 		}
+	})
+}
+
+// misconfigured is nano on an engine that can be restarted with a wrong flag. It then gives the known answers,
+// and always the same wrong answer to any other request. Only vetting shows that.
+type misconfigured struct{ restarted atomic.Bool }
+
+func (e *misconfigured) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
+	if e.restarted.Load() && x.Number != 0 {
+		return model.Reseeded(model.Named("nano"), 1).Replay(ctx, x, metadata, emit)
+	}
+	return model.Named("nano").Replay(ctx, x, metadata, emit)
+}
+
+func (e *misconfigured) Vet(context.Context) error {
+	if e.restarted.Load() {
+		return inference.ErrWrongAnswer
+	}
+	return nil
+}
+
+func TestNoDifferenceCountsFromAnEngineThatWasRestartedWithAWrongFlag(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		b, engine := newBench(t), new(misconfigured)
+		p, job := b.pool(), inference.NewJob(alone(byRequest, served(model.Named("nano"))))
+		b.nanoOn(engine)
+		run := func(j *inference.Job, confirm bool) (result, error) { return p.replay(t.Context(), j, confirm, false) }
+		honest, err := run(job, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		engine.restarted.Store(true)
+		if _, err := replayAndConfirm(job, run, func(r result) bool { return slices.Equal(r.hashes, honest.hashes) }); err == nil {
+			t.Error("the replay gave a result")
+		}
+	})
+}
+
+// A logHook calls a function with each message that is logged.
+type logHook struct {
+	slog.Handler
+	call func(message string)
+}
+
+func (logHook) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h logHook) Handle(_ context.Context, r slog.Record) error {
+	h.call(r.Message)
+	return nil
+}
+
+// "tapseal status" sends whoever sees the checker lack a profile to the replayer's log and readiness.
+func TestAReplayerSaysThatItAbstainsBeforeItsCheckerCanSeeThat(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		b, engine, logged := newBench(t), new(fragile), make(chan error, 1)
+		p, self := b.pool(), b.Replayer("checker-0")
+		self.Log = slog.New(logHook{slog.DiscardHandler, func(message string) {
+			if !strings.HasPrefix(message, "abstaining") {
+				return
+			}
+			time.Sleep(heartbeatInterval) // The log is slow.
+			if !p.offers(nano.Digest()) || self.Ready() == nil {
+				logged <- errors.New("the slots were closed first, or the replayer is ready")
+			}
+			close(logged)
+		}})
+		b.run(&replayer{self: self, slots: 2, replay: replay, engines: only(func(m *wire.Model) inference.Replayer {
+			return map[string]inference.Replayer{"nano": engine}[m.Name]
+		})})
+		engine.dead.Store(true)
+		b.await("the wait for the log", logged, nil)
+		nodetest.Eventually(t, "the slots to close", func() bool { return p.lacks(nano.Digest()) })
 	})
 }

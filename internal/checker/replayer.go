@@ -188,7 +188,7 @@ func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trusted
 type trustedEngine struct {
 	inference.Replayer // nil for idle work, which replayer.worker replays
 
-	all      sharedCheck  // asks it for all the known answers
+	all      sharedCheck  // vets it, as before its first job: it may have been restarted since, with other flags
 	one      sharedCheck  // asks it for one, and each time for the next; unset for idle work, which has no weights
 	withdraw func(error)  // closes its slots
 	jobs     atomic.Int64 // that are running
@@ -205,7 +205,7 @@ type sharedCheck struct {
 // change the lowest bits of nearly every result.
 func trust(engine inference.Replayer, m *wire.Model) *trustedEngine {
 	e, next := &trustedEngine{Replayer: engine}, 0
-	e.all.check = func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, m) }
+	e.all.check = func(ctx context.Context) error { return inference.Vet(ctx, engine, m) }
 	e.one.check = func(ctx context.Context) error {
 		next++
 		return inference.CheckKnownAnswer(ctx, engine, m, next%len(m.KnownAnswers))
@@ -307,9 +307,9 @@ func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *check
 	return report
 }
 
-// runJob replays one job, and checks the known answers around it if the checker asks for that. It also checks them after
-// a failure, because only they can tell an engine that is broken from one that cannot handle this input. Otherwise it
-// checks one afterwards. The engine may have been given other weights, and those may be the very ones that the operator used.
+// runJob replays one job, and vets the engine around it if the checker asks for that. It also vets it after
+// a failure, because only that can tell an engine that is broken from one that cannot handle this input. Otherwise it
+// checks one known answer afterwards. The engine may have been given other weights, and those may be the very ones that the operator used.
 func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) (result, error) {
 	var j inference.Job
 	if err := canon.Decode(job.Data, j.Code); err != nil {

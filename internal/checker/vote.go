@@ -143,8 +143,8 @@ func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed res
 	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
 }
 
-// A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and
-// just after. Otherwise it fails unless the engine gives one of them just after.
+// A replayFunc runs a job. With confirm set, it fails unless the engine passes [inference.Vet] just before and
+// just after. Otherwise it fails unless the engine gives one known answer just after.
 type replayFunc func(j *inference.Job, confirm bool) (result, error)
 
 var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")

@@ -113,6 +113,7 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 	var checks sync.WaitGroup
 	for _, s := range config.Servers {
 		m := &member{server: s, suspected: make(chan struct{}, 1), sight: sight{wanted: make(chan struct{}, 1)}}
+		m.excused.Store(config.RestartTime > 0) // Clients can make the first check outlast maxStartDelay.
 		p.members = append(p.members, m)
 		checks.Add(1)
 		go p.watch(watching, m, sync.OnceFunc(checks.Done))

@@ -219,44 +219,6 @@ func TestAClientCannotMakeAnAPIGatewayRepeatAnAnswer(t *testing.T) {
 	}
 }
 
-// Another gateway's client kills the server after each restart, before it has given this gateway the known answers. Each
-// gateway has a script of its own, which goes by its requests and not by time: it sees the server down once, and then up.
-func TestAServerThatIsRestartedAndKilledAgainAndAgainIsNotTheOperators(t *testing.T) {
-	t.Parallel()
-	const restartTime = 6 * time.Second
-	_, m := knowing(t, LlamaCpp, 1)
-	watching := func(attacked *atomic.Bool) *Pool {
-		var down atomic.Bool
-		down.Store(attacked.Load())
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch {
-			case r.Method == http.MethodGet && !down.Swap(false):
-				io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
-			case r.Method == http.MethodGet:
-				hangingUp(w, r)
-			case attacked.Load():
-				down.Store(true)
-				hangingUp(w, r)
-			default:
-				answering(w, r)
-			}
-		}))
-		t.Cleanup(server.Close)
-		return newPool(t, m, restartTime, mustServer(t, server.URL, Options{}))
-	}
-	var attacked atomic.Bool
-	running := watching(&attacked)
-	attacked.Store(true)
-	started := watching(&attacked)
-	for began := time.Now(); time.Since(began) < restartTime*3/2; time.Sleep(50 * time.Millisecond) {
-		for name, pool := range map[string]*Pool{"was running": running, "has started meanwhile": started} {
-			if got := serveOn(t, pool, exchange(true), nil).Finish; got != wire.Overloaded {
-				t.Fatalf("after %v, a gateway that %s gives %v", time.Since(began), name, got)
-			}
-		}
-	}
-}
-
 func TestAClientCannotKeepAServerDownWithARequestThatKillsIt(t *testing.T) {
 	var dead atomic.Bool
 	_, m := knowing(t, LlamaCpp, 1)

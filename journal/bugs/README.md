@@ -122,6 +122,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
+- [Refusals during a gateway's first check counted against the operator](long-first-check-charged-to-the-operator.md)
 - [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
 - [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
 - [`loss declare` with a wrong folder signed that the office had accepted nothing](loss-declared-from-a-wrong-folder.md)
@@ -179,6 +180,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
 - [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
+- [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
 - [One replica could run the others out of memory](replica-exhausts-replica.md)
 - [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
 - [A replica that is restored with its memory forgets its promises](replica-restored-with-its-memory.md)

@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// These tests run on a fake clock, with servers in memory.
+
+// A pipes is a listener whose connections are in memory.
+type pipes struct {
+	net.Listener
+	conns  chan net.Conn
+	closed context.Context
+}
+
+func (l pipes) Close() error { return nil }
+
+func (l pipes) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// inMemory returns a client of a server that leaves every request to a handler.
+func inMemory(t *testing.T, handler http.HandlerFunc) *Server {
+	l := pipes{conns: make(chan net.Conn, 100), closed: t.Context()}
+	go http.Serve(l, handler)
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // for the pools to stop
+	s := mustServer(t, "http://engine", Options{})
+	s.client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+		time.Sleep(time.Millisecond) // A pool orders its polls and checks by their times.
+		ours, theirs := net.Pipe()
+		l.conns <- theirs
+		return ours, nil
+	}
+	return s
+}
+
+var reporting = respond(200, `{"data":[{"id":"m","max_model_len":100}]}`)
+
+// Another gateway's client kills the server after each restart, before it has given this gateway the known answers.
+func TestAServerThatIsRestartedAndKilledAgainAndAgainIsNotTheOperators(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	synctest.Test(t, func(t *testing.T) {
+		const restartTime = 3 * time.Second
+		var killedAt atomic.Pointer[time.Time]
+		server := func(w http.ResponseWriter, r *http.Request) {
+			switch killed := killedAt.Load(); {
+			case killed != nil && time.Since(*killed) < 3*pollInterval:
+				hangingUp(w, r)
+			case r.Method == http.MethodGet:
+				reporting(w, r)
+			case killed == nil:
+				answering(w, r)
+			default:
+				killedAt.Store(new(time.Now()))
+				hangingUp(w, r)
+			}
+		}
+		running := newPool(t, m, restartTime, inMemory(t, server))
+		killedAt.Store(new(time.Now()))
+		started := newPool(t, m, restartTime, inMemory(t, server))
+		for began := time.Now(); time.Since(began) < 10*restartTime; time.Sleep(50 * time.Millisecond) {
+			for name, pool := range map[string]*Pool{"was running": running, "has started meanwhile": started} {
+				if got := serveOn(t, pool, exchange(true), nil).Finish; got != wire.Overloaded {
+					t.Fatalf("after %v, a gateway that %s gives %v", time.Since(began), name, got)
+				}
+			}
+		}
+	})
+}
+
+// Other gateways' clients keep the server's one slot so busy that each known answer takes most of the timeout.
+func TestACheckThatOutlastsTheTimeoutCountsNothingAgainstTheOperator(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 3)
+	for name, afterGap := range map[string]bool{"after a gap": true, "at the gateway's start": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var busy atomic.Bool
+				var slot sleep.Mutex
+				busy.Store(!afterGap)
+				pool := newPool(t, m, 5*time.Minute, inMemory(t, func(w http.ResponseWriter, r *http.Request) {
+					if r.Method == http.MethodGet {
+						reporting(w, r)
+						return
+					}
+					if body, _ := io.ReadAll(r.Body); busy.Load() && !bytes.Contains(body, []byte(`"max_tokens":16`)) {
+						slot.Lock()
+						sleep.For(r.Context(), DefaultTimeout*2/3)
+						slot.Unlock()
+					}
+					answering(w, r)
+				}))
+				if afterGap {
+					busy.Store(true)
+					pool.members[0].sight.notePoll(time.Now(), errTimeout)
+				}
+				for began, refused := time.Now(), 0; ; time.Sleep(time.Second) {
+					got := serveOn(t, pool, exchange(true), nil).Finish
+					if got == wire.Stop && refused > 0 {
+						return
+					}
+					refused++
+					if got != wire.Overloaded || time.Since(began) > 10*DefaultTimeout {
+						t.Fatalf("after %v, got %v", time.Since(began), got)
+					}
+				}
+			})
+		})
+	}
+}
