@@ -49,7 +49,7 @@ type Call struct {
 	mu           sync.Mutex // guards the unexported fields, apart from wake and stream
 	wake         func()     // tells the connection that there is output; must not block
 	encoder      openai.Encoder
-	EveryRelease bool     // the answer is streamed, and the client wants a receipt with every call of Release
+	EveryRelease bool     // the answer is streamed, and gets a receipt with every call of Release
 	caughtUp     bool     // a chat stream without receipts has begun and not ended, and the connection has taken all of it
 	tokenSize    uint8    // how much of token is in use; if any is, output is empty
 	token        [29]byte // the text of a release, which is left for the connection to encode
@@ -58,8 +58,8 @@ type Call struct {
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
 	Headers link.Headers // for the operator
 
-	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Release that reported true. It is
-	// called from inside Release or Fail, when a stream ends with an error and its text has had no receipt. Without one, nobody
+	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Release that reported true, or nil if
+	// that had one. It is called from inside Release or Fail, when a stream ends with an error. Without a receipt, nobody
 	// could tell that text from output that went around the tap.
 	ReceiptSoFar func() []byte
 
@@ -93,14 +93,14 @@ type output struct {
 // the text if it is not.
 //
 // The receipt is the tap's proof that the text so far was recorded, as [wire.Receipt.Append] encodes it.
-// It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
+// The last release must have one, as must all if EveryRelease is set. Any other may, which is sent if the answer is streamed.
 //
 // Release reports whether the client was still there to take the piece.
 func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.backendHolds = max(0, c.backendHolds-len(p.Text))
-	if c.caughtUp && p.Finish == wire.Open && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
+	if c.caughtUp && p.Finish == wire.Open && len(receipt) == 0 && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
 		c.caughtUp, c.tokenSize = false, uint8(copy(c.token[:], p.Text))
 		c.wake()
 		return true
@@ -129,9 +129,7 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		before := len(out.body)
 		out.body, c.begun = c.encoder.Part(out.body, *p), true
 		out.largest = max(out.largest, len(out.body)-before)
-		if c.EveryRelease || last {
-			out.body = openai.AppendReceipt(out.body, receipt)
-		}
+		out.body = openai.AppendReceipt(out.body, receipt)
 		if complete {
 			out.body = c.encoder.Done(out.body)
 		}
@@ -144,6 +142,9 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	}
 	return true
 }
+
+// Streamed reports whether the client gets each release as it comes.
+func (c *Call) Streamed() bool { return c.stream }
 
 // Backlogged reports whether several releases are waiting for the connection. A backend that holds the text anyway should then
 // release no more for now.

@@ -17,7 +17,7 @@ import (
 // A head holds what the server uses of a request's method, path and headers.
 type head struct {
 	form
-	path           string
+	host, path     string
 	length         int          // of the body, or -1 if that is not declared
 	agent          string       // User-Agent
 	receipts       string       // ReceiptsHeader

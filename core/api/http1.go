@@ -31,7 +31,7 @@ func parseHead(text string) (h head, ok bool) {
 		name, value, ok := parseField(line)
 		switch is := matcher(name); {
 		case is("Host"):
-			hosts++
+			hosts, h.host = hosts+1, value
 		case is("Transfer-Encoding"):
 			ok, chunked = ok && !chunked && !h.old && matcher(value)("chunked"), true
 		case is("Connection"):

@@ -70,7 +70,7 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	} else if len(c.streams) == maxStreams {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.streams[st.id], c.lastID, st.path = st, st.id, target.Path
+	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path
 	if f.Truncated {
 		st.answer(nil, errHeaders)
 		return nil

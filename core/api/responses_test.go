@@ -107,7 +107,11 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 	} {
 		call := newCall(openai.Responses{}, true)
 		call.EveryRelease = c.everyRelease
-		call.Release(&link.Piece{Text: []byte("\xf9hm")}, []byte("R1"))
+		var first []byte
+		if c.everyRelease {
+			first = []byte("R1")
+		}
+		call.Release(&link.Piece{Text: []byte("\xf9hm")}, first)
 		call.Release(&link.Piece{Text: []byte("\xf8so\xfaf\xfb{}"), Finish: c.finish}, []byte("R2"))
 		body := call.take(nil).body
 		if got := outline(t, body); got != c.want {

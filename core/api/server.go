@@ -60,6 +60,10 @@ type Options struct {
 	// request is refused with [openai.ErrOverloaded]. It must not block.
 	Overloaded func() bool
 
+	// Rerouted, if it is set, reports whether a request with the given Host was meant for another server. Its stream then gets
+	// a receipt with every release. It must not block.
+	Rerouted func(host string) bool
+
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
 	MaxConns      int           // the most open connections; default: see maxConns
@@ -263,7 +267,7 @@ func (s *server) start(h *head, body []byte, wake func()) (*Call, *openai.Error)
 		Salt:         salt,
 		Request:      request.Request,
 		Headers:      h.headers,
-		EveryRelease: request.Stream && h.receipts != "",
+		EveryRelease: request.Stream && (h.receipts != "" || s.Rerouted != nil && s.Rerouted(h.host)),
 		stream:       request.Stream,
 		wake:         wake,
 		encoder:      d.NewEncoder(request, salt),

@@ -169,18 +169,19 @@ func (s *stage) wantError(r *http.Response, status int, code string) {
 
 func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 	for _, c := range []struct {
-		receipts string
-		reason   wire.FinishReason
-		want     string
+		receipts, first string
+		reason          wire.FinishReason
+		want            string
 	}{
-		{"", wire.Stop, "a|b|R2|[DONE]|"},
-		{openai.EveryRelease, wire.Stop, "a|R1|b|R2|[DONE]|"},
-		{"", wire.Aborted, "a|b|R2|unavailable|"},
+		{"", "", wire.Stop, "a|b|R2|[DONE]|"},
+		{"", "R1", wire.Stop, "a|R1|b|R2|[DONE]|"},
+		{openai.EveryRelease, "R1", wire.Stop, "a|R1|b|R2|[DONE]|"},
+		{"", "", wire.Aborted, "a|b|R2|unavailable|"},
 	} {
 		overEachProtocol(t, api.Options{}, func(s *stage) {
 			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
 			call := await(s.T, s.calls)
-			call.Release(&link.Piece{Text: []byte("a")}, []byte("R1"))
+			call.Release(&link.Piece{Text: []byte("a")}, []byte(c.first))
 			call.Release(&link.Piece{Text: []byte("b"), Finish: c.reason}, []byte("R2"))
 			call.Release(&link.Piece{Text: []byte("late")}, nil)
 			got := ""
@@ -404,4 +405,18 @@ func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 		call.Fail(errors.New("Secret"))
 		s.wantError(await(s.T, response), 503, "unavailable")
 	})
+}
+
+func TestAStreamThatWasMeantForAnotherServerGetsEveryReceipt(t *testing.T) {
+	for _, rerouted := range []bool{true, false} {
+		overEachProtocol(t, api.Options{Rerouted: func(host string) bool { return rerouted && host != "" }}, func(s *stage) {
+			response := s.post(streamed)
+			call := await(s.T, s.calls)
+			if call.EveryRelease != rerouted {
+				s.Errorf("EveryRelease is %v", call.EveryRelease)
+			}
+			call.Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
+			s.body(await(s.T, response))
+		})
+	}
 }

@@ -44,9 +44,10 @@ func (s *session) handOver(m *commit, uncommitted error) {
 		return
 	}
 	failpoint.At("release")
-	defer s.released(time.Now())
+	now := time.Now()
+	defer s.released(now)
 	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
-		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
+		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i], now)
 	}
 	var r receipts
 	var delivered uint64
@@ -68,6 +69,9 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			}
 			if x.call.Release(p, receipt) {
 				delivered += uint64(len(p.Text))
+				if len(p.Text) > 0 {
+					x.releases, x.receipted = x.releases+1, receipt != nil
+				}
 				if receipt == nil {
 					m.fillReceipt(&x.soFar, s, i)
 				}
@@ -77,9 +81,17 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	s.delivered.Add(delivered)
 }
 
+// A tap that is killed can give no receipt, and checkers excuse that only for young streams. So each release of a slow stream
+// has one. A stream is slow once it is slowAfter old, while it has had fewer than one release for each slowRelease of its age.
+const (
+	slowAfter   = 5 * time.Second
+	slowRelease = 250 * time.Millisecond
+)
+
 // wantsReceipt reports whether the client is to get a receipt with the piece.
-func (x *exchange) wantsReceipt(p *link.Piece) bool {
-	return p.Finish != wire.Open || x.call.EveryRelease
+func (x *exchange) wantsReceipt(p *link.Piece, now time.Time) bool {
+	slow := x.call.Streamed() && len(p.Text) > 0 && now.Sub(x.admitted) > max(slowAfter, time.Duration(x.releases)*slowRelease)
+	return p.Finish != wire.Open || x.call.EveryRelease || slow
 }
 
 // receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was
@@ -127,6 +139,9 @@ func (s *session) sign(r wire.Release) wire.Release {
 
 // receiptSoFar is the call's [api.Call.ReceiptSoFar]. Its record is committed already, so it needs no replica.
 func (x *exchange) receiptSoFar() []byte {
+	if x.receipted {
+		return nil
+	}
 	x.soFar.Release = x.session.sign(x.soFar.Release)
 	return x.soFar.Append(nil)
 }

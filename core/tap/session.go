@@ -78,7 +78,10 @@ type exchange struct {
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
 
-	soFar wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned, and owned by session.handOver
+	// Owned by session.handOver.
+	soFar     wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
+	releases  uint32       // how many pieces with text the client has got
+	receipted bool         // the latest of them came with a receipt
 
 	number   uint64 // unique in the lane, counting from 1
 	session  *session

@@ -264,7 +264,9 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	case found == dark && liveThroughout && ended.Sub(sent) >= patience: // A tap ends every exchange sooner.
 		found = broken
 	case found == dark && outwaited.Load(): // Such failures can come in bursts, which no link is failing for long enough to show.
-		found = broken
+		if p.counters.waitedInVain(link.Tap, period{sent, ended}, &a.At(p.self.Epoch()).Policy) {
+			found = broken
+		}
 	case found == broken:
 		found = p.explainBreak(ctx, link)
 		switch {

@@ -58,6 +58,7 @@ type linkHistory struct {
 	answered time.Time     // when a probe last got a receipt
 	quiet    time.Duration // since the last receipt, not counting the link's gaps
 	gaps     []period      // the latest, oldest first
+	inVain   []period      // see waitedInVain; oldest first
 }
 
 // A period is a stretch of time.

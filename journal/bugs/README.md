@@ -9,7 +9,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
 - [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
 - [A wall clock that is set back closes healthy connections (open)](clock-set-back-closes-connections.md)
-- [A crash during a failover leaves coverage unconfirmed (open)](crash-during-a-failover.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
 - [A few requests from anybody make the answers claim hold (open)](few-requests-pass-for-customers.md)
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
@@ -22,7 +21,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
-- [A tap's crash during long probes can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
+- [A tap's crash during probes with long answers can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
 - [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
 
 ## Fixed, or not reproduced
@@ -57,6 +56,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The console and the command disagreed about compute](console-and-command-disagree.md)
 - [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
+- [A crash during a failover left coverage unconfirmed](crash-during-a-failover.md)
 - [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
 - [A checker that was cut off during a gap made its own probes pass for customers](cut-off-checker-passes-for-customers.md)
@@ -155,6 +155,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One cut link between two replicas made a tap refuse 40% of its requests](one-cut-link-stops-service.md)
 - [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
+- [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
 - [The console said "may be training" of a known outage](outage-looks-like-training.md)
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)

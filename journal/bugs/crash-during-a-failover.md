@@ -1,4 +1,4 @@
-# A crash during a failover leaves coverage unconfirmed (open)
+# A crash during a failover left coverage unconfirmed
 
 **Found by** the explorer.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The start of an answer does not say which tap wrote it. So the checker saw text with no receipt, from a link whose tap was not running, which is just what a bypass gives.
 
-**Fix.** None. The break could be excused if any tap stopped at that time. But an operator could then serve around every dead link, cut all those streams at once, and restart one other tap. That is worse. The explorer allows this one case.
+**Fix.** If a request's `Host` is another tap's link, its stream gets a receipt with every release. A crash then leaves no text without one. Checkers excuse nothing more than before, so a bypass gains nothing. A signed head that named the tap would not do, since a bypass could fetch one and add its own text.
 
-**Cost.** None.
+**Cost.** During a failover such streams are about three times as large. A proxy that rewrites `Host` must add `Tapseal-Receipts: every-release` itself. The explorer no longer excuses this case.
 
-**Test.** `TestACrashDuringAFailoverLeavesCoverageHolding`, in `test/coverage`, which is expected to fail.
+**Test.** `TestACrashDuringAFailoverLeavesCoverageHolding`, in `test/coverage`, and `TestAStreamThatWasMeantForAnotherServerGetsEveryReceipt`, in `core/api`.

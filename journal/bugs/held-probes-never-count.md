@@ -8,6 +8,6 @@
 
 **Fix.** A probe that has waited ten seconds at a running tap, and then gets no receipt, counts as broken. Those have a budget that bursts do not escape.
 
-**Cost.** An honest link that keeps three probes of two checkers waiting so long, and then refuses them or crashes, leaves that period's coverage unconfirmed.
+**Cost.** An honest link that keeps three probes of two checkers waiting so long, and then refuses them or crashes, left that period's coverage unconfirmed. So [those waits now have a budget](one-fault-breaks-slow-probes.md).
 
 **Test.** `TestALinkThatAnswersFewStreamedProbesDoesNotHold`, in `test/coverage`.

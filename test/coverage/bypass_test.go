@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,6 @@ import (
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -341,6 +339,7 @@ func TestACrashDuringAFailoverLeavesCoverageHolding(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=5s", "--samples=2", "--pace=4", "--policy=probe=2s")
+		waitCoverage(t, c, standing.Holds, "")
 		c.Kill("tap-0")
 		undo := c.Redirect(c.Node("tap-0").Public, c.Node("tap-1").Public)
 		time.Sleep(5 * time.Second)
@@ -349,11 +348,9 @@ func TestACrashDuringAFailoverLeavesCoverageHolding(t *testing.T) {
 		undo()
 		c.Restart("tap-0")
 		time.Sleep(4 * time.Second)
-		var broken error
-		if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "no valid receipt") {
-			broken = errors.New(got.Because)
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
 		}
-		knownbug.MayShow(t, broken, "Probes of tap-0 got what may be model output") // Probes come at random.
 	})
 }
 

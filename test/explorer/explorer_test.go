@@ -84,12 +84,11 @@ type run struct {
 
 	vaultTrouble *rand.Rand // or nil: see troubleVaults
 
-	mu         sync.Mutex
-	held       map[string]bool // see take
-	touched    map[string]bool // the roles that anything but a wrong clock has struck
-	failedOver map[string]bool // the taps whose clients have been sent to another
-	timeline   []*event
-	numbers    int // the last that was given to a new node
+	mu       sync.Mutex
+	held     map[string]bool // see take
+	touched  map[string]bool // the roles that anything but a wrong clock has struck
+	timeline []*event
+	numbers  int // the last that was given to a new node
 }
 
 // An event is a line of the timeline.
@@ -100,7 +99,7 @@ type event struct {
 
 // startRun starts a cluster of a random shape. Close its checker when the run is over.
 func startRun(t *testing.T, rng *rand.Rand, flags ...string) *run {
-	r := &run{t: t, held: map[string]bool{}, touched: map[string]bool{}, failedOver: map[string]bool{}, numbers: 19, reading: new(recount.Reading)}
+	r := &run{t: t, held: map[string]bool{}, touched: map[string]bool{}, numbers: 19, reading: new(recount.Reading)}
 	r.healthy, r.fail = context.WithCancel(t.Context())
 	r.deadline = oneOf(rng, 10*time.Second, 10*time.Second, 3*time.Second, 2*time.Second) // the first is the default
 	replicas := oneOf(rng, 4, 4, 4, 3, 5, 6)

@@ -191,9 +191,6 @@ func (a *action) failOver() {
 	if len(taps) < 2 || !a.take(taps[0]) {
 		return
 	}
-	a.mu.Lock()
-	a.failedOver[taps[0]] = true
-	a.mu.Unlock()
 	what, dead := "send the clients of "+taps[0]+" to "+taps[1], a.rng.IntN(2) == 0
 	if dead {
 		what = "kill " + taps[0] + ", and send its clients to " + taps[1]

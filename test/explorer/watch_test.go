@@ -318,17 +318,6 @@ func (r *run) retired() (names []string) {
 	return names
 }
 
-// brokenInFailover returns the links that met a known bug: another tap was answering for one, and broke off a probe's answer.
-// See TestACrashDuringAFailoverLeavesCoverageHolding, in test/coverage.
-func (r *run) brokenInFailover() []string {
-	log := r.Log("checker")
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.DeleteFunc(r.Names("tap"), func(tap string) bool {
-		return !r.failedOver[tap] || !strings.Contains(log, `may hold model output" tap=`+tap+" status=200")
-	})
-}
-
 // checkRetired checks that every node whose retirement has begun exits. A vault first stays until the last epoch in which
 // an exchange that it stored can end, so its time to exit starts when that epoch is closed, or should have been.
 func (r *run) checkRetired() {
@@ -361,8 +350,7 @@ func (r *run) checkRetired() {
 func (r *run) checkEnding() {
 	stop := r.startWatching(rand.New(rand.NewPCG(0, 0)))
 	r.await("every receipt's record is in an epoch", r.checker.Unplaced)
-	mayStayUnexplained := append(r.retired(), r.brokenInFailover()...)
-	r.await("every gap has its finding", func() error { return r.checker.Unexplained(mayStayUnexplained...) })
+	r.await("every gap has its finding", func() error { return r.checker.Unexplained(r.retired()...) })
 	r.checkRetired()
 	stop()
 	for _, replica := range r.Names("replica") {

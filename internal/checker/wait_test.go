@@ -1,0 +1,29 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+func TestWaitsInVainAreAddedUpUntilALinkHasLongBeenWithoutOne(t *testing.T) {
+	var policy wire.Policy
+	policy.GapBudget.Duration, policy.Probe.Duration = 30*time.Second, time.Second
+	counters, began := newProbeCounters(), time.Now()
+	for _, c := range []struct {
+		from, to time.Duration // in seconds
+		tooLong  bool
+	}{
+		{10, 25, false}, {0, 25, false}, {5, 25, false}, // one fault
+		{70, 81, true},    // Another comes soon.
+		{120, 131, true},  // So does the next.
+		{200, 229, false}, // A minute has passed without any.
+		{210, 231, true},
+	} {
+		wait := period{began.Add(c.from * time.Second), began.Add(c.to * time.Second)}
+		if got := counters.waitedInVain("tap-0", wait, &policy); got != c.tooLong {
+			t.Errorf("after a wait from %d to %d s: %v", c.from, c.to, got)
+		}
+	}
+}
