@@ -265,7 +265,7 @@ func (t *tap) gauge(name, help string, read func(*session) int) {
 }
 
 func (t *tap) ready() error {
-	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) {
+	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) || errors.Is(err, relay.ErrWentBack) {
 		return err // It comes first, because the replicas soon stop the lane for the same cause.
 	}
 	s := t.session.Load()

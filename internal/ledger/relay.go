@@ -18,15 +18,21 @@ import (
 
 // Prunable returns the verified seal of an epoch that a majority of the replicas has told a tap is settled. It is the
 // given epoch or a later one.
-func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*wire.Published, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*wire.Published, error) {
+func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*SettledSeal, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*SettledSeal, error) {
 		reply, err := tap.(quorum.Server).Relay.Prunable(ctx, &replicapb.Epoch{Epoch: atLeast})
 		if err != nil {
 			return nil, err
 		}
 		p, _, err := c.ParseSeal(ctx, tap, reply.Epoch, cmp.Or(reply.Seal, new(replicapb.Facts)))
-		return p, err
+		return &SettledSeal{p, reply.Permit}, err
 	})
+}
+
+// A SettledSeal is a seal, with a tap's encoded [wire.PrunePermit] for its epoch.
+type SettledSeal struct {
+	*wire.Published
+	Permit []byte
 }
 
 // PreferTapOf makes the client turn to an epoch's own tap, if that tap answers promptly. Each tap that holds openings posts them

@@ -17,7 +17,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A challenge whose opening is gone from every replica never ends (open)](opening-gone-from-every-replica.md)
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
-- [After every disk of the inspection is restored, a pruned epoch is drawn again (open)](pruned-epoch-drawn-again.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
@@ -168,6 +167,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
+- [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)

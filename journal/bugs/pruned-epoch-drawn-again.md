@@ -1,4 +1,4 @@
-# After every disk of the inspection is restored, a pruned epoch is drawn again (open)
+# After every disk of the inspection is restored, a pruned epoch was drawn again and missed
 
 **Found by** a test of the fix for [lanes whose numbers are used again](lane-number-used-again.md).
 
@@ -6,10 +6,14 @@
 
 **Cause.** Only the vaults knew better, and the replicas take no reminder from the operator.
 
-**Fix.** In part. A vault never gives up an epoch that it has seen settled, and logs why. The verdicts then wait for a day, in which the parties can sign a successor accord. A vault that kept running does not look at such an epoch at all.
+**Fix.** With the seal that lets the vaults prune, a tap now signs a permit for that epoch. Each vault keeps the latest on its disk, and shows it to every tap once a second.
+A tap that has seen a permit offers no draw up to its epoch. Replicas count time only while a tap offers the draw, so no reveal is missed, not even after a day. One vault's permit is enough.
+If the replicas stay behind the permit for `overdue`, the tap stops serving, and says that their disks went back in time.
 
-We know of no way to go further. If the vaults' word excused a miss, any operator could claim this. They could instead show the seal of the lost time, which bears a majority's cosignatures and so proves the loss. But that needs a new way out through the taps, which the operator could also signal in, and was not built.
+The vaults' own word could not do this, since any operator could give it. The seal of the lost time could not either: it may be one that the old copies have too. Nothing of the permit leaves the site.
 
-**Cost.** Service stops. If nobody acts within a day, or a vault has lost its note of the settled epoch, the reveals are missed.
+**Cost.** The parties must sign a successor accord, as after any [old copies](replicas-on-old-copies.md). The samples exist nowhere, so no verdict would be right.
+A vault syncs one more file in each epoch. The protocol has a new field and a new statement, and the folder's format is unchanged. An operator with a stolen tap's key can forge a permit, and so stop the service and the deadlines until that key is replaced and the taps are restarted.
+A permit counts only if the restored accord knows its signer. Otherwise a vault still never gives that epoch up, which leaves the parties a day.
 
-**Test.** `TestAnEpochThatOnlyTheVaultsKnowToBeAuditedDoesNotStopTheService`, in `test/replicas`, is expected to fail for the stop. It fails in earnest if a reveal is missed.
+**Test.** `TestAnEpochThatOnlyTheVaultsKnowToBeAuditedIsNeverMissed`, in `test/replicas`, and `TestOnlyATapsPermitToPruneAnEpochStopsItsDeadline`.

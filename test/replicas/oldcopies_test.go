@@ -268,3 +268,40 @@ func TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait(t *testing.T) {
 		}
 	})
 }
+
+// Only the vaults know that epoch 1 was audited, and they have pruned it. No deadline may run for it again (P7).
+func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedIsNeverMissed(t *testing.T) {
+	longUnderRace(t)
+	for name, vaults := range map[string]func(*testCluster){
+		"they keep running": func(*testCluster) {},
+		"they restart, and two that have lost their disks give it up": func(c *testCluster) {
+			c.Crash("vault")
+			c.Wipe("vault-1", "vault-2")
+			c.Restart("vault")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=8", "--epoch=3s", "--deadline=2s", "--policy=overdue=6s")
+				c.Chat(20)
+				inspection := []string{"replica", "tap", "office", "checker"}
+				restore := c.backUpAll(inspection...)
+				stop := c.StartLoad(bubble.Load{Rate: 30})
+				c.WaitClosed(4)
+				stop()
+				time.Sleep(2 * time.Second)
+				restore()
+				vaults(c)
+				c.Restart(inspection...)
+				bubble.Eventually(t, "the second draw", func() bool { return c.Progress().Drawn >= 1 })
+				time.Sleep(30 * time.Second)
+				if v := c.Epochs()[0].Verdicts(); v.Missed > 0 || c.Progress().Settled > 0 {
+					t.Errorf("an honest operator has the verdicts %+v", v)
+				}
+				if err := c.Ready("tap-0"); err == nil || !strings.Contains(err.Error(), "went back in time") {
+					t.Errorf("the tap says %v", err)
+				}
+			})
+		})
+	}
+}

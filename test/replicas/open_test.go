@@ -33,31 +33,6 @@ func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 	})
 }
 
-// Only the vaults know that epoch 1 was audited, and they have pruned it. They must at least not give it up (P7).
-func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedDoesNotStopTheService(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=8", "--epoch=3s", "--deadline=2s")
-		c.Chat(20)
-		restore := c.backUpAll("replica", "tap", "office", "checker")
-		stop := c.StartLoad(bubble.Load{Rate: 30})
-		c.WaitClosed(4)
-		stop()
-		time.Sleep(2 * time.Second)
-		restore()
-		c.Restart(c.Names()...)
-		var broken error
-		if !bubble.Within(15*time.Second, func() bool { return c.Progress().Settled >= 1 }) {
-			broken = errors.New("its reveals stay overdue")
-		}
-		time.Sleep(2 * time.Second)
-		if v := c.Epochs()[0].Verdicts(); v.Missed > 0 {
-			t.Errorf("an honest operator has the verdicts %+v", v)
-		}
-		knownbug.Shows(t, broken, "stay overdue")
-	})
-}
-
 // Nothing is lost, and every node says so. But they would say the same if all their disks had gone back, so the doubt lasts as long as the tap's key.
 func TestAForgedReceiptConvictsLongAfterACleanRestartOfEverything(t *testing.T) {
 	longUnderRace(t)

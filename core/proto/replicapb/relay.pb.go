@@ -339,7 +339,8 @@ func (x *JudgedReply) GetVerdicts() map[uint64][]byte {
 type SettledSeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seal          *Facts                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"` // a replica's answer to Seal
+	Seal          *Facts                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`     // a replica's answer to Seal
+	Permit        []byte                 `protobuf:"bytes,3,opt,name=permit,proto3" json:"permit,omitempty"` // a wire.PrunePermit for that epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +385,13 @@ func (x *SettledSeal) GetEpoch() uint64 {
 func (x *SettledSeal) GetSeal() *Facts {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *SettledSeal) GetPermit() []byte {
+	if x != nil {
+		return x.Permit
 	}
 	return nil
 }
@@ -469,19 +477,20 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\bverdicts\x18\x01 \x03(\v2*.tapseal.replica.JudgedReply.VerdictsEntryR\bverdicts\x1a;\n" +
 	"\rVerdictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"g\n" +
 	"\vSettledSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\x12\x16\n" +
+	"\x06permit\x18\x03 \x01(\fR\x06permit\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bopenings\x18\x02 \x03(\fR\bopenings2\xda\x02\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings2\xd9\x02\n" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x12L\n" +
 	"\bRevealed\x12 .tapseal.replica.RevealedRequest\x1a\x1e.tapseal.replica.RevealedReply\x129\n" +
 	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.Empty\x12F\n" +
-	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReply\x12>\n" +
-	"\x06Stored\x12\x16.tapseal.replica.Empty\x1a\x1c.tapseal.replica.StoredLanesB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReply\x12=\n" +
+	"\x06Stored\x12\x15.tapseal.replica.Data\x1a\x1c.tapseal.replica.StoredLanesB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
@@ -510,7 +519,8 @@ var file_core_proto_replicapb_relay_proto_goTypes = []any{
 	(*LastFrame)(nil),       // 10: tapseal.replica.LastFrame
 	(*Facts)(nil),           // 11: tapseal.replica.Facts
 	(*Epoch)(nil),           // 12: tapseal.replica.Epoch
-	(*Empty)(nil),           // 13: tapseal.replica.Empty
+	(*Data)(nil),            // 13: tapseal.replica.Data
+	(*Empty)(nil),           // 14: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	1,  // 0: tapseal.replica.StoredLanes.lanes:type_name -> tapseal.replica.StoredLane
@@ -522,10 +532,10 @@ var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	2,  // 6: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
 	7,  // 7: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
 	4,  // 8: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	13, // 9: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Empty
+	13, // 9: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
 	6,  // 10: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
 	3,  // 11: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	13, // 12: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	14, // 12: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
 	5,  // 13: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
 	0,  // 14: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
 	10, // [10:15] is the sub-list for method output_type

@@ -43,7 +43,8 @@ type RelayClient interface {
 	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
 	Judged(ctx context.Context, in *JudgedRequest, opts ...grpc.CallOption) (*JudgedReply, error)
 	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
-	Stored(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoredLanes, error)
+	// The vault sends the latest wire.PrunePermit that it has, if any.
+	Stored(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StoredLanes, error)
 }
 
 type relayClient struct {
@@ -94,7 +95,7 @@ func (c *relayClient) Judged(ctx context.Context, in *JudgedRequest, opts ...grp
 	return out, nil
 }
 
-func (c *relayClient) Stored(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoredLanes, error) {
+func (c *relayClient) Stored(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StoredLanes, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StoredLanes)
 	err := c.cc.Invoke(ctx, Relay_Stored_FullMethodName, in, out, cOpts...)
@@ -121,7 +122,8 @@ type RelayServer interface {
 	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
 	Judged(context.Context, *JudgedRequest) (*JudgedReply, error)
 	// Stored returns what gateways have said of where the frames of this tap's unsettled lanes are stored.
-	Stored(context.Context, *Empty) (*StoredLanes, error)
+	// The vault sends the latest wire.PrunePermit that it has, if any.
+	Stored(context.Context, *Data) (*StoredLanes, error)
 	mustEmbedUnimplementedRelayServer()
 }
 
@@ -144,7 +146,7 @@ func (UnimplementedRelayServer) Open(context.Context, *Openings) (*Empty, error)
 func (UnimplementedRelayServer) Judged(context.Context, *JudgedRequest) (*JudgedReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Judged not implemented")
 }
-func (UnimplementedRelayServer) Stored(context.Context, *Empty) (*StoredLanes, error) {
+func (UnimplementedRelayServer) Stored(context.Context, *Data) (*StoredLanes, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stored not implemented")
 }
 func (UnimplementedRelayServer) mustEmbedUnimplementedRelayServer() {}
@@ -241,7 +243,7 @@ func _Relay_Judged_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Relay_Stored_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(Data)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -253,7 +255,7 @@ func _Relay_Stored_Handler(srv interface{}, ctx context.Context, dec func(interf
 		FullMethod: Relay_Stored_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RelayServer).Stored(ctx, req.(*Empty))
+		return srv.(RelayServer).Stored(ctx, req.(*Data))
 	}
 	return interceptor(ctx, in, info, handler)
 }

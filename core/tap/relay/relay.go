@@ -8,7 +8,7 @@
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go).
 //
-// Only rebuild.go, outward.go and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
+// Only rebuild.go, outward.go, notePermit and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
 // review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
 // because a tap's log and metrics may be read outside the site.
 package relay
@@ -44,6 +44,7 @@ type Relay struct {
 	status   quorum.Status       // what a majority has reported; no field ever decreases
 	draws    map[uint64]*draw    // of the epochs after status.Settled, as far as they have been fetched
 	prunable *pb.SettledSeal     // nil until an epoch is settled
+	pruned   uint64              // the epoch of the latest permit that a vault has shown
 	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
 	followed uint64              // the last settled epoch that has been put there
 	recorded time.Time           // when a majority last confirmed an opening that the tap held
@@ -125,7 +126,8 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 	}
 }
 
-// statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority.
+// statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority, and no epoch that the
+// vaults were allowed to prune, so that no deadline runs for one.
 func (r *Relay) statement() wire.Standby {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -133,7 +135,7 @@ func (r *Relay) statement() wire.Standby {
 		return wire.Standby{}
 	}
 	waiting, _ := r.waiting(0)
-	s := wire.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.heard.asked != r.status.Settled+1}
+	s := wire.Standby{Settled: max(r.status.Settled, r.pruned), Offered: r.offered(), Waiting: waiting, Unfetched: r.heard.asked != r.status.Settled+1}
 	if s.Offers(r.heard.givenUp) {
 		s.GivenUp = r.heard.givenUp
 	}
@@ -239,7 +241,20 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 			continue
 		}
 		r.notes.forget(&published.Seal)
-		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: reply} })
+		permit := &wire.PrunePermit{Epoch: settled}
+		r.self.Sign(permit)
+		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: reply, Permit: wire.Marshal(permit)} })
+	}
+}
+
+// notePermit takes what a vault shows as its [wire.PrunePermit].
+func (r *Relay) notePermit(data []byte) {
+	var permit wire.PrunePermit
+	r.mu.Lock()
+	known := max(r.pruned, r.status.Settled)
+	r.mu.Unlock()
+	if wire.Unmarshal(data, &permit) == nil && permit.Epoch > known && permit.Verify(r.self.Accord()) == nil {
+		r.update(func() { r.pruned = max(r.pruned, permit.Epoch) })
 	}
 }
 
@@ -263,6 +278,9 @@ var errFailing = errors.New("the tap has long been unable to relay the audit: ch
 // ErrUnfetched is the reason for which a tap stops serving when it is the vaults that keep a deadline from running.
 var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach the taps' addresses; after a day the reveals count as missed")
 
+// ErrWentBack is the reason when the replicas have not settled an epoch that some tap knew to be settled.
+var ErrWentBack = errors.New(`the vaults were allowed to prune an epoch that the replicas have not settled, so their disks went back in time: accept the loss with "tapseal loss"`)
+
 // Err returns an error if the tap must not serve, because it has long failed to stand by, or the vaults have long stayed
 // away. Deadlines do not run in either case. So if the tap went on serving, the operator could put them off at no cost.
 func (r *Relay) Err() error { return *r.failure.Load() }
@@ -285,6 +303,8 @@ func (r *Relay) watch(ctx context.Context) {
 		_, stuck := r.waiting(limit)
 		stuck = stuck && time.Since(r.recorded) > limit
 		switch {
+		case prompt && r.pruned > r.status.Settled:
+			debt, reason = min(debt+step, limit+wire.StandbyEvery), ErrWentBack
 		case !prompt || r.offered() < r.status.Drawn:
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing
 		case r.majority(func(a reply) bool { return a.Unfetched }):

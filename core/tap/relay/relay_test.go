@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -367,5 +368,30 @@ func TestATapServesWhileItsOpeningsAreRecordedSlowly(t *testing.T) {
 				r.revealed["replica-0"], r.revealed["replica-1"] = slices.Clone(revealed), slices.Clone(revealed)
 			})
 		}
+	})
+}
+
+// Replicas count no time towards a miss, not even towards the day after which they need no vault's word, unless a tap offers the draw.
+func TestOnlyATapsPermitToPruneAnEpochStopsItsDeadline(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		tap, vault := r.relay.self, r.vault.Self
+		show := func(signer *node.Self, as string) {
+			permit := &wire.PrunePermit{Epoch: 1}
+			wire.Sign(tap.Accord(), permit, as, signer.Key)
+			service{Relay: r.relay}.Stored(t.Context(), &pb.Data{Data: wire.Marshal(permit)})
+		}
+		show(vault, vault.Name)
+		show(vault, tap.Name)
+		if s := r.relay.statement(); !s.Offers(1) {
+			t.Errorf("a vault has stopped its own deadline: %+v", s)
+		}
+		show(tap, tap.Name)
+		if s := r.relay.statement(); s.Offers(1) {
+			t.Errorf("the deadline still runs: %+v", s)
+		}
+		r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrWentBack) })
+		r.after(func() { r.settled["replica-0"], r.settled["replica-1"] = 1, 1 }) // It was only behind another tap.
+		r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
 	})
 }

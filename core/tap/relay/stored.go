@@ -153,7 +153,8 @@ func (n *notes) hearEarlier(tap string, replies []*pb.LastFramesReply) (unsettle
 	return unsettled
 }
 
-func (s service) Stored(context.Context, *pb.Empty) (*pb.StoredLanes, error) {
+func (s service) Stored(_ context.Context, permit *pb.Data) (*pb.StoredLanes, error) {
+	s.notePermit(permit.GetData())
 	n, reply := &s.notes, new(pb.StoredLanes)
 	n.mu.Lock()
 	defer n.mu.Unlock()

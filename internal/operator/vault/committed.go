@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
@@ -28,7 +29,7 @@ const (
 	askTapsEvery = time.Second
 	// committedFile has the extents, each with its checksum. It is not synced: one that is old or damaged only knows less.
 	committedFile = "committed"
-	// An empty file is named settledPrefix and the last settled epoch that the vault has applied.
+	// A file is named settledPrefix and the last settled epoch that the vault has applied. It holds the [wire.PrunePermit], or nothing.
 	settledPrefix = "settled-"
 )
 
@@ -136,7 +137,7 @@ func (v *Vault) followTaps(ctx context.Context) {
 			asking.Go(func() {
 				var answer *replicapb.StoredLanes
 				if v.self.Admits(tap) {
-					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, new(replicapb.Empty))
+					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.permit.Load())
 				}
 				v.committed.hear(tap, answer)
 				v.earlier.hear(tap, answer)
@@ -182,8 +183,9 @@ func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
 	}
 }
 
-// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it.
+// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it, apart from permit.
 type committedSaver struct {
+	permit atomic.Pointer[replicapb.Data] // the latest [wire.PrunePermit], which the vault shows to the taps
 	folder disk.Disk
 	last   []byte
 	epoch  uint64
@@ -192,7 +194,8 @@ type committedSaver struct {
 
 // save writes what is due. A new epoch is noted at once, so that the next run knows what this one may have pruned.
 func (s *committedSaver) save(epoch uint64, c *committed) {
-	if epoch > s.epoch && disk.WriteUnsynced(s.folder, fmt.Sprint(settledPrefix, epoch), nil) == nil {
+	if name := fmt.Sprint(settledPrefix, epoch); epoch > s.epoch && disk.WriteUnsynced(s.folder, name, s.permit.Load().GetData()) == nil {
+		_ = s.folder.Sync(name)                                 // Other vaults have the permit too.
 		_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
 		s.epoch = epoch
 	}
@@ -215,6 +218,8 @@ func (s *committedSaver) load(c *committed) {
 			s.epoch = max(epoch, s.epoch)
 		}
 	}
+	permit, _ := disk.ReadFile(s.folder, fmt.Sprint(settledPrefix, s.epoch))
+	s.permit.Store(&replicapb.Data{Data: permit})
 	s.last, _ = disk.ReadFile(s.folder, committedFile)
 	c.recall(s.last, new(watermarks))
 }

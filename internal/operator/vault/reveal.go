@@ -114,7 +114,7 @@ func (r *revealer) run(ctx context.Context) {
 			continue
 		}
 		if epoch <= r.draws.pruned {
-			r.self.Log.Warn("asked again for an epoch that was settled; if this lasts, the replicas are on old copies of their disks, and the parties must sign a successor accord within a day", "epoch", epoch)
+			r.self.Log.Warn("asked again for an epoch that was settled; if this lasts, the replicas are on old copies of their disks, and the parties must sign a successor accord", "epoch", epoch)
 		}
 		// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
 		drawnAt := time.Now().Add(-max(0, status.Time-drawn.Draw.At))

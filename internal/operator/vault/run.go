@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -89,6 +90,9 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		if err != nil {
 			sleep.For(ctx, ledgerRetry)
 			continue
+		}
+		if published.Seal.Epoch >= prunedBefore {
+			v.saver.permit.Store(&replicapb.Data{Data: published.Permit})
 		}
 		v.Settled(&published.Seal)
 		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
