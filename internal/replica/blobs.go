@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -107,6 +108,26 @@ func (c *blobCheck) noteLoss(epoch uint64, what string) {
 	if _, known := c.lostBlobs.LoadOrStore(epoch, nil); !known {
 		c.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
 	}
+}
+
+func (r *replica) hasLostBlob(epoch uint64) bool {
+	_, lost := r.lostBlobs.Load(epoch)
+	return lost
+}
+
+// restoreOpenings stores again those of a tap's blobs that an epoch's reveals name, and that this replica lacks.
+func (r *replica) restoreOpenings(ctx context.Context, epoch uint64, reveals []wire.Reveal, blobs map[wire.Hash][]byte) error {
+	state, lacking := r.local(), map[wire.Hash][]byte{}
+	for _, offered := range reveals {
+		if held := state.Reveal(epoch, offered.Index); held != nil && blobs[held.Blob] != nil && r.lanes.BlobSize(epoch, held.Blob) == 0 {
+			lacking[held.Blob] = blobs[held.Blob]
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	_, err := r.lanes.PutBlobs(ctx, epoch, slices.Collect(maps.Values(lacking))...)
+	return err
 }
 
 // epochsWithLostBlobs counts the epochs of which a bundle, or an opening that has no verdict, is gone from every replica.

@@ -49,6 +49,11 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 	turn := &r.revealing[epoch%uint64(len(r.revealing))]
 	turn.Lock()
 	defer turn.Unlock()
+	if r.hasLostBlob(epoch) {
+		if err := r.restoreOpenings(ctx, epoch, reveals, blobs); err != nil {
+			return nil, err
+		}
+	}
 	results := make([]error, len(reveals))
 	verifyEach(len(reveals), func(i int) { results[i] = reveals[i].Verify(r.self.Accord()) })
 	for stored, singly := false, false; ; {

@@ -32,5 +32,8 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	now := time.Since(s.started)
 	reply.Prompt = s.stopwatch.StandBy(now, tap, standby, nonce)
 	reply.Unfetched = s.stopwatch.Unfetched(now)
+	if oldest := state.LastArchived() + 1; s.hasLostBlob(oldest) {
+		reply.LostOpening = oldest
+	}
 	return reply, nil
 }

@@ -1,4 +1,4 @@
-# A challenge whose opening is gone from every replica never ends (open)
+# A challenge whose opening is gone from every replica and from its tap never ends (open)
 
 **Found by** a review of the fixes to the replicas' storage.
 
@@ -6,13 +6,12 @@
 
 **Cause.** The reveal is on record, so the vaults do not send it again, and the checkers have nothing to replay.
 
-**Fix.** None. No verdict would be right: a miss would blame the operator for the replicas' loss, and a match would pass a sample unchecked. So the opening must come again, and we worked out two ways on paper.
+**Fix.** In part. A tap keeps each encrypted opening in memory until its epoch has all its verdicts, up to 32 MiB in all. When a majority of the replicas says that an epoch lacks one, it posts that epoch's again, and the replica stores those that its reveals name. So the loss of every replica's copy now mends itself.
 
-- A second reveal. A tap encrypts afresh each time, so it would name another blob. Each vote names its reveal's blob, and one checker may have voted already. That breaks the rule that a challenge has one reveal, which keeps verdicts final, and changes the bundle and its verifiers.
-- The same blob again. Taps would have to encrypt deterministically, and the same tap, with the same key, would have to get the same joint opening from the vaults for an epoch that is settled. That is a new call through the relay, and still fails once that key is replaced.
+What is left is the loss of all five copies: those of the four replicas, and the tap's. No verdict would then be right. A miss would blame the operator for the inspection's loss, and a match would pass a sample unchecked.
+Nor can the opening be made again. The vaults prune a settled epoch, and what the revealing vault keeps for `tapseal explain` is one copy, may be evicted, and lacks the frame's leaves. A further copy anywhere would only raise the number of losses that it takes.
+The loss is reported, and [any copy of the files mends it](../../docs/operate/replicas.md#evidence-is-lost). Otherwise the parties sign a successor accord.
 
-Neither was built, since each is a large change for a loss at every replica at once, which no promise survives. The loss is reported, and [any copy of the files mends it](../../docs/operate/replicas.md#evidence-is-lost). Otherwise the parties sign a successor accord.
+**Cost.** The tap's memory, and a new field in the protocol. While an opening stays lost, taps post that epoch's others every ten seconds. Its challenge stays pending, and counts as bad.
 
-**Cost.** The challenge stays pending, and counts as bad.
-
-**Test.** `TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds`, in `test/replicas`, which is expected to fail.
+**Test.** `TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds`, in `test/replicas`. `TestAChallengeWhoseOpeningIsGoneFromEveryReplicaAndItsTapEnds` is expected to fail.

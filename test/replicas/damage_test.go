@@ -82,13 +82,33 @@ func TestABlobThatIsGoneFromEveryReplicaIsReported(t *testing.T) {
 				if err := c.fsck("replica-0"); what == "a bundle" && err == nil {
 					t.Error("fsck passes a folder that has lost its bundles")
 				}
-				c.Restart("replica")
+				c.Restart("replica", "tap") // which would otherwise still have the opening
 				if !bubble.Within(20*time.Second, c.reportsLostEvidence) {
 					t.Errorf("the status is %v", c.Status())
 				}
 			})
 		})
 	}
+}
+
+func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+		c.AllowHalt()
+		c.Chat(3)
+		c.Kill("checker-1", "checker-2")
+		bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+		time.Sleep(2 * time.Second)
+		c.Kill("replica")
+		c.removePacks("0000000001.")
+		c.Restart("replica", "checker")
+		if !bubble.Within(30*time.Second, func() bool { return c.Progress().Frozen >= 1 }) {
+			t.Fatal("its epoch is never archived")
+		}
+		c.WantClean()
+		bubble.Eventually(t, "the alarm to end", func() bool { return !c.reportsLostEvidence() })
+	})
 }
 
 func TestOneRestartedReplicaGivesTheEvidenceOfAnEpochUnderReview(t *testing.T) {

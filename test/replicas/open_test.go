@@ -13,7 +13,7 @@ import (
 
 // This file shows bugs that are still open.
 
-func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
+func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaAndItsTapEnds(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
@@ -24,7 +24,7 @@ func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.Kill("replica")
 		c.removePacks("0000000001.")
-		c.Restart("replica", "checker")
+		c.Restart("replica", "checker", "tap")
 		var broken error
 		if !bubble.Within(30*time.Second, func() bool { return c.Progress().Frozen >= 1 }) {
 			broken = errors.New("its epoch is never archived")

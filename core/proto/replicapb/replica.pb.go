@@ -278,6 +278,7 @@ type StandByReply struct {
 	Prompt        bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
 	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
 	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
+	LostOpening   uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived, if an opening that it needs is gone from every replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +346,13 @@ func (x *StandByReply) GetUnfetched() bool {
 		return x.Unfetched
 	}
 	return false
+}
+
+func (x *StandByReply) GetLostOpening() uint64 {
+	if x != nil {
+		return x.LostOpening
+	}
+	return 0
 }
 
 type LastFramesRequest struct {
@@ -1450,13 +1458,14 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
 	"\vas_archived\x18\x0f \x01(\bR\n" +
-	"asArchived\"\x97\x02\n" +
+	"asArchived\"\xba\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06prompt\x18\x03 \x01(\bR\x06prompt\x12G\n" +
 	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x12\x1c\n" +
-	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x1a;\n" +
+	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x12!\n" +
+	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\")\n" +

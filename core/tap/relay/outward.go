@@ -118,6 +118,7 @@ func (r *Relay) take(d *draw, data []byte) bool {
 		d.taken.Add(index)
 	}
 	d.postings = append(d.postings, &posting{blob: blob, indexes: indexes, taken: time.Now()})
+	r.keepSpare(d.Draw.Epoch, quorum.Opening{Index: indexes[0], Blob: blob})
 	return true
 }
 

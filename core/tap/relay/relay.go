@@ -6,7 +6,7 @@
 //   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
 //   - hands the vaults back what the gateways have said is stored (stored.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
-//   - posts them, encrypted with its own randomness (outward.go).
+//   - posts them, encrypted with its own randomness (outward.go), and again if the replicas lose them (spare.go).
 //
 // Only rebuild.go, outward.go, notePermit and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
 // review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
@@ -43,6 +43,7 @@ type Relay struct {
 	replies  map[string]reply    // each replica's latest
 	status   quorum.Status       // what a majority has reported; no field ever decreases
 	draws    map[uint64]*draw    // of the epochs after status.Settled, as far as they have been fetched
+	spares   map[uint64]spares   // see spare.go
 	prunable *pb.SettledSeal     // nil until an epoch is settled
 	pruned   uint64              // the epoch of the latest permit that a vault has shown
 	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
@@ -69,7 +70,7 @@ type reply struct {
 func New(self *node.Self) *Relay {
 	r := &Relay{
 		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
-		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
+		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{}, spares: map[uint64]spares{},
 	}
 	r.failure.Store(new(error))
 	r.posted.Store(r.ledger.Preferred.Load())
@@ -91,7 +92,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.postSpares, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())
