@@ -157,6 +157,7 @@ func (p *prober) watch(ctx context.Context) {
 		asked := time.Now()
 		links, err := p.ledger.AgreedLinks(ctx)
 		p.heard.Store(err == nil)
+		p.forgetMissingIfCutOff()
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
 			p.counters.noteGaps(links, asked, time.Now())
@@ -320,10 +321,18 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 // isMissingAgain notes that a probe's receipt is missing, and reports whether another's had been found missing before that probe was sent.
 //
 // After a cold start a complaint convicts nobody, since the receipt may be from a time that the replicas have lost. That may be true of
-// the first probe too, but not of one that was sent afterwards.
+// the first probe too, but not of one that was sent afterwards, unless the replicas have gone back in time again.
 func (p *prober) isMissingAgain(tap string, sent time.Time) bool {
+	p.forgetMissingIfCutOff()
 	first, _ := p.missing.LoadOrStore(tap, time.Now())
 	return first.(time.Time).Before(sent)
+}
+
+// forgetMissingIfCutOff forgets the missing receipts if the replicas have been silent for long enough to be put back on old disks.
+func (p *prober) forgetMissingIfCutOff() {
+	if time.Since(p.links.Load().asked) > quorum.StuckAfter {
+		p.missing.Clear()
+	}
 }
 
 // lookUp has the replicas check that a release's record is in its lane, since someone with a copy of the tap's key could sign

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -203,6 +204,26 @@ func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
 	if !p.retry(t.Context(), keptBypasses, func() (err error) { err, answers = answers[0], answers[1:]; return err }) {
 		t.Error("receipts crowded out a bypass")
 	}
+}
+
+// The replicas may go back to old disks twice, each time just after a probe has had its receipt.
+func TestAMissingReceiptCountsAgainstNoProbeAfterTheReplicasNextOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := new(prober)
+		missing := func(outage time.Duration) bool {
+			time.Sleep(time.Hour)
+			sent := time.Now()
+			p.links.Store(&linkStatus{asked: sent})
+			time.Sleep(outage)
+			return p.isMissingAgain("tap-0", sent)
+		}
+		if missing(time.Minute) || missing(time.Minute) {
+			t.Error("a receipt that the replicas may have lost counts as a bypass")
+		}
+		if !missing(watchEvery) {
+			t.Error("a forger goes on unconvicted")
+		}
+	})
 }
 
 func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) {

@@ -134,6 +134,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
 - [Later faults moved a period's mismatches out of it](mismatch-slides.md)
+- [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
 - [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
