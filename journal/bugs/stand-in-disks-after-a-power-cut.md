@@ -10,4 +10,4 @@
 
 **Cost.** In the first two or three epochs of a vault's folder, a gateway's stream begins one round trip later, or up to seven seconds if it brings news. A loss in that time stops service as a loss of four disks does.
 
-**Test.** `TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing`, in `test/retention`.
+**Test.** `TestVaultsWithoutTheirDisksHearTheGatewayBeforeTheyConfirm`, in `test/retention`. `TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing` has the first case, which [the replicas' word](late-disk-loses-new-answers.md) now covers as well.

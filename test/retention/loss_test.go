@@ -419,7 +419,26 @@ func TestVaultsThatHaveNotHeardOfARetirementDoNotVouchForTheNext(t *testing.T) {
 	})
 }
 
-// Of the operator's nodes, only the gateway remembers the earlier data, and it starts last.
+// The earlier data went through a tap that stays down. So no tap can name its last frame, and only the gateway can warn the vaults.
+func TestVaultsWithoutTheirDisksHearTheGatewayBeforeTheyConfirm(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startQuiet(t, "--taps=2")
+		c.WaitAnswer("tap-1", greeting)
+		time.Sleep(3 * time.Second)
+		c.Crash("tap", "gateway-0")
+		c.Wipe("vault")
+		c.Restart("tap-0", "vault")
+		c.WaitReady("vault") // They know of no loss.
+		c.Restart("gateway-0")
+		for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(20 * time.Millisecond) {
+			if c.Post("tap-0", greeting).Whole() {
+				t.Fatal("an answer was confirmed on the stand-ins")
+			}
+		}
+	})
+}
+
+// The gateway remembers the earlier data, but starts last. The vaults learn of it sooner, from the replicas through the tap.
 func TestAfterAPowerCutVaultsWithoutTheirDisksConfirmNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startQuiet(t)
