@@ -185,6 +185,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
 - [One replica could run the others out of memory](replica-exhausts-replica.md)
 - [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
+- [Once a vault had been retired, a replica on an empty disk could not start](replica-panics-after-a-retired-vault.md)
 - [A replica that is restored with its memory forgets its promises](replica-restored-with-its-memory.md)
 - [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)

@@ -201,7 +201,11 @@ func (s State) LastExpired() (expired uint64) {
 		}
 	}
 	_, staying := s.stays() // The stay of a retired vault is measured by the seals from that epoch on.
-	return max(min(expired, staying-1), forgotten)
+	expired = min(expired, staying-1)
+	if !lengths.at(expired + 1).exists(s) { // This replica is catching up, and the next seal says what may be pruned.
+		return forgotten
+	}
+	return max(expired, forgotten)
 }
 
 // Forget returns the change that gives up the seals up to an expired epoch, once their lanes are closed and pruned.

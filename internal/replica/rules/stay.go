@@ -36,10 +36,22 @@ func (s State) outlasted(from uint64) bool {
 	var since, longest time.Duration
 	for epoch, settled := from, s.LastSettled(); epoch <= settled; epoch++ {
 		policy := s.policy(epoch)
-		since, longest = since+lengths.at(epoch).get(s), max(longest, policy.LongestExchange())
+		since, longest = since+s.length(epoch), max(longest, policy.LongestExchange())
 		if since > longest {
 			return true
 		}
 	}
 	return false
+}
+
+// length returns the length in an epoch's seal, or 0 if this replica does not know it yet. One that has lost its disk, or was long
+// away, never gets the seals that the others have forgotten, but gets their archives.
+func (s State) length(epoch uint64) time.Duration {
+	if length, ok := lengths.at(epoch).lookup(s); ok {
+		return length
+	}
+	if archive := s.Archive(epoch); archive != nil {
+		return archive.Summary.Length
+	}
+	return 0
 }

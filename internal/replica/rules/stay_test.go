@@ -108,3 +108,31 @@ func TestLinksThatFlapGetAnEarlySealWhileARetiredVaultStays(t *testing.T) {
 		t.Errorf("half a minute after its retirement, epoch %d is settled, and vaults are released up to %d", w.State().LastSettled(), w.State().Released())
 	}
 }
+
+// The others have forgotten the seals that measured the stay, and list what they have in the order in which they saved it.
+func TestAReplicaOnAnEmptyDiskFindsThatAStayIsOver(t *testing.T) {
+	w := rulestest.New(t, 1, secondVault, func(t *wire.Terms) {
+		p := &t.Policy
+		p.Epoch.Duration, p.MaxAge.Duration, p.ReceiptWindow.Duration, p.Samples = time.Minute, 5*time.Minute, time.Minute, 2
+	})
+	from := enact(w, replaceVault)
+	for w.State().LastForgotten() < from+10 {
+		must(t, w.Decide(w.ProposeSeal(time.Minute, 0)))
+		must(t, w.Draw(w.State().LastSealed()))
+		w.Archive(w.State().LastSealed())
+		w.Forget()
+	}
+	source := w.State()
+	page, _ := source.SavedPage(0, -1)
+	w.Reset(t)
+	for _, data := range page {
+		w.Commit(w.State().Save(w.State().Wanted(data)))
+		if expired := w.State().LastExpired(); expired > w.State().LastForgotten() {
+			w.State().ExpiredHeads(expired)
+			w.Forget()
+		}
+	}
+	if s := w.State(); s.Released() != from || s.LastForgotten() != source.LastForgotten() || !s.HasEverySeal() {
+		t.Errorf("vaults are released up to epoch %d, and seals forgotten up to %d", s.Released(), s.LastForgotten())
+	}
+}
