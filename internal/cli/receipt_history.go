@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"strings"
@@ -20,9 +21,14 @@ type history struct {
 	lines    [][]byte       // the rows' lines, only if they are to be saved again
 	proofs   map[int][]byte // the proofs that have just been fetched, by row
 
-	inPlace    bool  // the lines are to be saved over the file that they came from
-	size       int64 // how many bytes were read
-	unfinished int64 // how many of those are a last line that has no newline
+	inPlace    bool   // the lines are to be saved over the file that they came from
+	size       int64  // how many bytes were read
+	unfinished int64  // how many of those are a last line that has no newline
+	sum        uint32 // their checksum, which shows whether the file has since been emptied or rewritten
+}
+
+func (h *history) noteRead(b []byte) {
+	h.size, h.sum = h.size+int64(len(b)), crc32.Update(h.sum, crc32.IEEETable, b)
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -48,7 +54,7 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 	lines.Buffer(nil, maxHistoryLine)
 	lines.Split(func(data []byte, atEOF bool) (n int, line []byte, err error) {
 		n, line, err = bufio.ScanLines(data, atEOF)
-		h.size += int64(n)
+		h.noteRead(data[:n])
 		if len(bytes.TrimSpace(line)) > 0 && data[n-1] != '\n' {
 			h.unfinished = int64(n)
 		}

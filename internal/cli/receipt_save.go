@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -34,6 +35,8 @@ const (
 	oldSuffix  = ".tapseal-old" // follows the offset from which its lines may be missing from the file
 )
 
+const saveAdvice = "so nothing was saved: give --save another file, which does not exist yet"
+
 // lockWait is how long a run waits for any one other to finish saving.
 const lockWait = 5 * time.Second
 
@@ -51,30 +54,29 @@ func (h *history) save(path string, source *os.File, a *wire.Accord) error {
 			return h.replace(path, source, file, evidence.MarshalAccord(a))
 		}
 		// The file may be the source all the same, as when that came through a pipe. So a program may be adding to it.
-		earlier, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
-		if err != nil {
+		earlier, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return h.create(path, file, evidence.MarshalAccord(a))
+		} else if err != nil {
 			return err
 		}
 		defer earlier.Close()
-		isHistory, err := h.keepLinesOf(earlier)
-		if err != nil {
+		if err := h.keepLinesOf(earlier); err != nil {
 			return err
 		}
-		if info, err := source.Stat(); h.size > 0 && (err != nil || !info.Mode().IsRegular()) {
-			isHistory = true
-		}
-		if err := h.replace(path, earlier, file, evidence.MarshalAccord(a)); isHistory || !errors.Is(err, errNoLeases) && !errors.Is(err, errNoLink) {
-			return err
-		}
-		if err := errors.Join(file.Truncate(0), h.write(file, evidence.MarshalAccord(a)), file.Sync()); err != nil {
-			return err
-		}
-		// Only a program that keeps its own history there would have added to it.
-		if info, err := earlier.Stat(); err != nil || info.Size() != h.size {
-			return fmt.Errorf("%s has changed meanwhile, so nothing was saved: give --save another file", path)
-		}
-		return errors.Join(os.Rename(file.Name(), path), syncDirOf(path))
+		return h.replace(path, earlier, file, evidence.MarshalAccord(a))
 	})
+}
+
+// create gives file the name path, unless another has that by then.
+func (h *history) create(path string, file *os.File, accord []byte) error {
+	if err := errors.Join(h.keepLinesOf(new(bytes.Buffer)), h.write(file, accord), file.Sync()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil && renameNoReplace(file.Name(), path) != nil {
+		return fmt.Errorf("%w, %s", err, saveAdvice)
+	}
+	return syncDirOf(path)
 }
 
 // withLock keeps other runs from replacing a file, finishes the work of one that was killed, and calls f with the file's real path.
@@ -99,7 +101,7 @@ func withLock(path string, f func(path string) error) error {
 			lock.Close()
 			continue
 		}
-		err = takeInStragglers(path)
+		err = takeInStragglers(path, nil)
 		if err == nil {
 			err = f(path)
 		}
@@ -111,42 +113,63 @@ func withLock(path string, f func(path string) error) error {
 }
 
 // takeInStragglers adds to a file the lines that reached the one which it replaced, and removes what earlier runs left beside it.
-func takeInStragglers(path string) error {
+// leased is that file, if the caller has it to itself. Otherwise lines stay where they are while any program has the file open.
+func takeInStragglers(path string, leased *os.File) error {
 	os.Remove(path + newSuffix)
 	entries, err := os.ReadDir(filepath.Dir(path))
 	for _, e := range entries {
 		number, isOurs := strings.CutPrefix(e.Name(), filepath.Base(path)+".")
 		number, isOld := strings.CutSuffix(number, oldSuffix)
 		if offset, bad := strconv.ParseInt(number, 10, 64); isOurs && isOld && bad == nil {
-			err = errors.Join(err, takeIn(path, filepath.Join(filepath.Dir(path), e.Name()), offset))
+			err = errors.Join(err, takeIn(path, filepath.Join(filepath.Dir(path), e.Name()), offset, leased))
 		}
 	}
 	return err
 }
 
-func takeIn(path, kept string, offset int64) error {
+func takeIn(path, kept string, offset int64, leased *os.File) error {
 	old, err := os.Open(kept)
 	if err != nil {
 		return err
 	}
 	defer old.Close()
+	var rest []byte
 	if !isAt(old, path) { // If it is, the run ended before its rename.
-		file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
-		if err != nil {
+		err = betweenWriters(old, false, func() (err error) {
+			rest, err = io.ReadAll(io.NewSectionReader(old, offset, math.MaxInt64-offset))
 			return err
+		})
+	}
+	if err == nil && len(rest) > 0 {
+		err = appendRest(path, leased, rest)
+		if errors.Is(err, errKeptOpen) { // A mere reader, such as tail, does that too. The next replacement takes the lines in.
+			return nil
 		}
-		defer file.Close()
-		if err := appendRest(file, old, offset); err != nil {
-			return fmt.Errorf("the last lines of %s may be missing from %s, so run this again: %w", kept, path, err)
-		}
+	}
+	if err != nil {
+		return fmt.Errorf("the last lines of %s may be missing from %s, so run this again: %w", kept, path, err)
 	}
 	return os.Remove(kept)
 }
 
+// appendRest adds to a file only under a lease, since a program may write one line in several parts.
+func appendRest(path string, leased *os.File, rest []byte) error {
+	if leased != nil {
+		_, err := leased.Write(rest)
+		return errors.Join(err, leased.Sync())
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return betweenWriters(file, true, func() error { return appendRest(path, file, rest) })
+}
+
 // keepLinesOf takes over the lines of a file that is about to be replaced, since neither an exchange nor an expired proof can be
 // fetched again. A line with a proof takes the place of its exchange's line, and one of another exchange goes at the end.
-// isHistory reports whether the file has lines of its own with no proof. h.size becomes the length of its whole lines.
-func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
+// h.size becomes the length of its whole lines.
+func (h *history) keepLinesOf(earlier io.Reader) error {
 	if last := len(h.lines) - 1; h.unfinished > 0 && !json.Valid(h.lines[last]) {
 		h.lines[last] = nil // It was read while it was being written, and a later run would keep the half beside the whole.
 	}
@@ -155,15 +178,15 @@ func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
 		id, hasProof := identify(line)
 		at[id], proved[i] = append(at[id], i), hasProof && h.rows[i].Status != invalid || h.proofs[i] != nil
 	}
-	h.size, h.unfinished = 0, 0
+	h.size, h.unfinished, h.sum = 0, 0, 0
 	for lines := bufio.NewReader(earlier); ; {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF { // [history.replace] copies an unfinished line as it is.
-			return isHistory || len(line) > 0, nil
+			return nil
 		} else if err != nil {
-			return false, err
+			return err
 		}
-		h.size += int64(len(line))
+		h.noteRead(line)
 		line = bytes.TrimSpace(line)
 		id, hasProof := identify(line)
 		switch same := at[id]; {
@@ -173,7 +196,7 @@ func (h *history) keepLinesOf(earlier io.Reader) (isHistory bool, _ error) {
 				h.lines[same[0]] = line
 			}
 		case len(line) > 0:
-			h.lines, isHistory = append(h.lines, line), isHistory || !hasProof
+			h.lines = append(h.lines, line)
 		}
 	}
 }
@@ -189,17 +212,14 @@ func identify(line []byte) (id [sha256.Size]byte, hasProof bool) {
 
 // replace puts file in the place of old, which is at path, with whatever has been added to old since it was read.
 func (h *history) replace(path string, old, file *os.File, accord []byte) error {
-	const advice = "so nothing was saved: give --save another file"
-	if !isAt(old, path) {
-		return fmt.Errorf("another program has replaced %s, %s", path, advice)
-	}
+	read := io.NewSectionReader(old, 0, h.size)
 	var info fs.FileInfo
 	err := betweenWriters(old, false, func() (err error) {
 		info, err = old.Stat()
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%s cannot be replaced without the risk of losing lines (%w), %s", path, err, advice)
+		return fmt.Errorf("%s cannot be replaced without the risk of losing lines (%w), %s", path, err, saveAdvice)
 	}
 	if info.Size() > h.size && h.unfinished > 0 { // the last line was read while it was being written
 		h.lines, h.size = h.lines[:len(h.lines)-1], h.size-h.unfinished
@@ -210,66 +230,65 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 	// The program that appends must still be able to, whoever runs this.
 	owner := info.Sys().(*syscall.Stat_t)
 	if err := errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), copyACL(file, old), file.Chmod(info.Mode().Perm()), file.Sync()); err != nil {
-		return fmt.Errorf("%w, %s", err, advice)
+		return fmt.Errorf("%w, %s", err, saveAdvice)
 	}
-	err = betweenWriters(old, false, func() error {
-		added, err := io.Copy(file, io.NewSectionReader(old, h.size, math.MaxInt64-h.size))
-		if err == nil && added > 0 {
-			err = file.Sync()
+	// Programs wait to open the new file until it has the lines that reached the old one late.
+	err = betweenWriters(file, true, func() error {
+		if err := betweenWriters(old, false, func() error { return h.swap(path, old, file, read) }); err != nil {
+			return fmt.Errorf("%s cannot be replaced (%w), %s", path, err, saveAdvice)
 		}
-		if err != nil {
-			return err
-		}
-		// A writer that is opening the file now will write to the old one. So that keeps a name until it is done.
-		if err := os.Link(path, fmt.Sprint(path, ".", h.size+added, oldSuffix)); err != nil {
-			return fmt.Errorf("%w: %v", errNoLink, err)
-		}
-		return os.Rename(file.Name(), path)
+		err := syncDirOf(path)
+		time.Sleep(200 * time.Millisecond) // for an open that has found the old file, and is not yet counted as its writer
+		return errors.Join(err, takeInStragglers(path, file))
 	})
+	return errors.Join(err, file.Chmod(info.Mode().Perm())) // "tail -F" does not wait for a lease, and tries again after that
+}
+
+// swap finishes [history.replace], while nobody writes to either file. read is the part of old that has been read.
+func (h *history) swap(path string, old, file *os.File, read io.Reader) error {
+	sum := crc32.NewIEEE()
+	if _, err := io.Copy(sum, read); err != nil {
+		return err
+	}
+	added, err := io.Copy(file, io.NewSectionReader(old, h.size, math.MaxInt64-h.size))
+	if err == nil && added > 0 {
+		err = file.Sync()
+	}
 	if err != nil {
-		return fmt.Errorf("%s cannot be replaced (%w), %s", path, err, advice)
+		return err
 	}
-	err = errors.Join(file.Close(), syncDirOf(path))
-	time.Sleep(200 * time.Millisecond) // for an open that has found the old file, and is not yet counted as its writer
-	return errors.Join(err, takeInStragglers(path))
+	if sum.Sum32() != h.sum || !isAt(old, path) {
+		return errRotated
+	}
+	// A writer that is opening the file now will write to the old one. So that keeps a name until it is done.
+	kept := keptName(path, h.size+added)
+	if err := os.Link(path, kept); err != nil {
+		return fmt.Errorf("%w: %v", errNoLink, err)
+	}
+	if !isAt(old, kept) {
+		return errors.Join(errRotated, os.Remove(kept))
+	}
+	if err := exchange(file.Name(), path); err != nil {
+		return errors.Join(err, os.Remove(kept))
+	}
+	if !isAt(old, file.Name()) { // Another file has only just taken its place, and all its lines are stragglers.
+		return os.Rename(file.Name(), keptName(path, 0))
+	}
+	return nil
 }
 
-// appendRest waits until nobody writes to old, and adds what it has from an offset on to file.
-func appendRest(file, old *os.File, offset int64) error {
-	var rest []byte
-	err := betweenWriters(old, false, func() (err error) {
-		rest, err = io.ReadAll(io.NewSectionReader(old, offset, math.MaxInt64-offset))
-		return err
-	})
-	if err != nil || len(rest) == 0 {
-		return err
-	}
-	add := func() error {
-		if _, err := file.Seek(0, io.SeekEnd); err != nil {
-			return err
+// keptName returns an unused name for a replaced file, whose lines from an offset on may be missing from path.
+func keptName(path string, offset int64) string {
+	for number := fmt.Sprint(offset); ; number = "0" + number {
+		if _, err := os.Lstat(path + "." + number + oldSuffix); err != nil {
+			return path + "." + number + oldSuffix
 		}
-		_, err := file.Write(rest)
-		return err
 	}
-	err = betweenWriters(file, true, add)                                  // A program may write one line in several parts.
-	for tries := 0; errors.Is(err, errKeptOpen) && tries < 1000; tries++ { // A mere reader, such as tail, keeps the lease away too.
-		if endsWithALine(file) {
-			err = add()
-		}
-		time.Sleep(time.Millisecond)
-	}
-	return errors.Join(err, file.Sync())
-}
-
-func endsWithALine(file *os.File) bool {
-	size, _ := file.Seek(0, io.SeekEnd)
-	last := []byte{'\n'}
-	_, _ = file.ReadAt(last, max(size-1, 0)) // An empty file leaves it as it is.
-	return last[0] == '\n'
 }
 
 var (
 	errKeptOpen = errors.New("another program keeps it open")
+	errRotated  = errors.New("another program has replaced or emptied it")
 	errNoLink   = errors.New("it cannot be given a second name")
 	errNoLeases = errors.New("cannot tell whether another program writes to it")
 )

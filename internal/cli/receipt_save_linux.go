@@ -43,3 +43,12 @@ func copyACL(to, from *os.File) error {
 	}
 	return err
 }
+
+func renameNoReplace(from, to string) error {
+	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
+}
+
+// exchange swaps the names of two files.
+func exchange(x, y string) error {
+	return unix.Renameat2(unix.AT_FDCWD, x, unix.AT_FDCWD, y, unix.RENAME_EXCHANGE)
+}

@@ -108,18 +108,13 @@ func TestSavingProofsLeavesAloneAFileThatAnotherProgramIsUsing(t *testing.T) {
 
 func TestStragglersAreNotAppendedWithinAnotherLine(t *testing.T) {
 	dir := t.TempDir()
-	appendText(t, dir+"/old", "straggler\n")
-	old, _ := os.Open(dir + "/old")
-	file, _ := os.Create(dir + "/new")
-	writer, _ := os.OpenFile(dir+"/new", os.O_WRONLY|os.O_APPEND, 0)
-	defer old.Close()
-	defer file.Close()
+	writer, _ := os.OpenFile(dir+"/new", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	writer.WriteString("half a ")
 	time.AfterFunc(500*time.Millisecond, func() {
 		writer.WriteString("line\n")
 		writer.Close()
 	})
-	err := appendRest(file, old, 0)
+	err := appendRest(dir+"/new", nil, []byte("straggler\n"))
 	if text, _ := os.ReadFile(dir + "/new"); err != nil || string(text) != "half a line\nstraggler\n" {
 		t.Errorf("the file has %q: %v", text, err)
 	}
@@ -147,16 +142,15 @@ func TestSavingDoesNotWaitForTheLockWithWhichWritersTakeTurns(t *testing.T) {
 
 func TestStragglersAreAppendedAlthoughAReaderHasTheFileOpen(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	appendText(t, dir+"/old", "straggler\n")
-	appendText(t, dir+"/new", "first\n")
-	old, _ := os.Open(dir + "/old")
-	file, _ := os.OpenFile(dir+"/new", os.O_RDWR|os.O_APPEND, 0)
-	reader, _ := os.Open(dir + "/new")
-	defer old.Close()
-	defer file.Close()
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	appendText(t, path+".6"+oldSuffix, "first\nstraggler\n")
+	reader, _ := os.Open(path)
 	defer reader.Close()
-	wantText(t, dir+"/new", "first\nstraggler\n", appendRest(file, old, 0))
+	wantText(t, path, "first\nstraggler\n", readToSave(t, path)())
+	if left, _ := filepath.Glob(path + ".*"); len(left) > 0 {
+		t.Errorf("left behind: %s", left)
+	}
 }
 
 func TestTheNextRunTakesInWhatAKilledOneLeftBehind(t *testing.T) {
@@ -343,4 +337,59 @@ func TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile(t *t
 	if text, _ := os.ReadFile(out); err != nil || string(text) != "first\nlate\n" {
 		t.Errorf("a line is lost: the file has %q: %v", text, err)
 	}
+}
+
+// Without a second name for the old file, a line from a program that has it open could never be found.
+func TestAFileThatCannotKeepANameIsNotReplaced(t *testing.T) {
+	dir := t.TempDir()
+	out := dir + "/" + strings.Repeat("n", 255-len(lockSuffix))
+	appendText(t, dir+"/copy", "first\n")
+	appendText(t, out, "first\n")
+	before, _ := os.Open(out)
+	defer before.Close()
+	if err := readToSaveAs(t, dir+"/copy", out)(); !errors.Is(err, errNoLink) || !isAt(before, out) {
+		t.Errorf("saving gave %v, and the file is the same: %v", err, isAt(before, out))
+	}
+}
+
+// A reader keeps a lease away. The writer has opened the file, and so may begin a line at any moment.
+func TestStragglersWaitWhileAnotherProgramHasTheFileOpen(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	appendText(t, path+".6"+oldSuffix, "first\nstraggler\n")
+	writer, _ := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	defer writer.Close()
+	wantText(t, path, "first\n", withLock(path, func(string) error { return nil }))
+	wantText(t, path+".6"+oldSuffix, "first\nstraggler\n", nil)
+}
+
+func TestSavingLeavesAloneAFileThatWasEmptiedMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	save := readToSave(t, path)
+	os.Truncate(path, 0)
+	appendText(t, path, "later\n")
+	if save() == nil {
+		t.Error("it saved")
+	}
+	wantText(t, path, "later\n", nil)
+}
+
+// The writer keeps the run waiting until the file has been rotated.
+func TestSavingLeavesAloneAFileThatTookItsPlaceMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\n")
+	save := readToSave(t, path)
+	writer, _ := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	saved := make(chan error)
+	go func() { saved <- save() }()
+	time.Sleep(300 * time.Millisecond) // If the run has not got so far, it only refuses sooner.
+	os.Rename(path, path+".1")
+	appendText(t, path, "later\n")
+	writer.Close()
+	if <-saved == nil {
+		t.Error("it saved")
+	}
+	wantText(t, path, "later\n", nil)
 }

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 )
@@ -12,3 +13,7 @@ func lease(*os.File, bool) (func() error, error) {
 }
 
 func copyACL(_, _ *os.File) error { return nil }
+
+func renameNoReplace(_, _ string) error { return errors.ErrUnsupported }
+
+func exchange(_, _ string) error { return errors.ErrUnsupported }

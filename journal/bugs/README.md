@@ -206,10 +206,12 @@ These are among [the known issues](../../README.md#known-issues).
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
 - [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)
-- [With no hard links, `--save FILE COPY` could lose a line that was appended meanwhile](save-from-a-copy-without-links.md)
+- [With no hard links or no lease, `--save FILE COPY` could lose lines that were appended to FILE](save-from-a-copy-without-links.md)
 - [`--save FILE FILE` put two exchanges on one line](save-glues-appended-lines.md)
 - [Saving to another file kept half lines in it for good](save-keeps-half-lines.md)
 - [Saving to another file failed on a file system with no hard links](save-needs-hard-links.md)
+- [`--save FILE FILE` deleted new lines if the file was rotated while it ran](save-over-a-rotated-file.md)
+- [Beside a reader, `--save` could write into the middle of a line](save-splits-a-line.md)
 - [`--save FILE FILE` left lines in a file that nothing read](save-strands-lines.md)
 - [`--save FILE FILE` by root took the file away from the program](save-takes-file-from-its-owner.md)
 - [With no hard links, saving what came through a pipe could lose a line](save-through-a-pipe-without-links.md)

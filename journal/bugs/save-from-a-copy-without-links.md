@@ -1,13 +1,13 @@
-# With no hard links, `--save FILE COPY` could lose a line that was appended meanwhile
+# With no hard links or no lease, `--save FILE COPY` could lose lines that were appended to FILE
 
-**Found by** an independent test of the fixes to `--save`.
+**Found by** two independent tests of the fixes to `--save`.
 
-**How it showed.** The input was a copy of FILE, and a program appended a line to FILE during the save. The line was then in no file, and the command exited with 0. The lack of hard links was imitated by making `linkat` fail.
+**How it showed.** The input was a copy of FILE, and a program appended a line to FILE during the save. The line was then in no file, and the command exited with 0. If the program kept FILE open, all its later lines were lost too.
 
-**Cause.** If the link fails, and FILE had no unproved lines of its own when it was read, `save` writes the new file again and renames it with no lease. That drops what was added since. A system with no leases takes the same path. [Only a pipe](save-through-a-pipe-without-links.md) is refused.
+**Cause.** If the link or the lease failed, and FILE had no unproved lines of its own, it was replaced by a plain rename. A first fix refused that if FILE had grown, which missed every later write.
 
-**Fix.** That rename is refused if FILE has grown since it was read.
+**Fix.** There is no plain rename. A file that exists is replaced carefully or not at all, and a new one gets its name by a call that cannot replace another.
 
-**Cost.** None. A program that opens FILE in the instant between that check and the rename still writes to the old file, and with no second name nothing can find its line. So do not save over a file that is in use on such a file system.
+**Cost.** Without leases or hard links, as on macOS or for somebody else's file, each run needs a new file. A file system that has neither hard links nor such a rename cannot be saved to.
 
-**Test.** `TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile`, in `internal/cli`.
+**Test.** `TestAFileThatCannotKeepANameIsNotReplaced` and `TestSavingACopyOverItsFileWithNoHardLinkKeepsALineThatIsAddedMeanwhile`, in `internal/cli`.

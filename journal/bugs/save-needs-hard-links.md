@@ -6,7 +6,7 @@
 
 **Cause.** Every file now went through the careful replacement, which gives the old one a second name.
 
-**Fix.** If that fails, and the file has no lines of its own that lack a proof, it is replaced by a rename.
+**Fix.** If that fails, and the file has no lines of its own that lack a proof, it was replaced by a rename. [That could lose lines](save-from-a-copy-without-links.md), so now only a new file needs no link.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Runs take turns by a file of their own. The last lines are copied, and the rename made, while writers are held back. What still reaches the old file is appended even if a reader has the new one open. The old file's name says where its late lines begin, and every run first takes those in.
 
-**Cost.** A writer can wait for one sync. A kill at the wrong moment can repeat a line. With a reader, late lines are appended when the file ends with a newline, and not under a lease, so a line that is begun in that microsecond and written in parts could be split. Files that an earlier build left behind must be added by hand.
+**Cost.** A writer can wait for one sync. A kill at the wrong moment can repeat a line. With a reader, [a line could be split](save-splits-a-line.md), until that was fixed too. Files that an earlier build left behind must be added by hand.
 
 **Test.** `TestSavingDoesNotWaitForTheLockWithWhichWritersTakeTurns`, `TestStragglersAreAppendedAlthoughAReaderHasTheFileOpen` and `TestTheNextRunTakesInWhatAKilledOneLeftBehind`, in `internal/cli`.

@@ -6,7 +6,7 @@
 
 **Cause.** The plain rename took the file for another than the input.
 
-**Fix.** A file that has lines is replaced by a plain rename only if the input is an ordinary file, and so known to be another.
+**Fix.** A file that has lines is replaced by a plain rename only if the input is an ordinary file, and so known to be another. [Now it never is](save-from-a-copy-without-links.md).
 
 **Cost.** On such a file system, that command refuses.
 
