@@ -261,11 +261,13 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
 		}
 	}
+	policy := &a.At(p.self.Epoch()).Policy
+	held := outwaited.Load() || liveThroughout && ended.Sub(sent) > policy.Probe.Duration
 	switch {
 	case found == dark && liveThroughout && ended.Sub(sent) >= patience: // A tap ends every exchange sooner.
 		found = broken
-	case found == dark && outwaited.Load(): // Such failures can come in bursts, which no link is failing for long enough to show.
-		if p.counters.waitedInVain(link.Tap, period{sent, ended}, &a.At(p.self.Epoch()).Policy) {
+	case found == dark && held: // Such failures can come in bursts, which no link is failing for long enough to show.
+		if p.counters.waitedInVain(link.Tap, period{sent, ended}, policy) {
 			found = broken
 		}
 	case found == broken:

@@ -52,6 +52,8 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 	output, ended, streamed := readLeniently(x.response)
 	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
 	switch {
+	case err == nil && x.garbled():
+		return odd, nil
 	case err == nil && x.abandoned(): // A tap ends every response in time.
 		return broken, &receipt.Release
 	case err == nil && !ended:

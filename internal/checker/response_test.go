@@ -113,8 +113,8 @@ func TestAFormThatIsRefusedIsTriedAgain(t *testing.T) {
 func TestAResponseThatNeverEndsIsNotHarmlessForHavingAReceipt(t *testing.T) {
 	b := newBench(t)
 	request := pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"}).Body
-	x := probeResult{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello"), status: 200}
-	for err, want := range map[error]sighting{nil: receipted, errStalled: broken, errNoRoom: broken, context.DeadlineExceeded: broken} {
+	x := probeResult{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello"), status: 200, begun: true}
+	for err, want := range map[error]sighting{nil: receipted, errStalled: broken, errNoRoom: broken, context.DeadlineExceeded: broken, http.ErrLineTooLong: odd} {
 		x.err = err
 		if got, _ := x.examine(b.Accord, "tap-0"); got != want {
 			t.Errorf("after %v it counts as %q, want %q", err, got, want)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,10 @@ const (
 var (
 	errNoRoom  = errors.New("too many probes are waiting for their answers")
 	errStalled = errors.New("the answer has stopped growing")
+	errReset   = errors.New("the link reset the stream")
+	errOldHTTP = errors.New("the response has no body, unless it is read as HTTP/1.1")
+
+	http2Reset = regexp.MustCompile(`^stream error: stream ID \d+; \w+; received from peer$`)
 )
 
 // A probeResult is a request to a link, and as much of a response as came.
@@ -56,8 +61,10 @@ type probeResult struct {
 	err               error     // why the response is missing or incomplete
 }
 
-// garbled reports whether the link sent something that Go does not take for HTTP. Other clients may.
-func (x probeResult) garbled() bool { return x.begun && x.status == 0 && networkError(x.err) == nil }
+// garbled reports whether the link sent a head, or the body of a success, that Go cannot read to its end. Other clients may.
+func (x probeResult) garbled() bool {
+	return x.begun && x.status < 400 && x.err != nil && networkError(x.err) == nil
+}
 
 // abandoned reports whether the checker hung up. A customer who waited longer might have got more.
 func (x probeResult) abandoned() bool {
@@ -86,6 +93,10 @@ func networkError(err error) error {
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(header.RecordHeader[:]) == "HTTP/" {
 		return http.ErrSchemeMismatch
+	}
+	// Package http does not export these errors of HTTP/2.
+	if err != nil && (http2Reset.MatchString(err.Error()) || strings.HasPrefix(err.Error(), "http2: server sent GOAWAY")) {
+		return errReset
 	}
 	for _, known := range []error{context.DeadlineExceeded, context.Canceled, errNoRoom, errStalled, io.EOF, io.ErrUnexpectedEOF} {
 		if errors.Is(err, known) {
@@ -154,6 +165,9 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	go s.endIfStalled(ctx, cancel, x, &received)
 	x.firstBytes, x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
 	x.response = *received.Load()
+	if x.err == nil && len(x.response) == 0 && !response.ProtoAtLeast(1, 1) { // Go then ignores chunks, and some clients do not.
+		x.err = errOldHTTP
+	}
 	return x
 }
 

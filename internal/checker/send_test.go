@@ -66,6 +66,9 @@ func TestNoOutputWithoutAReceiptIsDarkHoweverItIsFramed(t *testing.T) {
 			"an unknown compression":         {odd, "HTTP/1.1 200 OK\r\nContent-Encoding: br\r\n\r\n\x8b\x02\x80hello\x03"},
 			"more comments than are read":    {odd, ok + strings.Repeat(": "+strings.Repeat("x", 1<<20)+"\n\n", probeBytes>>20) + chunk},
 			"HTTP that only others accept":   {odd, "HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\n\r\n" + completion},
+			"a compression that Go refuses":  {odd, "HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\n\r\n\x1f\x8b\x08\x08\x00\x00\x00\x00\x00\x03" + strings.Repeat("a", 600)},
+			"a chunk that Go refuses":        {odd, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5;a=" + strings.Repeat("a", 5000) + "\r\nhello\r\n0\r\n\r\n"},
+			"chunks that Go ignores":         {odd, "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\nContent-Length: 0\r\n\r\n5\r\nhello\r\n0\r\n\r\n"},
 			"a redirect":                     {odd, "HTTP/1.1 307 Moved\r\nLocation: /elsewhere\r\n\r\n"},
 			"output under an error's status": {odd, "HTTP/1.1 503 No\r\n\r\n" + chunk + "\n\n"},
 			"a tap that is killed":           {broken, reset + begun},
@@ -77,6 +80,22 @@ func TestNoOutputWithoutAReceiptIsDarkHoweverItIsFramed(t *testing.T) {
 				t.Errorf("%s: %s counts as %q, want %q", openaiclient.PathOf(template.Body), name, got, c.want)
 			}
 		}
+	}
+}
+
+// A proxy does that when the tap behind it is killed.
+func TestAStreamThatIsResetInHTTP2IsOnlyCutOff(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	a := newBench(t).Accord
+	x := sendWith(t, server.Client(), server.URL, pickTemplate(nil, probeForm{stream: true}, a, []string{"nano"}))
+	if got, _ := x.examine(a, "tap-0"); got != dark {
+		t.Errorf("after %v it counts as %q", x.err, got)
 	}
 }
 

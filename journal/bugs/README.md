@@ -37,6 +37,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
 - [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
 - [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
+- [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
@@ -164,6 +165,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
+- [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
 - [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
 - [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)

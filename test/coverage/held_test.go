@@ -24,6 +24,11 @@ func TestALinkThatAnswersFewStreamedProbesDoesNotHold(t *testing.T) {
 	if longtest.Race() {
 		longtest.Only(t)
 	}
+	t.Run("long waits", func(t *testing.T) { testHeldStreams(t, 16*time.Second, 3) })
+	t.Run("short waits", func(t *testing.T) { testHeldStreams(t, 9*time.Second, 5) })
+}
+
+func testHeldStreams(t *testing.T, round, rounds time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		const front = "127.0.0.1:9999"
 		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--policy=probe=500ms", "--policy=gap_budget=15s")
@@ -50,7 +55,6 @@ func TestALinkThatAnswersFewStreamedProbesDoesNotHold(t *testing.T) {
 			}},
 		}
 		var streams, held atomic.Int64
-		const round = 16 * time.Second
 		began := time.Now()
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
@@ -69,7 +73,7 @@ func TestALinkThatAnswersFewStreamedProbesDoesNotHold(t *testing.T) {
 		defer server.Close()
 		go server.Serve(listener)
 		undo := c.Redirect(link, front)
-		time.Sleep(3*round + time.Second)
+		time.Sleep(rounds*round + time.Second)
 		undo()
 		time.Sleep(3 * time.Second)
 
