@@ -359,7 +359,7 @@ func (c *CoverageClaim) coverageFindings(a *wire.Accord, findings []*evidence.Fi
 		n, _ := a.At(f.Epoch).Node(f.Subject)
 		lane := wire.LaneID{Tap: f.Subject, Number: f.Lane}
 		switch {
-		case !c.Includes(f.Epoch, f.Time):
+		case !c.Includes(f.Epoch, f.Time) && (f.Kind() != "unexplained-gap" || !c.mayHaveListed(f)):
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
 		case n.Role != wire.Tap && f.Cause != evidence.ReceiptUnproven: // not about a link, or about one that an amendment retired, which is expected to be silent

@@ -11,10 +11,10 @@ import (
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
-// aroundASeal returns the finding of a bypass that is listed first, and that which is listed once a third replica's measurement
+// aroundASeal returns the finding that is listed first, and that which is listed once a third replica's measurement
 // has spread. Two replicas saw the proof just before the present seal, and one just after.
-func (in *inspection) aroundASeal() (first, later *evidence.Finding) {
-	topic, sealed := evidence.Topic{Cause: evidence.Bypassed, Subject: "tap-1", Number: 1}, uint64(len(in.Epochs))
+func (in *inspection) aroundASeal(cause evidence.Cause) (first, later *evidence.Finding) {
+	topic, sealed := evidence.Topic{Cause: cause, Subject: "tap-1", Number: 1}, uint64(len(in.Epochs))
 	measure := func(replica string, epoch uint64, after time.Duration) wire.Fact {
 		return &evidence.Measurement{Topic: topic, Epoch: epoch, Time: in.Now.Add(after), Signed: wire.Signed{Signer: replica}}
 	}
@@ -25,7 +25,7 @@ func (in *inspection) aroundASeal() (first, later *evidence.Finding) {
 func TestAPeriodDoesNotPassOnceItsFindingIsDatedEarlier(t *testing.T) {
 	in := newInspection(t, 4)
 	in.serve(3)
-	first, later := in.aroundASeal()
+	first, later := in.aroundASeal(evidence.Bypassed)
 	seal := in.Now
 	in.serve(3)
 	for f, want := range map[*evidence.Finding]standing.Compliance{first: standing.NotCompliant, later: standing.ComplianceUnconfirmed} {
@@ -39,11 +39,30 @@ func TestAPeriodDoesNotPassOnceItsFindingIsDatedEarlier(t *testing.T) {
 	}
 }
 
+func TestAPeriodStaysInDoubtOnceItsFindingIsDatedEarlier(t *testing.T) {
+	for _, cause := range []evidence.Cause{evidence.ReceiptUnproven, evidence.BypassUnproven, evidence.TapSilent} {
+		in := newInspection(t, 4)
+		in.serve(3)
+		first, later := in.aroundASeal(cause)
+		seal := in.Now
+		in.serve(3)
+		for _, f := range []*evidence.Finding{first, later} {
+			in.Findings = []*evidence.Finding{f}
+			if s := in.standing(seal.Add(3*time.Second), time.Time{}); s.Overall != standing.ComplianceUnconfirmed {
+				t.Errorf("with %v in epoch %d, the period is %s", cause, f.Epoch, s.Overall)
+			}
+			if s := in.standing(seal.Add(13*time.Second), time.Time{}); s.Overall != standing.Compliant {
+				t.Errorf("with %v in epoch %d, a later period is %s: %s", cause, f.Epoch, s.Overall, s.Because)
+			}
+		}
+	}
+}
+
 func TestAFindingKeepsTheDateWithWhichItWasListed(t *testing.T) {
 	in := newInspection(t, 4)
 	in.serve(3)
 	var broken error
-	if first, later := in.aroundASeal(); !first.Time.Equal(later.Time) || first.Epoch != later.Epoch {
+	if first, later := in.aroundASeal(evidence.Bypassed); !first.Time.Equal(later.Time) || first.Epoch != later.Epoch {
 		broken = fmt.Errorf("its date moved by %v, and from epoch %d to %d", later.Time.Sub(first.Time), first.Epoch, later.Epoch)
 	}
 	knownbug.Shows(t, broken, "its date moved")

@@ -207,15 +207,19 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, findings []*evidence.
 	return []string{"Soon after this period, something that " + evidence.ListNames(taps) + " signed was found to be off the record. The signing may have been within it."}
 }
 
-// redatedDoubts returns a sentence if concealment may once have been listed in the period, and has left it since. More
+// mayHaveListed reports whether a finding may once have been listed in the period, and has left it since. More
 // measurements can make a finding's date a moment earlier, and so move it over a seal.
+func (c *CoverageClaim) mayHaveListed(f *evidence.Finding) bool {
+	return c.foundBefore(f.Epoch, f.Time) && slices.ContainsFunc(f.Measurements, func(m evidence.Measurement) bool {
+		return m.Time.Sub(f.Time) <= FindingLag && m.Epoch <= f.Epoch+1 && c.Includes(m.Epoch, m.Time)
+	})
+}
+
+// redatedDoubts returns a sentence if concealment has left the period in that way.
 func (c *CoverageClaim) redatedDoubts(findings []*evidence.Finding) []string {
 	var taps []string
 	for _, f := range findings {
-		within := func(m evidence.Measurement) bool {
-			return m.Time.Sub(f.Time) <= FindingLag && m.Epoch <= f.Epoch+1 && c.Includes(m.Epoch, m.Time)
-		}
-		if f.Kind() == "concealment" && c.foundBefore(f.Epoch, f.Time) && slices.ContainsFunc(f.Measurements, within) {
+		if f.Kind() == "concealment" && c.mayHaveListed(f) {
 			taps = append(taps, f.Subject)
 		}
 	}

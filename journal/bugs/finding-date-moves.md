@@ -6,10 +6,14 @@
 
 **Cause.** A finding is listed once two replicas have measured it, and has the second earliest of their dates. A third measurement can be earlier.
 
-**Fix.** None is possible while each reader derives findings for itself. One of the first two replicas may be lying, and then the first date is whatever it chose. If that date were final, a liar could put concealment in any later period. So later measurements must be able to correct it. Waiting for three does not help: the fourth still moves the median, and a dead replica and a liar would hide the finding.
+**Fix.** No rule that reads only the measurements can keep a date. Suppose that one did, and call the replicas' measurements a, b, c and d. Any two must give a finding, since one replica may be dead and another lying. More must not change its date. So a and b give the date of all four, and so do c and d. The date from a and b thus equals that from c and d, whatever those say, and so it is a constant. Waiting for three is no better: a, b and c must agree with b, c and d, and one step at a time that again replaces them all. The same holds for anything else that depends on the date, such as whether a period includes the finding.
 
-The replicas could agree on each date by Raft. That was not tried: it is a new protocol, and one liar can stall it. The worst effect [is fixed](finding-leaves-its-period.md).
+So only an agreement among the replicas could fix a date. One liar can [stop any agreement](liar-stops-the-audit-for-good.md), and must not be able to hide a finding. The finding would therefore be listed before its date is agreed, and the date could still move once. That was not built.
 
-**Cost.** None.
+What can be kept is that no period passes because a finding has left it. That [held for concealment](finding-leaves-its-period.md), and now holds for every finding about a lane that leaves coverage in doubt: `receipt-unproven`, `bypass-unproven` and `tap-silent`. Before, such a period went from unconfirmed to compliant.
 
-**Test.** `TestAFindingKeepsTheDateWithWhichItWasListed`, in `standing`, which is expected to fail.
+**What is left.** The period that concealment leaves goes from not compliant to unconfirmed, and the one that it enters gets it. Keeping both violated would let a liar violate the period after a true finding.
+
+**Cost.** A period that begins within ten seconds after such a finding may be unconfirmed.
+
+**Test.** `TestAPeriodStaysInDoubtOnceItsFindingIsDatedEarlier`, in `standing`. `TestAFindingKeepsTheDateWithWhichItWasListed` is expected to fail.
