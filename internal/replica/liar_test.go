@@ -124,6 +124,19 @@ func (c *cluster) openedBatch(epoch uint64, blob string) []byte {
 	return evidence.Batch{r}.Marshal()
 }
 
+// rivalBatches has the liar get two proposals endorsed for an epoch's first reveals.
+func (c *cluster) rivalBatches(epoch uint64) (slot evidence.Slot, rivals [][]byte) {
+	slot = evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}
+	for _, blob := range []string{"one", "another"} {
+		f := &evidence.Certificate{Slot: slot, Value: c.openedBatch(epoch, blob)}
+		signatures, err := c.replicas[liarName].gather(c.ctx, f)
+		must(c.t, err)
+		f.SetSignatures(signatures)
+		rivals = append(rivals, wire.Marshal(f))
+	}
+	return slot, rivals
+}
+
 // cosigners returns the honest replicas that cosign for a slot when the liar asks.
 func (c *cluster) cosigners(slot evidence.Slot, among ...string) (names []string) {
 	for _, name := range among {
@@ -141,15 +154,7 @@ func TestAReplicaCosignsOneValueForASlotEvenAfterARestart(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.status()
-		slot := evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}
-		var rivals [][]byte
-		for _, blob := range []string{"one", "another"} {
-			f := &evidence.Certificate{Slot: slot, Value: c.openedBatch(epoch, blob)}
-			signatures, err := c.replicas[liarName].gather(c.ctx, f)
-			must(t, err)
-			f.SetSignatures(signatures)
-			rivals = append(rivals, wire.Marshal(f))
-		}
+		slot, rivals := c.rivalBatches(epoch)
 		c.tamper(slot, rivals[0])
 		first := c.cosigners(slot, c.honest()[:c.Accord.Majority()-1]...)
 		if len(first) != c.Accord.Majority()-1 {

@@ -6,7 +6,7 @@
 
 **Cause.** No file can show offline that its keys were replaced later: that bundle is exactly what an accord that was never amended would give. `verify` did not say on which terms its answer rested.
 
-**Fix.** It says how many amendments it knew of, and to compare that with the office's. With the amended accord the bundle was always refused.
+**Fix.** It says how many amendments it knew of, and to compare that with the office's. With the amended accord the bundle was always refused. The check that found this now needs `--force` for its last amendment, which replaces every checker's keys at once, so a copy gives that.
 
 **Cost.** None.
 

@@ -6,10 +6,20 @@
 
 **Cause.** Raft believes its peers. The replicas use it only to break ties, so no evidence changes, but they cannot break a tie without it.
 
-**Fix.** Only the first case is fixed. A peer can now raise a term by at most 2^24 between two writes, so using the terms up would take years. A liar has three more ways: rubbish in a slot, a huge term that it hands to a replica which is starting, and two valid proposals for one slot, each shown to some of the others.
+**Fix.** Three ways are closed.
 
-We stopped there, since closing the first two leaves the third. After that, two honest replicas have cosigned one value and the third another, and the liar may hold a certificate for the first that it has shown to nobody. The third may change its mind only if it is sure that no certificate exists for its own value. That takes a view change with signed proofs, as in PBFT, which means replacing Raft. It is possible, and was not built. The ninth promise allows the stop.
+- A peer can raise a running store's term by at most 2^24 between two writes, so using the terms up would take years.
+- A starting store believes no answer whose term is that far beyond the second highest.
+- What no majority endorsed is passed over, and the proposer uses the slot's next key. Nothing is overwritten, so two honest proposers still agree. A proposer first copies a majority's facts, so that it cannot mistake a replica's new key for rubbish.
+
+**What is left.** A liar can still do these things, of which only the first has a test.
+
+1. Get two valid proposals endorsed for one slot, and show each to some of the others.
+2. As leader, or as the source of a starting store, hand out a false log: one that contradicts what another has committed, or whose index is about to overflow. The Raft library then fails at each start.
+3. Fill Raft's state up to its limit of 32 MiB, with keys that nobody deletes.
+
+The first cannot be closed with Raft. Two honest replicas have cosigned one value and the third another, and the liar may hold a certificate for the first that it has shown to nobody. The third may change its mind only if it is sure that no certificate exists for its own value. But it would see the same if the silent replica were honest, and had cosigned its value together with a liar among the other two. That takes a view change with signed proofs, as in PBFT, which means replacing Raft, and would close the other two as well. It is possible, and was not built. The ninth promise allows the stop.
 
 **Cost.** The parties must [sign a successor accord](../../docs/operate/replicas.md#a-lying-replica), and unfinished epochs get no verdicts.
 
-**Test.** `TestALiarCannotUseUpTheTerms`, in `internal/replica/raftkv`. `TestTheAuditGoesOnOnceALiarIsTurnedOff`, in `internal/replica`, is expected to fail.
+**Test.** `TestALiarCannotUseUpTheTerms` and `TestALiarCannotHandAStartingStoreTheLastTerm`, in `internal/replica/raftkv`, and `TestRubbishInASlotIsPassedOver`, in `internal/replica`. There `TestTheAuditGoesOnOnceALiarIsTurnedOff` shows the two proposals, and is expected to fail.

@@ -42,6 +42,7 @@ type host struct {
 	partitionedFrom sync.Map     // names of the peers whose surveys and Raft messages do not reach this host
 	slow            atomic.Int64 // how long each write waits
 	full            atomic.Bool  // the disk refuses writes
+	boasts          atomic.Bool  // it tells starting stores that it is in the last term of all
 	resumes         bool         // its next start has proved a clean stop
 }
 
@@ -264,7 +265,13 @@ func (s faultyService) State(ctx context.Context, req *raftkvpb.StateRequest) (*
 	if err := s.hears(ctx); err != nil {
 		return nil, err
 	}
-	return s.service.State(ctx, req)
+	reply, err := s.service.State(ctx, req)
+	if err == nil && s.host.boasts.Load() {
+		told, _ := decodeState(reply.State)
+		told.term = ^uint64(0) - termLeap
+		reply.State = told.encode()
+	}
+	return reply, err
 }
 
 func (s faultyService) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raftkvpb.Message]) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,8 +56,21 @@ func (s *Store) recoverPromises(ctx context.Context) error {
 	if len(running) <= len(s.names)/2 {
 		return absent
 	}
-	return s.fromBarrier(ctx, running[rand.IntN(len(running))]) // Any one peer may be partitioned from the leader.
+	return s.fromBarrier(ctx, running[rand.IntN(len(running))], highestCredible(first)) // Any one peer may be partitioned from the leader.
 }
+
+// highestCredible returns the highest term that a starting store takes from any one answer. Honest stores are never so far apart,
+// unless a liar has been raising terms. A store that took a term which the others cannot reach would depose each of their leaders.
+func highestCredible(answers []answer) uint64 {
+	terms := make([]uint64, len(answers))
+	for i, a := range answers {
+		terms[i] = a.term
+	}
+	slices.Sort(terms)
+	return terms[max(len(terms)-2, 0)] + longestLeap
+}
+
+var errIncredible = errors.New("its term is far beyond those of the others, so it is lying")
 
 // fromAllOthers recovers from the most advanced log that any store holds. first is a survey that all peers answered.
 //
@@ -73,10 +87,16 @@ func (s *Store) fromAllOthers(ctx context.Context, first []answer) error {
 	if err != nil {
 		return err
 	}
-	best, term := second[s.id-1], uint64(0)
+	best, term, most := answer{state: genesis}, uint64(0), highestCredible(second)
+	if own := second[s.id-1]; own.term <= most {
+		best = own
+	}
 	for i, a := range second {
 		if a.runID != first[i].runID {
 			return fmt.Errorf("%s restarted", a.name)
+		}
+		if a.term > most {
+			continue
 		}
 		term = max(term, a.term)
 		if a.last().compare(best.last()) > 0 {
@@ -97,8 +117,11 @@ func (s *Store) fromAllOthers(ctx context.Context, first []answer) error {
 //
 // Copying from a majority without the barrier would not do. The absent peer may be a leader or a
 // candidate that holds this store's forgotten promise, and needs only one more to complete a majority.
-func (s *Store) fromBarrier(ctx context.Context, donor string) error {
+func (s *Store) fromBarrier(ctx context.Context, donor string, highestTerm uint64) error {
 	a, err := s.ask(ctx, donor, &raftkvpb.StateRequest{Barrier: true})
+	if err == nil && a.term > highestTerm {
+		err = errIncredible
+	}
 	if err != nil {
 		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
 	}
@@ -113,8 +136,11 @@ const termLeap = 1 << 10
 // Every majority includes one of them. So once they have all left the terms in which this store may have promised anything, no
 // forgotten promise can complete a majority, and the most advanced of their logs holds every entry that was committed.
 func (s *Store) fromHalf(ctx context.Context, first []answer) error {
-	var term uint64
+	term, most := uint64(0), highestCredible(first)
 	for _, a := range first {
+		if a.term > most {
+			return fmt.Errorf("%s: %w", a.name, errIncredible)
+		}
 		term = max(term, a.term+termLeap)
 	}
 	best := first[s.id-1]
@@ -125,6 +151,8 @@ func (s *Store) fromHalf(ctx context.Context, first []answer) error {
 		a, err := s.ask(ctx, was.name, &raftkvpb.StateRequest{Term: term})
 		if err != nil || a.runID != was.runID {
 			return errors.Join(fmt.Errorf("%s went silent or restarted", was.name), err)
+		} else if a.term > most+termLeap {
+			return fmt.Errorf("%s: %w", a.name, errIncredible)
 		}
 		if a.last().compare(best.last()) > 0 {
 			best = a

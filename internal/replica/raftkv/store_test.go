@@ -226,6 +226,30 @@ func TestALiarCannotUseUpTheTerms(t *testing.T) {
 	})
 }
 
+// With one of four down, the start needs half of the stores. With one of six, it needs a barrier.
+func TestALiarCannotHandAStartingStoreTheLastTerm(t *testing.T) {
+	for _, shape := range []struct{ stores, down int }{{4, 0}, {4, 1}, {6, 1}} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c := startCluster(t, shape.stores)
+				liar, victim, down := c.hosts[0], c.hosts[1], c.hosts[2:2+shape.down]
+				liar.boasts.Store(true)
+				c.kill(down...)
+				for range 10 { // A barrier's donor is chosen at random.
+					c.kill(victim)
+					c.start(victim)
+					time.Sleep(2 * time.Second)
+				}
+				c.start(down...)
+				c.serving(c.hosts...)
+				c.kill(liar)
+				c.create(victim, "after", "1")
+				c.expect("after", "1", c.hosts[1:]...)
+			})
+		})
+	}
+}
+
 func TestOnlyReplicasMayCall(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
