@@ -278,8 +278,11 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 			return true
 		})
 		// The first event settles which server is answering, and the gateway may have been paused since the request left.
-		// If nobody listens any more, no other server has taken this one's place: it is being drained.
-		a.mayBegin = func() bool { err := p.confirm(ctx, m); return err == nil || neverSent(err) }
+		// If nobody listens any more, the server is being drained. That is no excuse for one that may have taken another's place.
+		a.mayBegin = func() bool {
+			err := p.confirm(ctx, m)
+			return err == nil || neverSent(err) && !m.sight.hasUncheckedSuccessor()
+		}
 		err := p.run(ctx, m, t, x, a)
 		switch reason := refusalIn(err); {
 		case err == nil:

@@ -42,6 +42,7 @@ type sight struct {
 	steady   time.Time // when that was last steadyPolls or more
 	polled   time.Time // the start of the last poll, or zero if that failed
 	cameBack time.Time // when a poll last succeeded after one that had not
+	sighted  time.Time // when a poll last succeeded at the end of any gap
 	passed   time.Time // the start of the last check that passed
 	failed   time.Time // the start of the last that did not
 	failure  error
@@ -64,6 +65,13 @@ func (s *sight) mayHaveRestarted() bool {
 	return !s.unbroken()
 }
 
+// hasUncheckedSuccessor reports whether a server has been seen after a gap, and no check has passed since.
+func (s *sight) hasUncheckedSuccessor() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sighted.After(s.passed)
+}
+
 // notePoll records a poll that has just ended.
 func (s *sight) notePoll(began time.Time, err error) {
 	s.mu.Lock()
@@ -79,6 +87,9 @@ func (s *sight) notePoll(began time.Time, err error) {
 	if err != nil {
 		s.polled = time.Time{}
 		return
+	}
+	if s.unseen() {
+		s.sighted = time.Now()
 	}
 	if s.polled.IsZero() {
 		s.cameBack = time.Now()

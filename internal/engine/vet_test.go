@@ -279,6 +279,42 @@ func TestAnUnstreamedAnswerOfAServerThatIsDrainedIsPassedOn(t *testing.T) {
 	}
 }
 
+// A proxy holds the request while the server gets other weights, passes it on, and is then drained before the pool can check again.
+func TestADrainExcusesNoServerThatWasSeenAfterAGap(t *testing.T) {
+	t.Parallel()
+	_, m := knowing(t, LlamaCpp, 1)
+	var pool atomic.Pointer[Pool]
+	var swapped atomic.Bool
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte("at length")) {
+			swapped.Store(true)
+			server.Listener.Close()
+			for pool.Load().InService() > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			pool.Load().members[0].sight.notePoll(time.Now().Add(-2*longestUnseen), nil) // the poll that the proxy held
+		}
+		switch {
+		case r.Method == http.MethodGet:
+			io.WriteString(w, `{"data":[{"id":"m","max_model_len":100}]}`)
+		case swapped.Load():
+			otherBits(w, r)
+		default:
+			answering(w, r)
+		}
+	})
+	server.Start()
+	t.Cleanup(server.Close)
+	pool.Store(newPool(t, m, time.Hour, mustServer(t, server.URL, Options{})))
+	x := exchange(false)
+	x.Prompt = link.UserPrompt("Tell me at length.")
+	if got := serveOn(t, pool.Load(), x, nil); got.Finish.Complete() {
+		t.Errorf("got %v", got.Finish)
+	}
+}
+
 // The server comes back from an unseen restart with a flag that only the last known answer shows.
 func TestAServerIsVettedAgainAfterAGap(t *testing.T) {
 	_, m := knowing(t, LlamaCpp, 3)

@@ -15,7 +15,7 @@
 **What is left.** A liar can still do these things, of which only the first has a test.
 
 1. Get two valid proposals endorsed for one slot, and show each to some of the others.
-2. As leader, or as the source of a starting store, hand out a false log: one that contradicts what another has committed, or whose index is about to overflow. The Raft library then fails at each start.
+2. As leader, or as the source of a starting store, hand out a false log: one that contradicts what another has committed, or whose index is about to overflow. The Raft library can then fail for good.
 3. Fill Raft's state up to its limit of 32 MiB, with keys that nobody deletes.
 
 The first cannot be closed with Raft. Two honest replicas have cosigned one value and the third another, and the liar may hold a certificate for the first that it has shown to nobody. The third may change its mind only if it is sure that no certificate exists for its own value. But it would see the same if the silent replica were honest, and had cosigned its value together with a liar among the other two. That takes a view change with signed proofs, as in PBFT, which means replacing Raft, and would close the other two as well. It is possible, and was not built. The ninth promise allows the stop.

@@ -10,7 +10,7 @@
 A gateway also asks for one every 5 to 60 seconds, which ends a change that left no gap.
 
 Our first version had two faults. An unstreamed answer that outlasted its profile's pool waited for a check that nobody made, and exchanges that waited did not count towards their server's load.
-An independent test found three more. After a gap, one known answer let in a server that had been restarted with `--kv-unified`. A server that took 0.25 s over each status request served nothing, since a gap voided every check that it overlapped. And a drained server's unstreamed answers were refused, since it was confirmed only at their end, when it no longer listened. An answer now goes on if nobody listens, since no other server can then have taken its place.
+An independent test found three more. After a gap, one known answer let in a server that had been restarted with `--kv-unified`. A server that took 0.25 s over each status request served nothing, since a gap voided every check that it overlapped. And a drained server's unstreamed answers were refused, since it was confirmed only at their end, when it no longer listened. An answer now goes on if nobody listens, [unless another server may have taken its place](drain-excused-a-replaced-server.md).
 
 **Cost.** Each gateway takes about 1% of one slot's time, or more if a known answer takes over 0.6 s. While a server is slow to report its status, each answer's start waits for a known answer. [A change with no gap](server-wrong-between-checks.md) gives mismatches until the next one.
 
