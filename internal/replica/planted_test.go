@@ -17,10 +17,11 @@ import (
 // A liar can put anything into Raft. So one function reads it, and only what takes a slot to its certificate calls that.
 func TestOneFunctionReadsRaft(t *testing.T) {
 	allowed := map[string][]string{
-		"raft.Get":    {"chosen"},
+		"raft.Get":    {"readTie"},
+		"readTie":     {"chosen", "breakTie"},
 		"raft.Create": {"breakTie"},
 		"chosen":      {"awaitChosen", "certify", "finishSlots"},
-		"awaitChosen": {"breakTie", "cosign"},
+		"awaitChosen": {"cosign"},
 	}
 	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.Open", "raft.Close", "raft.Digest", "raft.Distrust", "raft.SetAside"}
 	files, err := filepath.Glob("*.go")
