@@ -19,7 +19,7 @@ gRPC has one limit on message size for a whole server, and reads a message befor
 | **Count the bytes read since the key's oldest open call began** | Chosen. It overestimates, but cannot drift: all that gRPC holds for a key arrived in that time. |
 
 At the limit the key's connections are not read until a call ends, so an honest caller only waits. One that never finishes its
-messages is stuck, and keepalive closes it. A vault sends at most half of its ration at once, so its uploads can always complete.
+messages is stuck, and is closed as silent. A vault sends at most half of its ration at once, so its uploads can always complete.
 
 We first thought only of what comes in. But gRPC queues an answer for as long as the caller grants no window, after the handler has returned,
 so small questions can pin large answers. Each answer is therefore charged until gRPC frees its buffer. It turns out not to free one

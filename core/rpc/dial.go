@@ -23,9 +23,6 @@ const (
 	connWindow   = 32 << 20
 	ioBuffer     = 256 << 10
 
-	pingAfter   = 10 * time.Second // the least that gRPC allows
-	pingTimeout = 5 * time.Second
-
 	connectTimeout = 3 * time.Second
 
 	// A server applies these to every connection, whether or not the caller has a quota (quota.go).
@@ -58,7 +55,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		grpc.WithContextDialer(e.dialTCP),
 		grpc.WithTransportCredentials(handshake{credentials.NewTLS(e.TLS(name)), e, nil}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingTimeout, PermitWithoutStream: true}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never, Timeout: ackTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage)),
@@ -68,6 +65,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		panic(err) // only bad options fail here
 	}
 	conn.Connect()
+	go ping(conn)
 	return conn
 }
 

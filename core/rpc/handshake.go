@@ -28,7 +28,10 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 		return nil, nil, err
 	}
 	conn, _, err := h.endpoint.track(secure, auth.(credentials.TLSInfo).State)
-	return conn, auth, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return watch(conn), auth, nil
 }
 
 // ServerHandshake passes an ordinary connection on to gRPC. But a caller can name another protocol in the
@@ -61,7 +64,7 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	if info.conn != nil {
 		conn = info.conn
 	}
-	return conn, info, nil
+	return watch(conn), info, nil
 }
 
 // A callerInfo is what a server knows of a connection.

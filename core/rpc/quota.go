@@ -192,7 +192,7 @@ func (a *account) full() <-chan struct{} {
 }
 
 // A meteredConn is a connection that is read only as its account allows.
-// If it stays unread for long, it fails gRPC's keepalive, which ends its calls and so frees the quota.
+// If it stays unread for long, it is closed as silent (alive.go), which ends its calls and so frees the quota.
 type meteredConn struct {
 	net.Conn
 	*account

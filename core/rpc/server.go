@@ -60,7 +60,7 @@ func (e *Endpoint) Server(tables ...Access) *Server {
 	admitGossip(config)
 	srv.grpc = grpc.NewServer(
 		grpc.Creds(handshake{credentials.NewTLS(config), e, srv}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: never, Timeout: ackTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),

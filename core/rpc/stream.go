@@ -40,9 +40,9 @@ const (
 )
 
 // Each end sends a heartbeat every heartbeatEvery. A peer is taken for dead if it misses about maxSilence
-// heartbeats in a row while a send or receive is waiting for it. That takes as long as gRPC's keepalive does.
+// heartbeats in a row while a send or receive is waiting for it. That takes as long as for a gRPC connection (alive.go).
 const (
-	heartbeatEvery = (pingAfter + pingTimeout) / maxSilence
+	heartbeatEvery = deadAfter / maxSilence
 	maxSilence     = 6
 )
 

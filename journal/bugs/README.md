@@ -8,7 +8,6 @@ These are among [the known issues](../../README.md#known-issues).
 
 - [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
 - [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
-- [A wall clock that is set back closes healthy connections (open)](clock-set-back-closes-connections.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
 - [A few requests from anybody make the answers claim hold (open)](few-requests-pass-for-customers.md)
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
@@ -49,6 +48,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
 - [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
+- [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
 - [Replacing disks one at a time made the replicas forget that their history was in doubt](cold-start-forgotten.md)
 - [A change of a tap's key voided true complaints](complaint-refused-after-rekey.md)

@@ -1,4 +1,4 @@
-# A wall clock that is set back closes healthy connections (open)
+# A wall clock that is set back closed healthy connections
 
 **Found by** looking for why `TestSixtyFourTapsWithWildClocksSealLikeAnyOthers` fails on some machines.
 
@@ -10,8 +10,8 @@ With 24 taps, one epoch of 25 was still late by just over a second, and a replic
 
 **Cause.** gRPC's keepalive notes each read by the wall clock, and takes only a later time for a sign of life. Once the clock has gone back, nothing counts, and it closes the connection 15 s later. The calls on it fail. If one was part of a seal, that is tried again, or another replica takes over a second later. By its code, a step at the wrong moment can also put off its next ping by as long as the step.
 
-**Fix.** None yet. gRPC has no setting for this. Its timeout could be turned off, and each socket watched by the monotonic clock instead. That touches every connection, the quotas and the tap's box, and we did not try it, for lack of time to test it. The test of 64 taps is unchanged, and can still fail in this way.
+**Fix.** gRPC's keepalive never fires now. A client makes a call every five seconds, to a method that no server has, so both ends have something to read. Each end closes a connection from which it has read nothing for 15 s, counted by the monotonic clock. TCP still waits only five seconds for an acknowledgement.
 
-**Cost.** Time only. Lanes and frames travel on streams with heartbeats of their own.
+**Cost.** That small call on each connection, and 70 lines in the tap. The test of 64 taps still needs enough processors.
 
-**Test.** `TestAClockThatIsSetBackClosesNoHealthyConnection`, in `test/replicas`, is a long test that is expected to fail. `TestSixtyFourTapsWithWildClocksSealOnTimeOnTheFakeClock` is beside it.
+**Test.** `TestAClockThatIsSetBackClosesNoHealthyConnection`, a long test in `test/replicas`, and `TestAGRPCConnectionIsClosedIfItIsSilentButNotIfItIsIdle`, in `core/rpc`.

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -127,19 +127,24 @@ func TestSixtyFourTapsWithWildClocksSealOnTimeOnTheFakeClock(t *testing.T) {
 	})
 }
 
-// gRPC times its keepalive by the wall clock. Once that has gone back, nothing that a connection reads counts as a sign of life.
+var clientClosing = regexp.MustCompile(`client-transport \w+\] Closing`)
+
+// gRPC's own keepalive goes by the wall clock. Once that has gone back, nothing that a connection reads counts as a sign of life.
 func TestAClockThatIsSetBackClosesNoHealthyConnection(t *testing.T) {
 	longtest.Only(t) // It builds the standard library again.
 	c := startReal(t, shape{replicas: 4, taps: 1, prefix: "env GRPC_GO_LOG_SEVERITY_LEVEL=info GRPC_GO_LOG_VERBOSITY_LEVEL=2 " + skewedPrefix(t)})
-	var broken error
-	for began := time.Now(); broken == nil && time.Since(began) < time.Minute; time.Sleep(time.Second) {
+	closings := func() (count int) {
 		for _, n := range c.Nodes("replica") {
-			if log, _ := os.ReadFile(n.Log); bytes.Contains(log, []byte("keepalive ping")) {
-				broken = fmt.Errorf("%s has closed a connection as silent", n.Name)
-			}
+			log, _ := os.ReadFile(n.Log)
+			count += bytes.Count(log, []byte("keepalive ping")) + len(clientClosing.FindAll(log, -1))
 		}
+		return count
 	}
-	knownbug.Shows(t, broken, "as silent")
+	before := closings()
+	time.Sleep(time.Minute)
+	if n := closings() - before; n > 0 {
+		t.Errorf("the replicas have lost %d connections", n)
+	}
 	answers := c.Chat(2)
 	c.WantClean()
 	c.WantSealed(answers...)
