@@ -31,7 +31,7 @@ exaggerate an outage but cannot hide one. `TestOneWrongClockNeverHidesAnOutage` 
 Two simpler ideas fail on paper. Subtracting ledger time from real time counts drift as an outage, because a tick does not count the time that it takes to commit.
 Taking a median for each small piece of an outage loses most of it, because each replica's last watch ends at a slightly different ledger time. So an outage is timed as a whole.
 
-The reader's own clock matters only for an outage that is still going on. It tells that from skew by checking whether the watches are advancing.
+The reader's own clock matters for [a period that is given by its dates](bugs/readers-clock-moves-a-period.md), and for an outage that is still going on. It tells that from skew by checking whether the watches are advancing.
 
 ## Probes
 

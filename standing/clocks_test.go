@@ -210,3 +210,31 @@ func TestNoDateHidesAnOutageBesideASealFromTheAccountOfCompute(t *testing.T) {
 		}
 	}
 }
+
+// Only the reader's clock is wrong, so the dates mean what the replicas' clocks showed. But the reader cannot know that.
+func TestAReadersWrongClockNeverMovesAViolationToOtherDates(t *testing.T) {
+	a := busyAccord(t, 4)
+	for seed := range longtest.Pick[uint64](6, 50) {
+		right := story(a, seed, nil)
+		for _, off := range []time.Duration{25 * time.Second, -25 * time.Second, 100 * time.Second, -100 * time.Second, time.Hour, -time.Hour} {
+			wrong := story(a, seed, nil)
+			wrong.Now, wrong.Skew, wrong.Dated = wrong.Now.Add(off), off, true
+			wrong.Epochs = standing.TimeEpochs(a, wrong.CoverageEvidence)
+			for last := 15 * time.Second; last < 400*time.Second; last += 30 * time.Second {
+				from := right.Now.Add(-last)
+				for _, to := range []time.Time{{}, from.Add(10 * time.Second)} {
+					got, want := wrong.standing(from, to).Claims, right.standing(from, to).Claims
+					for i, c := range got.All() {
+						if truth := want.All()[i]; c.State != truth.State && c.State != standing.Unconfirmed {
+							t.Fatalf("seed %d, off by %v, from %v ago to %v: %s is %s: %s\nWith a true clock: %s", seed, off, last, to, c.Name, c.State, c.Because, truth.Because)
+						}
+					}
+				}
+			}
+			// A period that reads the same in both places is still judged.
+			if whole := wrong.standing(right.Now.Add(-3*time.Hour), right.Now.Add(3*time.Hour)); whole.Overall != standing.NotCompliant {
+				t.Errorf("seed %d, off by %v: %s", seed, off, whole.Because)
+			}
+		}
+	}
+}

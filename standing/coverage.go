@@ -39,6 +39,10 @@ type CoverageEvidence struct {
 	// The period runs from From, which is zero for the whole life, until To, which is zero for Now. All are by the reader's clock.
 	From, To, Now time.Time
 
+	// Dated says that From and To were given as dates, and not counted back from Now. If the reader's clock is wrong, they
+	// are then not where it puts them.
+	Dated bool
+
 	// Skew is how far the reader's clock is known to be ahead of the replicas' clocks.
 	Skew time.Duration
 

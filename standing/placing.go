@@ -19,6 +19,8 @@ import (
 // both places. It holds only if it does in both, and for the whole stretch that they span. Otherwise it is unconfirmed.
 //
 // One case is no doubt. If the replicas all agreed, and an outage is just as long as the difference, their clocks jumped, and the earlier dates are right.
+//
+// A date also has two places if the reader's clock differs from the replicas', both now and at that date. Either may be wrong.
 
 // A mark is one end of a period. It is zero if that end is open.
 type mark struct {
@@ -58,8 +60,23 @@ func newTimeline(a *wire.Accord, e CoverageEvidence) *timeline {
 // placings returns the one place in which the evidence's period lies, or else three: the timeline's, that of the dates, and
 // the stretch that has both.
 func (t *timeline) placings(e CoverageEvidence) []placing {
-	counted := placing{t.mark(e.From, e.Skew), t.mark(e.To, e.Skew)}
-	dated := counted
+	counted, dated := t.places(e)
+	both := spanning(counted, dated)
+	disputed := func(m mark) bool { return !m.at.IsZero() && min(m.skew.Abs(), e.Skew.Abs()) > lengthTolerance }
+	if e.Dated && (disputed(counted.from) || disputed(counted.to)) {
+		theirCounted, theirDated := t.placesByReplicas(e)
+		dated, both = theirDated, spanning(both, spanning(theirCounted, theirDated))
+	}
+	if dated == counted {
+		return []placing{counted}
+	}
+	return []placing{counted, dated, both}
+}
+
+// places returns where the period lies by the timeline, and by the replicas' clocks at the time, if the reader's clock is right.
+func (t *timeline) places(e CoverageEvidence) (counted, dated placing) {
+	counted = placing{t.mark(e.From, e.Skew), t.mark(e.To, e.Skew)}
+	dated = counted
 	find := func(counted, dated *mark, isEnd bool) {
 		date := counted.at
 		if date.IsZero() || len(t.spans) == 0 {
@@ -78,17 +95,34 @@ func (t *timeline) placings(e CoverageEvidence) []placing {
 	}
 	find(&counted.from, &dated.from, false)
 	find(&counted.to, &dated.to, true)
-	if dated == counted {
-		return []placing{counted}
+	return counted, dated
+}
+
+// placesByReplicas is like places, if it is the replicas' clocks that are right now.
+func (t *timeline) placesByReplicas(e CoverageEvidence) (counted, dated placing) {
+	theirs, skew := *t, e.Skew
+	theirs.ends, e.Skew = slices.Clone(t.ends), 0
+	for i := range theirs.ends {
+		theirs.ends[i] = theirs.ends[i].Add(-skew)
 	}
-	both := counted
-	if dated.from.at.Before(both.from.at) {
-		both.from = dated.from
+	counted, dated = theirs.places(e)
+	for _, m := range []*mark{&counted.from, &counted.to, &dated.from, &dated.to} {
+		if !m.at.IsZero() {
+			m.at = m.at.Add(skew)
+		}
 	}
-	if dated.to.at.After(both.to.at) {
-		both.to = dated.to
+	return counted, dated
+}
+
+// spanning returns the stretch that has both placings.
+func spanning(x, y placing) placing {
+	if y.from.at.Before(x.from.at) {
+		x.from = y.from
 	}
-	return []placing{counted, dated, both}
+	if y.to.at.After(x.to.at) {
+		x.to = y.to
+	}
+	return x
 }
 
 // mark returns the mark of a moment. skew is that of the present, which will not do if the replicas' clocks have been set since.

@@ -89,6 +89,9 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.Last > 0 {
+		s = reading.Standing(self.Accord(), from, reading.Doubt(time.Now()))
+	}
 	return &judgement{s, from, to, self.Accord(), reading}, nil
 }
 

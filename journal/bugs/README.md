@@ -174,6 +174,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
+- [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)

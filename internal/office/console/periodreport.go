@@ -243,6 +243,9 @@ func (q *query) newPeriodReport() (*PeriodReport, error) {
 
 // assessBetween is like [console.assess], for a period that may have an end.
 func (q *query) assessBetween(from, to time.Time) standing.Standing {
+	if to.IsZero() && q.FormValue("from") == "" {
+		return q.console.assess(q.snapshot, from, q.now)
+	}
 	return q.snapshot.StandingBetween(q.accord, from, to, cmp.Or(q.console.refusalToDraw(), q.snapshot.Doubt(q.now)))
 }
 

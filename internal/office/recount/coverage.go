@@ -155,13 +155,15 @@ func (o *Observed) compareClocks(a *wire.Accord, fresh clockMark) {
 
 // coverage returns the coverage claim for the period between from and to, either of which may be zero. While the reading is fresh, a
 // period with no end runs until the observations were listed. Once the reading is stale, the period runs until now, so
-// that the time since the listing shows as not recorded.
-func (r *Reading) coverage(a *wire.Accord, from, to time.Time) standing.CoverageClaim {
+// that the time since the listing shows as not recorded. dated is as in [standing.CoverageEvidence].
+func (r *Reading) coverage(a *wire.Accord, from, to time.Time, dated bool) standing.CoverageClaim {
 	o, now := &r.Observed, time.Now()
 	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {
 		now = o.At
 	}
-	return standing.AssessCoverage(a, r.coverageEvidence(from, to, now))
+	e := r.coverageEvidence(from, to, now)
+	e.Dated = dated
+	return standing.AssessCoverage(a, e)
 }
 
 func (r *Reading) coverageEvidence(from, to, now time.Time) standing.CoverageEvidence {

@@ -47,7 +47,9 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 	epochs := uint64(max(time.Since(from), 0)/a.Policy.Epoch.Duration) + 2
 	start.Observed, err = r.observe(ctx, Observed{Skipped: archived - min(archived, epochs)})
 	for ; err == nil; epochs *= 2 {
-		first, last, ok := standing.EpochsNeeded(a, start.coverageEvidence(from, to, start.Observed.At))
+		e := start.coverageEvidence(from, to, start.Observed.At)
+		e.Dated = true // which never needs less
+		first, last, ok := standing.EpochsNeeded(a, e)
 		if !ok {
 			start.Observed, err = r.observeEarlier(ctx, start.Observed, epochs)
 			continue

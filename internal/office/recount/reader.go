@@ -217,22 +217,26 @@ func (r *Reading) Doubt(now time.Time) string {
 	return fmt.Sprintf("The office has not been able to read the ledger since %s UTC. What is shown here may be out of date.", r.Read.UTC().Format("2 Jan 2006, 15:04:05"))
 }
 
-// Standing assesses the period that starts at from, which is zero for the inspection's whole life. Pass
+// Standing assesses the period that starts at from, which is counted back from now, or is zero for the inspection's whole life. Pass
 // the result of [Reading.Doubt], or any other reason to distrust the reading, as doubt. Unless that is
 // empty, no claim holds.
 func (r *Reading) Standing(a *wire.Accord, from time.Time, doubt string) standing.Standing {
-	return r.StandingBetween(a, from, time.Time{}, doubt)
+	return r.assess(a, from, time.Time{}, false, doubt)
 }
 
-// StandingBetween is like [Reading.Standing], for a period that ends at to. If that is zero, the period runs until now.
+// StandingBetween is like [Reading.Standing], for a period between two dates. If to is zero, the period runs until now.
 func (r *Reading) StandingBetween(a *wire.Accord, from, to time.Time, doubt string) standing.Standing {
+	return r.assess(a, from, to, true, doubt)
+}
+
+func (r *Reading) assess(a *wire.Accord, from, to time.Time, dated bool, doubt string) standing.Standing {
 	return standing.Assess(a, standing.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
-		Coverage: r.coverage(a, from, to), Probes: r.probes(a),
+		Coverage: r.coverage(a, from, to, dated), Probes: r.probes(a),
 	})
 }
 
-// Judge reads a period, and judges it.
+// Judge reads a period between two dates, and judges it.
 func (r *Reader) Judge(ctx context.Context, from, to time.Time) (standing.Standing, *Reading, error) {
 	reading, err := r.Period(ctx, from, to)
 	if err != nil {

@@ -24,7 +24,7 @@ func TestAReadingSupportsNoClaimOnceItIsOlderThanAToleratedOutage(t *testing.T) 
 	if r.Doubt(read.Add(tolerated+100*time.Millisecond)) == "" {
 		t.Error("a reading is not doubted after the tolerance")
 	}
-	if c := r.coverage(a, time.Time{}, time.Time{}); c.State != standing.Unconfirmed || c.UnrecordedSeconds < tolerated.Seconds() {
+	if c := r.coverage(a, time.Time{}, time.Time{}, false); c.State != standing.Unconfirmed || c.UnrecordedSeconds < tolerated.Seconds() {
 		t.Errorf("coverage is %s with %g s unrecorded, want unconfirmed with all the time since the reading", c.State, c.UnrecordedSeconds)
 	}
 }
