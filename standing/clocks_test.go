@@ -152,14 +152,19 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 					})
 					for i, c := range got.All() {
 						inDoubt := beforeOutage && c.State == standing.Unconfirmed && strings.Contains(c.Because, "dates are uncertain")
+						if truth := want.All()[i]; inDoubt && truth.State == standing.Violated && !strings.HasSuffix(c.Because, truth.Because) {
+							t.Fatalf("%d replicas, seed %d, from %v ago for %v: %s\nleaves out: %s", replicas, seed, last+length, length, c.Because, truth.Because)
+						}
 						if inDoubt || c.Name == "coverage" && byDate() {
 							*c.Claim = *want.All()[i].Claim
 						}
 					}
 					verdict := func(c standing.Claims) string {
-						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch)
+						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch, c.Compute.ClaimedHours, c.Compute.EpochsOverBudget, c.Compute.OverBudgetAt)
 					}
-					if verdict(got) != verdict(want) || math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds) > 5 {
+					secondsOff := max(math.Abs(got.Coverage.UnrecordedSeconds-want.Coverage.UnrecordedSeconds),
+						3600*math.Abs(got.Compute.CapacityHours-want.Compute.CapacityHours), 3600*math.Abs(got.Compute.UnexplainedHours-want.Compute.UnexplainedHours))
+					if verdict(got) != verdict(want) || secondsOff > 5 {
 						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s",
 							replicas, seed, last+length, length, got.Coverage.UnrecordedSeconds, verdict(got), want.Coverage.UnrecordedSeconds, verdict(want))
 					}

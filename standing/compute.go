@@ -55,7 +55,7 @@ type ComputeAccount struct {
 	Unexplained float64 `json:"unexplained"`
 	Budget      float64 `json:"budget"` // how much the accord allows to be unexplained
 
-	// Excused is the share of the capacity that fell in outages of the inspection, when no work could earn. It is part of Unexplained.
+	// Excused is the share of the capacity that fell in outages of the inspection or of all its taps, when no work could earn. It is part of Unexplained.
 	Excused float64 `json:"excused,omitempty"`
 
 	unsampled     float64 // the part of Unexplained that is there only because samples, all of which matched, are few
@@ -89,7 +89,7 @@ func (c ComputeAccount) Detail() string {
 	if c.FirstEpoch == 1 {
 		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused))
 	} else if c.Excused >= 0.001 {
-		detail += fmt.Sprintf("; the inspection itself was down for %s of that time", FormatShare(c.Excused))
+		detail += fmt.Sprintf("; the inspection, or every tap, was down for %s of that time", FormatShare(c.Excused))
 	}
 	if c.OverCapHours > 0 {
 		detail += fmt.Sprintf("; answers claimed %s beyond their cap, which explains nothing", FormatShare(c.OverCapHours/c.CapacityHours))
@@ -277,10 +277,10 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, withEarlier)
 	}
 
-	const innocent = " Training would look like this, but so would a dead accelerator or a crashed node. " +
+	const innocent = " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled. " +
 		"So would clients whose requests have a seed or a temperature of 0, are cut short, or go beyond the cap."
 	inDoubt := func(over ComputeAccount) Claim {
-		why := "No work can earn while the inspection is down"
+		why := "No work can earn while the inspection is down or no tap is recording"
 		if over.Unexplained-over.unsampled <= over.Budget {
 			why = "Every sample matched, but they are too few for so small a budget"
 		}

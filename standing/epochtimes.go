@@ -117,7 +117,7 @@ func timeEpoch(s, before *evidence.Summary, own, earlier share) (elapsed, excuse
 			elapsed, late = max(s.Length, dated), 0
 		}
 	}
-	excused = evidence.SaturatingAdd(own.down, min(late, elapsed-s.Length))
+	excused = evidence.SaturatingAdd(evidence.SaturatingAdd(own.down, own.dark), min(late, elapsed-s.Length))
 	if carried := elapsed - own.length; carried > lengthTolerance { // The outage came between the last cut and its publication.
 		excused = evidence.SaturatingAdd(excused, min(carried, earlier.down))
 	}
@@ -147,6 +147,7 @@ func startingTime(a *wire.Accord, spans []span, skipped uint64) time.Duration {
 type share struct {
 	length time.Duration // less any time that is doubtful
 	down   time.Duration // the part of length in which the inspection was down, or had only just come back
+	dark   time.Duration // another part, in which no tap was recording, or one had only just come back, so that there were no seeds
 	late   time.Duration // the part in which the seal was due and not published, unless the inspection was down
 }
 
@@ -155,6 +156,7 @@ type share struct {
 func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share {
 	shares, skipped := make([]share, len(epochs)), skippedBefore(epochs)
 	var recovering time.Duration // after an outage, taps must open new lanes before any work can earn
+	var reseeding time.Duration  // after a tap's return, it must reach the gateways again
 	for _, s := range spans {
 		rest := s.length - s.doubtful
 		down := min(rest, recovering)
@@ -164,6 +166,11 @@ func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share 
 		}
 		if !s.watched && rest > sealLag {
 			recovering = s.terms.Policy.Silence.Duration
+		}
+		dark := min(rest, reseeding)
+		reseeding -= dark
+		if len(s.silent) > 0 && len(s.silent) == len(s.terms.Names(wire.Tap)) {
+			dark, reseeding = rest, sealLag
 		}
 		if s.last <= skipped {
 			continue
@@ -180,6 +187,7 @@ func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share 
 		if last < uint64(len(epochs)) {
 			own := &shares[last]
 			own.length, own.down = evidence.SaturatingAdd(own.length, rest), evidence.SaturatingAdd(own.down, min(down, rest))
+			own.dark = evidence.SaturatingAdd(own.dark, max(min(dark, rest)-down, 0))
 		}
 	}
 	for i, s := range epochs {

@@ -228,8 +228,10 @@ func TestTheInspectionsOwnFaultsDoNotLookLikeTraining(t *testing.T) {
 			in.lateSeal()
 			in.Epochs[3].Time = in.Epochs[3].Time.Add(time.Hour)
 		}},
-		"an outage":         {standing.Unconfirmed, false, func(in *inspection) { in.down(70) }},
-		"every clock jumps": {standing.Unconfirmed, false, func(in *inspection) { in.down(0); in.setClocks(time.Hour) }},
+		"an outage":                      {standing.Unconfirmed, false, func(in *inspection) { in.down(70) }},
+		"every clock jumps":              {standing.Unconfirmed, false, func(in *inspection) { in.down(0); in.setClocks(time.Hour) }},
+		"every tap is down":              {standing.Unconfirmed, false, func(in *inspection) { in.serve(1, "tap-0", "tap-1") }},
+		"training while one tap is down": {standing.Unconfirmed, true, func(in *inspection) { in.serve(1, "tap-0") }},
 		"training beside a late seal": {standing.Unconfirmed, true, func(in *inspection) {
 			in.lateSeal()
 			earn(in.Epochs[3], 5*time.Second)

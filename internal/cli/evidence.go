@@ -181,7 +181,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 			len(bundle.Challenges), seal.Epoch, a.Name)
 	}
 	if overBudget && timed.SuggestsTraining() {
-		fmt.Printf("OVER BUDGET: up to %s of the capacity is unexplained, in the %v for which the replicas timed epoch %d of %q. The evidence is sound. Training looks like this, and so does an outage.\n",
+		fmt.Printf("OVER BUDGET: up to %s of the capacity is unexplained, in the %v for which the replicas timed epoch %d of %q. The evidence is sound. Training looks like this, and so do an outage and clients whose requests earn no credit.\n",
 			standing.FormatShare(timed.Unexplained), seal.Length.Round(time.Millisecond), seal.Epoch, a.Name)
 	} else if overBudget {
 		fmt.Printf("COMPUTE IN DOUBT: this file cannot show that epoch %d of %q kept to its budget. A wrong clock, a late seal or too few samples would explain that, so it is no sign of training. The evidence is sound. \"tapseal standing\" knows more.\n",

@@ -20,7 +20,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A tap's crash during probes with long answers can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
-- [Outside witnesses stop signing when the office's key is replaced (open)](witness-after-a-new-office-key.md)
 
 ## Fixed, or not reproduced
 
@@ -253,6 +252,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
+- [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
 - [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
@@ -284,6 +284,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
 - [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)
 - [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
+- [Outside witnesses stopped signing when the office's key was replaced](witness-after-a-new-office-key.md)
 - [A restart made the office report that its witness had seen another history](witness-conflict-after-restart.md)
 - [Running vaults confirmed writes on bare mount points](writes-on-a-bare-mount-point.md)
 - [One wrong paste for the draw key ended the accord](wrong-draw-key-ended-the-accord.md)

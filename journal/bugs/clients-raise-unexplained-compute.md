@@ -7,9 +7,10 @@
 **Cause.** Such answers earn no credit. One that can be repeated may come from a cache, and one that is cut short has no final hash to show that its work was done.
 
 **Fix.** None is possible in the account. Take a second operator that sends itself the same requests, answers them from a cache, and trains in the time saved. Its records are those of the honest one, byte for byte. So any rule that credits these answers, or drops the finding, does the same for that cheat.
+That argument does not cover an answer with no seed that is cut short, which could earn for the tokens that were committed. We did not build that: the engine works on until it hears of the cut, and a client that wants the finding need only add a seed.
 
 An operator can [keep its engine to a part of the capacity](../../docs/compute.md#what-clients-can-do), or refuse such requests in front of its engine.
 
-**Cost.** None. The finding is no violation, and the standing names clients as a possible cause.
+**Cost.** None. The finding is no violation. The banner used to say that the operator may be training. It now says that the cause is not known, and it names clients among the causes, as do the finding, the standing and `tapseal verify`.
 
 **Test.** `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`, which is expected to fail.

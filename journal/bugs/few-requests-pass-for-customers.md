@@ -6,7 +6,7 @@
 
 **Cause.** The claim is withheld only if the checkers' probes can account for all the traffic.
 
-**Fix.** None is possible. The office cannot see who sent a request, and the operator can send as many as any higher threshold would ask for. The claim is true of the traffic that was recorded, and states its amount. Only an inspection on site can find customers who are served elsewhere.
+**Fix.** None is possible. The office cannot see who sent a request, and the operator can send as many as any higher threshold would ask for. The two records are the same, so every rule gives them the same standing. The claim is true of the traffic that was recorded, and states its amount. Only an inspection on site can find customers who are served elsewhere.
 
 **Cost.** None.
 

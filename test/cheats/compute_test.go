@@ -226,3 +226,33 @@ func TestVerifyDoesNotTakeAWrongClockForTraining(t *testing.T) {
 		}
 	})
 }
+
+// Seeds come from the taps, so an operator has no work to do while they are all down. While one runs, nothing is excused.
+func TestAnOutageOfEveryTapGivesNoFindingOfCompute(t *testing.T) {
+	longtest.Only(t)
+	for name, c := range map[string]struct {
+		who, cheat string
+		finding    bool
+	}{
+		"every tap":                   {"tap", "covert-training=0", false},
+		"one tap, beside training":    {"tap-0", "covert-training=0.2", true},
+		"every tap, beside much more": {"tap", "covert-training=0.9", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				cluster := start(t, "--taps=2", "--accelerators=1", "--epoch=10s", "--samples=10", "--cheat="+c.cheat)
+				cluster.WaitSealed(1)
+				time.Sleep(time.Second)
+				cluster.Kill(c.who)
+				time.Sleep(4 * time.Second)
+				cluster.Restart(c.who)
+				cluster.WaitClosed(2)
+				second := standing.ComputeAccounts(cluster.Accord(), cluster.Reading().Epochs[:2])
+				got := second[len(second)-1]
+				if got.SuggestsTraining() != c.finding || !got.OverBudget() || got.Excused > 0 != (c.who == "tap") {
+					t.Error(got.Detail())
+				}
+			})
+		})
+	}
+}

@@ -22,7 +22,7 @@ func TestTrainingShowsInTheBannerAndLeadsToItsEvidence(t *testing.T) {
 	b := newBrowser(t, chromium)
 	b.do(chromedp.Navigate(c.Console))
 	b.do(chromedp.EmulateViewport(telephone, 700))
-	b.sees("Example AI may be training")
+	b.sees("compute is over budget, and the cause is not known")
 	b.until(`document.querySelector(".standing.over .button").getBoundingClientRect().bottom < innerHeight`)
 
 	// On a busy machine an epoch can be within budget, or have no credit at all. So look for one that is neither.

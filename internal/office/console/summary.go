@@ -70,9 +70,9 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Advice, sum.Page, sum.Link = "Keep the evidence, and ask the operator to explain.", "/findings", "See the findings"
 		advise("See the evidence", func(i Item) bool { return i.Severity == Violation })
 	case c.Compute.OverBudgetAt > 0:
-		sum.Tone, sum.Headline = "over", capital(operator)+" may be training: its compute is over budget"
+		sum.Tone, sum.Headline = "over", capital(operator)+"'s compute is over budget, and the cause is not known"
 		sum.Known = overBudget(c.Compute)
-		sum.Sure = "This is a sign, not proof. A broken accelerator looks the same."
+		sum.Sure = "This is no accusation. Training looks like this, and so do a broken accelerator, an overloaded machine, and clients whose requests earn no credit."
 		sum.Advice, sum.Page, sum.Link = wordings[standing.UnexplainedCompute].Advice, "/technical#compute", "See the account"
 		advise("See the evidence", func(i Item) bool { return i.Tag == standing.UnexplainedCompute })
 	case s.Overall != standing.Compliant:

@@ -59,7 +59,7 @@ func TestTheBannerSaysWhatIsKnownAndLeadsToWhatToDo(t *testing.T) {
 		"faked work":              {func(w *world) { w.epochs[50].ByCredit = mismatch }, "bad", "Some claimed work failed", "/findings/mismatch/operator/51"},
 		"training":                {func(w *world) { w.train(1) }, "over", "Up to 30.1% of", "/findings/unexplained-compute/operator/100"},
 		"training has just begun": {func(w *world) { w.train(100) }, "over", "in the latest epoch is unexplained", "/findings/unexplained-compute/operator/100"},
-		"training behind a gap":   {func(w *world) { w.train(1); w.links[3].Gap = true }, "over", "may be training", "/findings/unexplained-compute/operator/100"},
+		"training behind a gap":   {func(w *world) { w.train(1); w.links[3].Gap = true }, "over", "over budget, and the cause is not known", "/findings/unexplained-compute/operator/100"},
 		"maintenance":             {func(w *world) { w.links[3].Gap = true }, "warn", "no accusation", "/technical#links"},
 		"a dissent":               {func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }, "good", "to explain", "/findings/dissented/checker-2/1"},
 		"no capacity":             {unchecked, "unknown", "training would not be seen", "/guide#training"},

@@ -7,6 +7,8 @@ package epochlog
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -27,7 +29,7 @@ var ErrNotFound = errors.New("the epoch log does not have that")
 
 // A Log is the epoch log, as far as the office has read it. It only grows, and is safe for concurrent use.
 //
-// The office adds its own signature to each checkpoint, and witnesses are told that key alone. A witness
+// The office adds its own signatures to each checkpoint, and witnesses are told only [Log.Key]. A witness
 // accepts a checkpoint with any one signature that it knows. If it knew the replicas' keys, one lying
 // replica could send it a false checkpoint, and it would refuse the true log from then on.
 type Log struct {
@@ -131,12 +133,12 @@ func (l *Log) Checkpoint(size uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	signer, err := l.signer()
+	signers, err := l.signers()
 	if err != nil {
 		return nil, err
 	}
 	text, _ := splitNote(cosigned)
-	signed, err := note.Sign(&note.Note{Text: text}, signer)
+	signed, err := note.Sign(&note.Note{Text: text}, signers...)
 	_, signature := splitNote(signed)
 	return append(cosigned, signature...), err
 }
@@ -147,23 +149,43 @@ func splitNote(signed []byte) (text, signatures string) {
 	return text + "\n", signatures
 }
 
-// Key returns the key that a witness needs in order to follow the log, in the format of package note. It is
-// the office's public key, under the name of the log's origin.
-func (l *Log) Key() (string, error) {
-	return note.NewEd25519VerifierKey(l.self.Accord().Origin(), l.self.Key.Public().(ed25519.PublicKey))
+// Key returns the key that a witness needs in order to follow the log, in the format of package note. It has the name of the log's origin.
+func (l *Log) Key() (string, error) { return l.verifierKey(l.keys()[0]) }
+
+// keys returns the keys that sign checkpoints: the present one, the earlier ones, and the office's own, which earlier versions gave to witnesses.
+//
+// A witness's protocol cannot change a key, so the log must go on signing with each that it has ever given out. They derive from
+// the draw keys, because the office's key file keeps those when they are replaced.
+func (l *Log) keys() (keys []ed25519.PrivateKey) {
+	for _, secret := range append([]wire.Key{l.self.Secrets.Draw}, l.self.Secrets.Retired...) {
+		seed, _ := hkdf.Key(sha256.New, secret[:], nil, string(l.self.Accord().Domain("log-key")), ed25519.SeedSize) // Only a longer key can fail.
+		keys = append(keys, ed25519.NewKeyFromSeed(seed))
+	}
+	return append(keys, l.self.Key)
 }
 
-// signer returns the private half of [Log.Key]. Package note takes a private key only in its own text format.
-func (l *Log) signer() (note.Signer, error) {
-	key, err := l.Key()
-	if err != nil {
-		return nil, err
+func (l *Log) verifierKey(key ed25519.PrivateKey) (string, error) {
+	return note.NewEd25519VerifierKey(l.self.Accord().Origin(), key.Public().(ed25519.PublicKey))
+}
+
+// signers returns a signer for each of the log's keys. Package note takes a private key only in its own text format.
+func (l *Log) signers() (signers []note.Signer, _ error) {
+	for _, key := range l.keys() {
+		public, err := l.verifierKey(key)
+		if err != nil {
+			return nil, err
+		}
+		const ed25519Type = 1
+		name, rest, _ := strings.Cut(public, "+")
+		hash, _, _ := strings.Cut(rest, "+")
+		secret := base64.StdEncoding.EncodeToString(append([]byte{ed25519Type}, key.Seed()...))
+		signer, err := note.NewSigner(fmt.Sprintf("PRIVATE+KEY+%s+%s+%s", name, hash, secret))
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, signer)
 	}
-	const ed25519Type = 1
-	name, rest, _ := strings.Cut(key, "+")
-	hash, _, _ := strings.Cut(rest, "+")
-	secret := base64.StdEncoding.EncodeToString(append([]byte{ed25519Type}, l.self.Key.Seed()...))
-	return note.NewSigner(fmt.Sprintf("PRIVATE+KEY+%s+%s+%s", name, hash, secret))
+	return signers, nil
 }
 
 // consistencyProof proves that the log at the old size is a prefix of the log at the given size.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -171,7 +170,8 @@ func TestAWitnessGoesOnSigningAfterTheOfficesKeyIsReplaced(t *testing.T) {
 	c, signer := nodetest.New(t, nodetest.Counts{}), newCosigner(1)
 	l := New(c.Self("office-0"))
 	must(0, l.Extend(history(5, 0)))
-	known := note.VerifierList(must(note.NewVerifier(must(l.Key()))))
+	first := must(l.Key())
+	known := note.VerifierList(must(note.NewVerifier(first)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, checkpoint, _ := bytes.Cut(must(io.ReadAll(r.Body)), []byte("\n\n"))
 		n, err := note.Open(checkpoint, known)
@@ -188,11 +188,26 @@ func TestAWitnessGoesOnSigningAfterTheOfficesKeyIsReplaced(t *testing.T) {
 
 	secrets := c.Secrets["office-0"]
 	secrets.Signing[0]++
+	secrets.Retired = append(secrets.Retired, secrets.Draw)
+	secrets.Draw[0]++
 	c.Amend(func(terms *wire.Terms) {
 		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })].Key = secrets.Public()
 	})
 	c.Secrets["office-0"] = secrets
 	l = New(c.Self("office-0"))
 	must(0, l.Extend(history(5, 0)))
-	knownbug.Shows(t, must(NewWitness(l, witness)).Submit(t.Context()), "give its operator the log's origin and key")
+	if err := must(NewWitness(l, witness)).Submit(t.Context()); err != nil {
+		t.Error(err)
+	}
+
+	// A keeper can stop trusting a stolen key, and one who was given the office's own key by an earlier version need do nothing.
+	own := must(note.NewEd25519VerifierKey(c.Accord.Origin(), secrets.SigningKey().Public().(ed25519.PublicKey)))
+	if must(l.Key()) == first {
+		t.Error("the log's key has not changed")
+	}
+	for _, key := range []string{must(l.Key()), own} {
+		if _, err := note.Open(must(l.Checkpoint(5)), note.VerifierList(must(note.NewVerifier(key)))); err != nil {
+			t.Error(err)
+		}
+	}
 }
