@@ -2,6 +2,11 @@ package daemon
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,5 +25,32 @@ func TestANodeStartsAgainOnlyWhenAClockThatWasCenturiesAheadIsPutRight(t *testin
 				t.Errorf("with the years %v: %t", years, got)
 			}
 		})
+	}
+}
+
+// The test runs itself as the node. That holds a folder's lock, which the new process must be able to take.
+func TestANodeThatStartsAgainKeepsItsProcessAndGetsItsFolderBack(t *testing.T) {
+	const folderVariable, againVariable = "TAPSEAL_TEST_FOLDER", "TAPSEAL_TEST_AGAIN"
+	if os.Getenv(folderVariable) == "" {
+		node := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		node.Env = append(os.Environ(), folderVariable+"="+t.TempDir())
+		out, err := node.CombinedOutput()
+		if err != nil || strings.Count(string(out), fmt.Sprintf("running as %d\n", node.Process.Pid)) != 2 {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	folder, err := os.Open(os.Getenv(folderVariable))
+	if err == nil {
+		err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	fmt.Println("running as", os.Getpid())
+	if os.Getenv(againVariable) == "" {
+		t.Setenv(againVariable, "yes")
+		startAgain()
 	}
 }

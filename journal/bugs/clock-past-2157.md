@@ -10,4 +10,4 @@
 
 **Cost.** That counts as a crash of the node. A clock that is so far ahead for under a second may go unseen.
 
-**Test.** `TestANodeStartsAgainOnlyWhenAClockThatWasCenturiesAheadIsPutRight`, in `core/daemon`, has the rule. The restart itself was tried on real processes, and has no test.
+**Test.** `TestANodeStartsAgainOnlyWhenAClockThatWasCenturiesAheadIsPutRight`, in `core/daemon`, has the rule. `TestANodeThatStartsAgainKeepsItsProcessAndGetsItsFolderBack` has the restart. The two together were tried on real processes, with a false clock, and have no test.
