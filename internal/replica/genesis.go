@@ -2,7 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
@@ -26,5 +31,38 @@ func Genesis(a *wire.Accord, secrets config.Secrets, data string) error {
 		return err
 	}
 	defer self.Close()
-	return Create(self)
+	before, err := os.ReadDir(data)
+	if err != nil {
+		return err
+	}
+	if err := Create(self); err != nil {
+		return err
+	}
+	return giveToOwner(data, before)
+}
+
+// giveToOwner gives what root has added to a folder to the folder's owner, who must be able to run the replica on it.
+func giveToOwner(data string, before []fs.DirEntry) error {
+	folder, err := os.OpenRoot(data) // so that no link leads out of it
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	info, err := folder.Stat(".")
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if os.Geteuid() != 0 || owner.Uid == 0 {
+		return nil
+	}
+	return fs.WalkDir(folder.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
+		top, _, _ := strings.Cut(path, "/")
+		if slices.ContainsFunc(before, func(e fs.DirEntry) bool { return e.Name() == top }) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return folder.Lchown(path, int(owner.Uid), int(owner.Gid))
+	})
 }

@@ -94,6 +94,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
+- [A successor's first state belonged to root, and its replicas could not start](genesis-belonged-to-root.md)
 - [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
 - [The banner stayed green after the accelerators were withdrawn](green-with-no-accelerators.md)
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
