@@ -146,7 +146,8 @@ func ofOtherAccord(a *wire.Accord, b *evidence.Bundle) bool {
 		}
 	}
 	cosignatures := b.Published.Cosignatures
-	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, func(co wire.Cosignature) bool { return co.Verify(a) == nil })
+	byAnyKey := func(co wire.Cosignature) bool { return a.CheckSigned(&co, wire.AnyEpoch, wire.Replica) == nil } // even a replaced one
+	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, byAnyKey)
 }
 
 func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failure error) {

@@ -6,8 +6,8 @@
 
 **Cause.** No file can show offline that its keys were replaced later: that bundle is exactly what an accord that was never amended would give. `verify` did not say on which terms its answer rested.
 
-**Fix.** It says how many amendments it knew of, and to compare that with the office's. With the amended accord the bundle was always refused. The check that found this now needs `--force` for its last amendment, which replaces every checker's keys at once, so a copy gives that.
+**Fix.** It says how many amendments it knew of, and to compare that with the office's. With the amended accord the bundle was always refused, but as one of another accord, with advice to look for that. It is now `UNSOUND`. The check that found this now needs `--force` for its last amendment, which replaces every checker's keys at once, so a copy gives that.
 
 **Cost.** None.
 
-**Test.** `TestVerifySaysWhatABundleLeavesOpen`, in `test/deploy`.
+**Test.** `TestVerifySaysWhatABundleLeavesOpen`, in `test/deploy`, and `TestABundleOfReplacedKeysIsNotOfAnotherAccord`, in `internal/cli`.
