@@ -17,6 +17,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
+- [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A tap's crash during probes with long answers can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
@@ -190,7 +191,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [One replica could run the others out of memory](replica-exhausts-replica.md)
 - [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
 - [Once a vault had been retired, a replica on an empty disk could not start](replica-panics-after-a-retired-vault.md)
-- [A replica that is restored with its memory forgets its promises](replica-restored-with-its-memory.md)
 - [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
 - [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)

@@ -1,8 +1,8 @@
-# A replica that is restored with its memory forgets its promises
+# Two replicas that are restored with their memory can lose committed records (open)
 
 **Found by** reading the journal's own list of what was left.
 
-**How it showed.** It was not run: no test can snapshot a process's memory. A replica that is put back on a snapshot of its virtual machine takes itself for one that was paused, and answers at once.
+**How it showed.** A replica that is put back on a snapshot of its virtual machine takes itself for one that was paused, and answers at once. In the simulation, two of four were put back so, and a lane with 600 committed records was closed at 300. It was not run on virtual machines.
 
 **Cause.** It is in a state that it really was in, and nothing in its memory or on its disk says otherwise.
 
@@ -12,4 +12,4 @@ One such replica does nothing that a liar could not, so among four or six it cha
 
 **Cost.** None. [The limits](../../docs/limits.md#faults) say to count such a replica as a liar until it is restarted.
 
-**Test.** `TestSimulationWithALiar`, and `TestAPublishedSealOutlivesItsErasure` in `internal/replica`, have a replica that denies what it acknowledged.
+**Test.** `TestReplicasThatAreRestoredWithTheirMemoryLoseNoRecord`, in `internal/replica/lanes`, is expected to fail with two, and passes with one. `TestSimulationWithALiar`, and `TestAPublishedSealOutlivesItsErasure` in `internal/replica`, have a replica that denies what it acknowledged.
