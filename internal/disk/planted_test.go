@@ -26,7 +26,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			{lanes + "logstore", "read.go", proof, falseProof},
 			{lanes + "tile", "read.go", proof, falseProof},
 			{lanes + "blob", "read.go", proof, falseProof},
-			{vault, vault + "/store.go", rescan, "if " + isErrno + " { err = nil }\n" + rescan},
+			// The vault also keeps a file in which a scan found a gap, so dropping the error alone would lose nothing.
+			{vault, vault + "/store.go", rescan, "if " + isErrno + " { x := scan(b); x.gap = nil; return x, nil }\n" + rescan},
 		} {
 			t.Run(filepath.Base(p.store)+": "+errno, func(t *testing.T) {
 				path, err := filepath.Abs(p.file)
