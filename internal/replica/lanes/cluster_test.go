@@ -51,6 +51,7 @@ type cluster struct {
 	silence   time.Duration // how long a tap may go unheard
 
 	slanderer     *replica // it overstates the others' incarnation numbers, and is otherwise honest; see slander_test.go
+	slanderMost   bool     // it always gives the highest number that there is
 	slanderPauses float64  // the chance that it leaves a number as it is
 
 	epoch   uint64

@@ -116,7 +116,7 @@ func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
 		{"let a reply spoil sets that it is not in", "../../../core/proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
-			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarAboutIncarnations$", fmt.Sprint("-schedules=", longSchedules))
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarAboutIncarnations", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }

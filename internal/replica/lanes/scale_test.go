@@ -65,7 +65,7 @@ func TestALargeStore(t *testing.T) {
 		}
 	})
 	r.stops[2]()
-	report, err := Check(r.stores[2].self.Dir, r.Accord)
+	report, err := check(r.stores[2].self.Dir, r.Accord, r.stores[2].journal) // The rig's journal is smaller than a real one.
 	if err != nil || len(report.Problems) > 0 || report.Records != records || report.BlobBytes < bundles*4000 {
 		t.Fatalf("the replica ends with %+v, %v", report, err)
 	}

@@ -23,6 +23,16 @@ func TestSimulationWithALiarAboutIncarnations(t *testing.T) {
 	})
 }
 
+// A replica that catches up outbids a liar whose numbers vary, sooner or later. This one cannot be outbid.
+func TestSimulationWithALiarAboutIncarnationsWhoAlwaysClaimsTheMost(t *testing.T) {
+	runSchedules(t, evenKeys(t), 24, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+		s := startSchedule(t, keys, seed, logf, true)
+		s.slanderer, s.slanderMost = s.replicas[0], true
+		s.keepSlandering()
+		return s.play(seed)
+	})
+}
+
 // keepSlandering has the slanderer register false numbers for the others, several times a second.
 func (c *cluster) keepSlandering() {
 	if r := c.slanderer; r.inc != nil {
@@ -39,7 +49,9 @@ func (c *cluster) slander(r *replica, numbers []uint64) []uint64 {
 	}
 	numbers = slices.Clone(numbers)
 	for i := range numbers {
-		if i != r.index && !c.chance(c.slanderPauses) {
+		if i != r.index && c.slanderMost {
+			numbers[i] = ^uint64(0)
+		} else if i != r.index && !c.chance(c.slanderPauses) {
 			numbers[i] = pick(c.world, numbers[i]+1, numbers[i]+uint64(c.now), ^uint64(0))
 		}
 	}

@@ -370,13 +370,15 @@ type Report struct {
 
 // Check rehashes all the records and blobs in the data folder of a replica that is not running. It changes
 // nothing. Once the replica runs again, it repairs whatever Check finds by copying from the others.
-func Check(dir string, a *wire.Accord) (Report, error) {
+func Check(dir string, a *wire.Accord) (Report, error) { return check(dir, a, defaultLimits.journal) }
+
+func check(dir string, a *wire.Accord, journalSize int64) (Report, error) {
 	files := disk.Folder(filepath.Join(dir, folder))
 	bytes, inBlobs, err := blob.Check(files)
 	if err != nil {
 		return Report{}, err
 	}
-	r, err := logstore.Check(files, a, defaultLimits.journal)
+	r, err := logstore.Check(files, a, journalSize)
 	return Report{r.Lanes, r.Records, bytes, append(r.Problems, inBlobs...)}, err
 }
 
