@@ -126,7 +126,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	}
 	probes := newProber(self, c.ledger, templates)
 	probes.servable = c.servableModels
-	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
+	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })
 	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.HoldsOpeningKeys(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.serve(ctx) })
@@ -134,6 +134,14 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()
+}
+
+// checkOpeningKey returns an error if an amendment has brought in an opening key that the checker lacks, even one that does not apply yet.
+func (c *checker) checkOpeningKey() error {
+	if a := c.self.Accord(); !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(a.OpeningKey, a.CheckersDrawKey)) {
+		return fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept", and restart it`, c.self.Name)
+	}
+	return nil
 }
 
 // serve answers the replayers until ctx ends. If an amendment has moved the checker, it goes on until they have had time to

@@ -39,6 +39,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
+- [A checker that lacked the new opening key said that it was ready](checker-without-the-opening-key-is-ready.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
@@ -151,6 +152,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
 - [An office that was once started with a wrong accord forgot its last accepted root](office-forgets-last-root.md)
 - [An office key that lacked the old draw key passed every check, and stopped the draws](office-key-lacked-the-old-draw-key.md)
+- [With the office's clock fast, the console said that healthy checkers' votes were overdue](offices-clock-makes-votes-overdue.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
 - [The runbook's remedy for lost data lost what had been confirmed meanwhile](old-disks-lose-newer-data.md)
 - [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
@@ -231,6 +233,20 @@ func TestChallengesWhoseKeyACheckerLacksHoldUpNoOthers(t *testing.T) {
 		c.Restart("checker-2")
 		bubble.Eventually(t, "the old challenges to leave the window", func() bool {
 			return c.Ready("checker-2") == nil && c.Metric("checker-2", "checker_challenges_set_aside") > 0 && c.Metric("checker-2", "checker_challenges") == 0
+		})
+	})
+}
+
+func TestACheckerThatLacksTheNewOpeningKeyIsNotReady(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=4")
+		c.WaitReady("checker")
+		_, err := c.ForceAmend(func(terms *wire.Terms) { _, terms.OpeningKey, terms.CheckersDrawKey = accord.NewOpeningKey() })
+		if err != nil {
+			t.Fatal(err)
+		}
+		bubble.Eventually(t, "the checker to say what it lacks", func() bool {
+			return strings.Contains(fmt.Sprint(c.Ready("checker-0")), "lacks the accord's opening key")
 		})
 	})
 }

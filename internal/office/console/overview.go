@@ -195,10 +195,19 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	return items
 }
 
-// overdue reports whether all of an epoch's votes should have been cast by now.
+// overdue reports whether all of an epoch's votes should have been cast by now. Only the last epoch's date has surely
+// been compared with this machine's clock, so the time before that goes by the epochs' lengths.
 func (q *query) overdue(e *evidence.Summary) bool {
 	p := q.accord.At(e.Epoch).Policy
-	return q.snapshot.Read.Sub(e.Time) > evidence.RevealWindow(p, int(e.Verdicts().Challenges))+p.Overdue.Duration
+	last := q.snapshot.Epochs[len(q.snapshot.Epochs)-1]
+	age := max(q.snapshot.Read.Sub(last.Time.Add(last.Skew)), 0)
+	for _, later := range slices.Backward(q.snapshot.Epochs) {
+		if later.Epoch <= e.Epoch {
+			break
+		}
+		age = evidence.SaturatingAdd(age, later.Length)
+	}
+	return age > evidence.RevealWindow(p, int(e.Verdicts().Challenges))+p.Overdue.Duration
 }
 
 // names returns the names of the elements that pick selects.

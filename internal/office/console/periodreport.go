@@ -121,7 +121,7 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 		}
 	}
 	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
-	r.Cautions = r.cautions(violationsOutside)
+	r.Cautions = r.cautions(violationsOutside, s.Last())
 	if s.Range != (ledger.EpochRange{}) {
 		r.Cautions = append(r.Cautions, fmt.Sprintf("Only epochs %d to %d were read for this report. Others may hold violations.", s.Range.Skip+1, s.Last()))
 	}
@@ -129,8 +129,8 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 }
 
 // cautions returns a sentence for each way in which the report covers less than its dates suggest, and one for the
-// violations that a choice of dates leaves out.
-func (r *PeriodReport) cautions(violationsOutside int) []string {
+// violations that a choice of dates leaves out. lastRead is the last epoch that was read.
+func (r *PeriodReport) cautions(violationsOutside int, lastRead uint64) []string {
 	cautions := []string{}
 	if violationsOutside > 0 {
 		cautions = append(cautions, fmt.Sprintf("Outside this period, the record holds %s of a violation. This report leaves %s out.",
@@ -143,7 +143,7 @@ func (r *PeriodReport) cautions(violationsOutside int) []string {
 		return cautions
 	}
 	last := r.Evidence[len(r.Evidence)-1]
-	if r.To.IsZero() || last.Ended.Before(r.To) {
+	if r.To.IsZero() || last.Epoch == lastRead && last.Ended.Before(r.To) {
 		cautions = append(cautions, "Traffic since "+date(last.Ended)+" UTC is not sealed yet, so none of it has been checked.")
 	}
 	if answers := r.Claims.Answers; answers.AwaitingRequests > 0 || answers.AwaitingBytes > 0 {
