@@ -33,7 +33,13 @@ type webhook struct {
 	waiting   atomic.Int64
 	changes   changeQueue // see announce.go
 	started   time.Time
+
+	unread      uint64    // how many epochs the snapshot lacked when deliver last looked
+	unreadSince time.Time // when that number last changed
 }
+
+// stuckAfter is how long findings wait for an office that gets no further with the earlier epochs.
+const stuckAfter = time.Minute
 
 func newWebhook(c *console) (*webhook, error) {
 	if u, err := url.Parse(c.Webhook); err != nil || u.Scheme != "http" && u.Scheme != "https" {
@@ -70,8 +76,12 @@ func (h *webhook) run(ctx context.Context) {
 // deliver posts the findings that have not been accepted yet. If the receiver refuses a finding, deliver
 // goes on to the next, so that a single finding cannot block the rest.
 func (h *webhook) deliver(ctx context.Context) (failure error) {
-	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.version()] })
+	s := h.snapshot.Load()
+	waiting := slices.DeleteFunc(slices.Clone(s.findings), func(f *Finding) bool { return h.delivered[f.version()] })
 	h.waiting.Store(int64(len(waiting)))
+	if h.awaitsEarlier(s) {
+		return nil
+	}
 	for _, f := range slices.Backward(waiting) {
 		status, err := h.postFinding(ctx, f)
 		if err != nil {
@@ -87,6 +97,15 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 		}
 	}
 	return failure
+}
+
+// awaitsEarlier reports whether the office is still working back to the first epoch, and so may yet meet older findings.
+// It gives up if that has stopped, since the lost evidence of one old epoch must not silence the webhook.
+func (h *webhook) awaitsEarlier(s *snapshot) bool {
+	if s.Range.Skip != h.unread {
+		h.unread, h.unreadSince = s.Range.Skip, time.Now()
+	}
+	return h.unread > 0 && time.Since(h.unreadSince) < stuckAfter
 }
 
 // version returns a line that names the finding, and changes when its length passes a power of two of seconds. Replicas measure
