@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // These tests run on a fake clock, with servers in memory.
@@ -118,6 +120,41 @@ func TestACheckThatOutlastsTheTimeoutCountsNothingAgainstTheOperator(t *testing.
 					if got != wire.Overloaded || time.Since(began) > 10*DefaultTimeout {
 						t.Fatalf("after %v, got %v", time.Since(began), got)
 					}
+				}
+			})
+		})
+	}
+}
+
+func TestARouterIsStartingUntilTheFirstCheckOfASlowServerEnds(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }).Accord
+	for name, test := range map[string]struct {
+		answer    http.HandlerFunc
+		inService int
+	}{"and passes": {answering, 1}, "and fails": {hangingUp, 0}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const slow = maxStartDelay + 10*time.Second
+				s := inMemory(t, func(w http.ResponseWriter, r *http.Request) {
+					if r.Method == http.MethodGet {
+						reporting(w, r)
+						return
+					}
+					io.Copy(io.Discard, r.Body)
+					sleep.For(r.Context(), slow)
+					test.answer(w, r)
+				})
+				s.model = m.Name
+				r := NewRouter(t.Context(), RouterConfig{
+					Servers: Servers{s}, Log: slog.New(slog.DiscardHandler), Terms: func() (*wire.Accord, uint64) { return a, 1 },
+				})
+				if !r.Starting() {
+					t.Errorf("it has started, with %d servers in service", r.InService())
+				}
+				time.Sleep(2 * slow)
+				if r.Starting() || r.InService() != test.inService {
+					t.Errorf("after the check, starting is %t, with %d servers in service", r.Starting(), r.InService())
 				}
 			})
 		})

@@ -57,6 +57,7 @@ type Pool struct {
 	members []*member
 	turn    atomic.Uint64 // breaks ties between servers
 	open    atomic.Int64  // exchanges
+	checked atomic.Bool   // every server's first check has ended
 }
 
 type member struct {
@@ -121,7 +122,7 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 			go p.spotCheck(watching, m)
 		}
 	}
-	go func() { checks.Wait(); started() }()
+	go func() { checks.Wait(); p.checked.Store(true); started() }()
 	<-starting.Done()
 	return p
 }

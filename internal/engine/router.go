@@ -38,6 +38,7 @@ type RouterConfig struct {
 type Router struct {
 	config RouterConfig
 	routes atomic.Pointer[map[wire.Hash]route] // by profile; a stored map is never changed
+	first  map[wire.Hash]route                 // those with which it started
 }
 
 type route struct {
@@ -52,6 +53,7 @@ func NewRouter(ctx context.Context, config RouterConfig) *Router {
 	r.routes.Store(new(map[wire.Hash]route))
 	a, epoch := config.Terms()
 	r.follow(ctx, a, epoch)
+	r.first = *r.routes.Load()
 	go func() {
 		for sleep.For(ctx, followInterval) {
 			if latest, open := config.Terms(); latest != a || open != epoch {
@@ -129,6 +131,16 @@ func (r *Router) Lacks() (digests []byte) {
 		}
 	}
 	return digests
+}
+
+// Starting reports whether a profile is still waiting for the checks that [NewRouter] began. A large model's can take minutes.
+func (r *Router) Starting() bool {
+	for _, to := range r.first {
+		if to.pool != nil && !to.pool.checked.Load() && to.pool.InService() == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // InService returns how many servers are taking exchanges, for any profile.

@@ -126,7 +126,7 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
+	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
 	if hooks.WrapEngines != nil {
 		engines = hooks.WrapEngines(engines)
 	}

@@ -47,7 +47,7 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 	if !terms.Declared() {
 		terms = hardware.Declare(1)
 	}
-	engines := gateway.Engines{Requests: s.Engine(honest.Requests, pool, pace, self.Log), Lacks: honest.Lacks, Seeds: honest.Seeds}
+	engines := gateway.Engines{Requests: s.Engine(honest.Requests, pool, pace, self.Log), Lacks: honest.Lacks, Starting: honest.Starting, Seeds: honest.Seeds}
 	engines.Requests = s.Signaller(engines.Requests, a.Policy.Schedule, pace)
 	engines.HideDelays = s[Signal] > 0 // a careful cheat would plead load, and get no finding
 	for _, kind := range Kinds {

@@ -39,6 +39,9 @@ type Engines struct {
 	// those requests to another gateway.
 	Lacks func() []byte
 
+	// Starting, if set, reports whether Requests has yet to find out what it can serve. The gateway is not ready meanwhile.
+	Starting func() bool
+
 	// HideDelays keeps taps from being told that streams are behind the pace. Only a cheat sets it.
 	HideDelays bool
 }
