@@ -124,6 +124,7 @@ func (in *inspection) computeFindings() (found []string) {
 // Each story is told twice, with true clocks and with wrong ones, and must have the same epochs, figures and judgement.
 // The one exception is a period before an outage, which may be unconfirmed for its dates: see TestTimeThatClocksLostCannotBeToldFromSlowClocks.
 func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
+	var exposed, excused int // claims about periods before an outage, and those of them that were in doubt
 	for replicas := 3; replicas <= 6; replicas++ {
 		a := busyAccord(t, replicas)
 		for seed := range longtest.Pick[uint64](15, 100) {
@@ -155,6 +156,12 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 						if truth := want.All()[i]; inDoubt && truth.State == standing.Violated && !strings.HasSuffix(c.Because, truth.Because) {
 							t.Fatalf("%d replicas, seed %d, from %v ago for %v: %s\nleaves out: %s", replicas, seed, last+length, length, c.Because, truth.Because)
 						}
+						if beforeOutage {
+							exposed++
+						}
+						if inDoubt && want.All()[i].State != standing.Unconfirmed {
+							excused++
+						}
 						if inDoubt || c.Name == "coverage" && byDate() {
 							*c.Claim = *want.All()[i].Claim
 						}
@@ -171,6 +178,9 @@ func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 				}
 			}
 		}
+	}
+	if excused*10 > exposed { // The exception must stay one.
+		t.Errorf("%d of the %d claims about periods before an outage were unconfirmed only for their dates", excused, exposed)
 	}
 }
 

@@ -78,7 +78,6 @@ func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.
 }
 
 func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
-	longtest.Only(t)
 	c := newCluster(t)
 	server := enginetest.Start(t, recipe(4))
 	path := filepath.Join(t.TempDir(), "wordnet.toml")
@@ -87,6 +86,9 @@ func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
 	weights, _ := engine.HashFile(enginetest.Weights())
 	if err != nil || m.Weights != weights || m.Context != contextSize {
 		t.Fatalf("%v: %+v", err, m)
+	}
+	if !longtest.On() {
+		return // The rest needs a cluster.
 	}
 	c.Up(engineFlags(server, server, "--models="+path)...)
 	if !c.As("office-0").Accord().Declares(name, m.Digest()) {

@@ -178,9 +178,17 @@ func Launch(t testing.TB, c Config) *Server {
 }
 
 // FreePort returns a port below those that the kernel hands out, so that it stays free across a restart.
+//
+// Nothing listens there while a server loads or is down. So the test holds the UDP port of that number until it ends, which tells
+// the tests of every package that the port is taken.
 func FreePort(t testing.TB) string {
 	for range 100 {
 		port := strconv.Itoa(5000 + rand.IntN(4000))
+		claim, err := net.ListenPacket("udp", "127.0.0.1:"+port)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
 		listener, err := net.Listen("tcp", "127.0.0.1:"+port)
 		if err == nil {
 			listener.Close()
