@@ -95,6 +95,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
+- [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [A successor's first state belonged to root, and its replicas could not start](genesis-belonged-to-root.md)
 - [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
@@ -256,6 +257,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
+- [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
 - [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
@@ -279,6 +281,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [Three waits in tests hid no wrong answer, and one skip was too wide](waits-that-hid-nothing.md)
 - [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
+- [A restarted office posted findings newest first](webhook-out-of-order.md)
 - [Under a successor accord, new violations were posted under the ids of old ones](webhook-reuses-ids.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
 - [After a power cut at the office, the webhook's last word stayed compliant](webhook-stale-after-restore.md)

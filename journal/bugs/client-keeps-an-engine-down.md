@@ -12,7 +12,10 @@
 | Refuse the keys that were running at several crashes | The busiest customers are at every crash, and a link need have no keys |
 | Run each request on a server of its own first | That doubles the cost, and the client then keeps that server down |
 
-**Fix.** None. These were weighed on paper. The refusals [no longer count against the operator](clients-crashes-charged-to-the-operator.md), whose API gateway has the keys and the log with which to find the client.
+**Fix.** None is possible in a gateway. Take two engines, of which one dies of some request and the other answers it. They behave alike until the request is sent, so a gateway does the same with both. If it sends the request, the first dies. If it does not, it refuses a sound request to the second. Earlier crashes do not help, since on a link with no keys the client can come each time with a new request, and nothing ties that to its last.
+With keys, a gateway could try suspects one at a time. But other gateways use the same server, so none knows what else was running, and a client could get any other's key refused by timing its own request.
+
+The refusals [no longer count against the operator](clients-crashes-charged-to-the-operator.md), whose API gateway has the keys and the log with which to find the client.
 
 **Cost.** None.
 

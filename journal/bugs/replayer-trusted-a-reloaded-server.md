@@ -10,4 +10,4 @@
 
 **Cost.** At most one request of 24 tokens for each replay.
 
-**Test.** `TestNoReplayCountsFromAnEngineThatHasBeenGivenOtherWeights` and `TestAReplayerWithNoJobsNoticesThatItsEngineHasGone`.
+**Test.** `TestNoReplayCountsFromAnEngineThatHasBeenGivenOtherWeights` and `TestAReplayerWithNoJobsNoticesThatItsEngineHasGone`. The two scripts that found this gave less than [the notice that an amendment now needs](too-little-time-to-attest.md). Copies give 36 s, and make the same checks.

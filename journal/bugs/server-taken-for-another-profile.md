@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each poll and replay, which a proxy must let through. Up to two more known answers. An earlier profile whose `build` is [another version](earlier-profile-had-no-server.md), or whose `template` is another file's hash, is refused with that reason, and must be declared again.
 
-**Test.** `TestAServerThatReportsAnotherTemplateOrBuildIsNotUsed` and `TestProfilesThatNoCheckTellsApartAreConfusable`.
+**Test.** `TestAServerThatReportsAnotherTemplateOrBuildIsNotUsed` and `TestProfilesThatNoCheckTellsApartAreConfusable`. The script that found this gave less than [the notice that an amendment now needs](too-little-time-to-attest.md). A copy gives 36 s, and makes the same checks.
