@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/process"
@@ -16,8 +17,8 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 )
 
-// fsckCmd checks a stopped node's files. A vault has one part to check: its shards, which are erasure-coded
-// pieces of requests and answers. A replica has two: its lanes, which are the taps' logs of hashes, and its
+// fsckCmd checks a stopped node's files. A vault has two parts to check: its shards, which are erasure-coded pieces of requests
+// and answers, and the samples that it keeps. A replica has two: its lanes, which are the taps' logs of hashes, and its
 // copy of the ledger.
 type fsckCmd struct {
 	OutputFlags
@@ -64,8 +65,7 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 		return nil, err
 	}
 	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {
-		r, err := store.Check(vault.Folder(c.Data))
-		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err
+		return c.checkVault()
 	}
 	r, inLanes := lanes.Check(c.Data, a)
 	entries, inFacts := replica.CheckFacts(c.Data, a)
@@ -79,6 +79,19 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 		{"lanes", fmt.Sprintf("%d lanes, %d records, %d bytes of blobs", r.Lanes, r.Records, r.BlobBytes), texts(append(r.Problems, inLanes)...)},
 		{"ledger", fmt.Sprintf("%d entries", entries), texts(inFacts)},
 	}, nil
+}
+
+func (c fsckCmd) checkVault() ([]fsckRow, error) {
+	r, inShards := store.Check(vault.Folder(c.Data))
+	cases, damage, inCases := drawn.Check(vault.DrawnFolder(c.Data))
+	checked := fmt.Sprintf("%d samples", cases)
+	if cases > 0 && !process.IsCurrentFormat(c.Data) {
+		checked, damage = fmt.Sprintf("none of %d samples, which get their checksums at the vault's next start", cases), nil
+	}
+	return []fsckRow{
+		{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)},
+		{"samples", checked, append([]string{}, damage...)},
+	}, errors.Join(inShards, inCases)
 }
 
 // texts returns the messages of the errors that are not nil. The result is never nil, so that its JSON is a

@@ -16,8 +16,8 @@ import (
 // dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
 // an earlier build would misread or overlook.
 //
-// Format 2 added the marks of how much of a replica's files is synced. Format 3 added the third form of probe reports.
-// A folder of an earlier format is read as it is.
+// Format 2 added the marks of how much of a replica's files is synced. Format 3 added the third form of probe reports,
+// and checksums of a vault's samples. A folder of an earlier format is read as it is.
 const dataFormat = 3
 
 // A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
@@ -26,6 +26,12 @@ const formatMark = "format-"
 
 // CheckFormat fails if a data folder is of a later format than this build knows. The folder may be missing.
 func CheckFormat(dir string) error { return checkFormat(dir, dataFormat) }
+
+// IsCurrentFormat reports whether a data folder is marked as being of this build's format.
+func IsCurrentFormat(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, fmt.Sprint(formatMark, dataFormat)))
+	return err == nil
+}
 
 func checkFormat(dir string, known int) error {
 	entries, err := os.ReadDir(dir)

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/saved"
 )
@@ -87,8 +88,8 @@ func (r *replica) openStore(ctx context.Context) error {
 
 func (r *replica) claimStore(state rules.State) kv.Txn { return state.SetOwner(r.self.Name) }
 
-// CheckFacts checks the facts in the data folder of a replica that is not running, and that the bundles which they name are there.
-// It returns how many entries there are.
+// CheckFacts checks the facts and Raft's file in the data folder of a replica that is not running, and that the bundles which the facts
+// name are there. It returns how many entries there are.
 func CheckFacts(dir string, a *wire.Accord) (int, error) {
 	store := newStore(disk.Folder(dir), a)
 	err := store.Open()
@@ -102,5 +103,5 @@ func CheckFacts(dir string, a *wire.Accord) (int, error) {
 	if err == nil {
 		err = checkOwnBundles(dir, state)
 	}
-	return store.View().Len(), err
+	return store.View().Len(), errors.Join(err, raftkv.Check(disk.Folder(dir)))
 }

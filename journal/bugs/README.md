@@ -89,6 +89,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
 - [`fsck` called a sound folder damaged after a tap's key was replaced](fsck-ignores-saved-amendments.md)
 - [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
+- [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
 - [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
 - [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)

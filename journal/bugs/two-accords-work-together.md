@@ -10,7 +10,7 @@ Late replicas handed on their ledger time, so the successor reported the old acc
 
 **Fix.** A node's certificate states its accord's identity. Both ends refuse a connection of any kind if that differs (`core/rpc/version.go`), and log why.
 `tapseal status` lists such a node as `incompatible`.
-Three of the checks that found this declare a loss before the office has accepted a root, which now needs `--nothing-accepted`. They were repeated with that flag.
+Three of the checks that found this declare a loss before the office has accepted a root, which now needs `--nothing-accepted`. They were repeated with that flag and no other change, and hold.
 
 **Cost.** The protocol between nodes: a certificate that names no accord is refused. No round trip is added.
 

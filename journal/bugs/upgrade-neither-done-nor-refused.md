@@ -6,7 +6,7 @@
 
 **Cause.** The key of an archived epoch was shortened, with no new version of the data format or of the protocol.
 
-**Fix.** A replica decodes each saved fact at its start, and refuses the folder, unchanged, if one is not under the key where it would look for it. A folder is marked with the new format only after those checks. The protocol between nodes is now version 2. Real files of three earlier commits are in `test/deploy/testdata/earlier`. The check that found this read the old cluster with the new command line, which is now refused, so it was repeated with the old one for its set-up.
+**Fix.** A replica decodes each saved fact at its start, and refuses the folder, unchanged, if one is not under the key where it would look for it. A folder is marked with the new format only after those checks. The protocol between nodes is now version 2. Real files of three earlier commits are in `test/deploy/testdata/earlier`. The check that found this read the old cluster with the new command line, which is now refused, so it was repeated with the old one for its set-up, and holds.
 
 **Cost.** Nodes of protocol 1 are refused, so this upgrade needs all nodes stopped at once. A start decodes every fact twice.
 

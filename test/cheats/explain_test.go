@@ -13,6 +13,8 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/explain"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/lab/model"
@@ -100,6 +102,43 @@ func TestVaultsKeepASampleUntilItHasMatched(t *testing.T) {
 		bubble.Eventually(t, "the vaults to drop the samples", func() bool { return keptByVaults(c) == 0 })
 		if e := explained(t, c, epoch, 0); e.Verdict != "match" || e.ID != "" {
 			t.Errorf("after the match, the explanation is %+v", e)
+		}
+	})
+}
+
+func TestADamagedCopyOfAFailedSampleIsReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=5", "--epoch=2s", "--samples=6", "--policy=probe=1h", "--cheat=other-model=1")
+		c.Chat(6)
+		c.WaitClosed(c.Progress().Sealed + 2)
+		time.Sleep(12 * time.Second)
+		damaged := 0
+		for i, vault := range c.Names("vault") {
+			var names []string
+			for name, content := range c.Files(vault) {
+				if strings.HasPrefix(name, "drawn/") {
+					names = append(names, name)
+					if err := disk.Replace(c.Disk(vault), name, make([]byte, len(content))); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			damaged += len(names)
+			if i%2 == 1 {
+				c.Restart(vault)
+			}
+			if !bubble.Within(20*time.Second, func() bool {
+				files := c.Files(vault)
+				return !slices.ContainsFunc(names, func(name string) bool {
+					_, _, err := drawn.Decrypt(c.Secrets("operator"), files[name])
+					return err != nil
+				})
+			}) {
+				t.Fatalf("%s keeps damaged samples", vault)
+			}
+		}
+		if damaged == 0 {
+			t.Fatal("no sample failed")
 		}
 	})
 }

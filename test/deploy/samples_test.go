@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
@@ -98,6 +99,26 @@ func TestFsckKnowsTheAmendmentsThatAFolderHasSaved(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t, "rekeyed")
 	harness.Must(t, "fsck", "--accord", dir.Accord(), filepath.Join(string(dir), "data/replica-0"))
+}
+
+func TestFsckReportsFilesThatReadAsZeros(t *testing.T) {
+	t.Parallel()
+	for _, files := range [][]string{
+		{"replica-0/raft"},
+		{"vault-0/drawn/0000000001-0000000"},
+		{"vault-0/shards/000000000002.v2.shards", "vault-0/shards/000000000002.index"},
+	} {
+		dir := unpack(t, "8404ab6a")
+		node, _, _ := strings.Cut(files[0], "/")
+		data := filepath.Join(string(dir), "data", node)
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(string(dir), "data", files[0])), 0o700))
+		must(0, process.MarkFormat(data))
+		harness.Must(t, "fsck", "--accord", dir.Accord(), data)
+		for _, file := range files {
+			write(filepath.Join(string(dir), "data", file), string(make([]byte, 500)))
+		}
+		wantFailure(t, 1, "damaged", "fsck", "--accord", dir.Accord(), data)
+	}
 }
 
 func TestVerifySaysWhatABundleLeavesOpen(t *testing.T) {

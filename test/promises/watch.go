@@ -347,8 +347,23 @@ func (r *run) checkEnding(ctx context.Context) {
 	}
 	for _, n := range r.rig.Role("replica", "vault") {
 		n.End(syscall.SIGTERM)
-		if out, _, exit := r.rig.Ask(ctx, nil, "fsck", "--accord", filepath.Join(r.Dir, "accord.toml"), n.Data); exit != 0 && ctx.Err() == nil {
+		if out, _, exit := r.rig.Ask(ctx, nil, "fsck", "--json", "--accord", filepath.Join(r.Dir, "accord.toml"), n.Data); exit != 0 && ctx.Err() == nil && (exit != 1 || !onlySamples(out)) {
 			r.violate("repair", "%s is still damaged: %s", n, out)
 		}
 	}
+}
+
+// onlySamples reports whether fsck found damage in a vault's samples alone. One that has no verdict yet has no other copy to be repaired from.
+func onlySamples(out []byte) bool {
+	var parts []string
+	for line := range bytes.Lines(out) {
+		var row struct {
+			Part     string
+			Problems []string
+		}
+		if json.Unmarshal(line, &row) == nil && len(row.Problems) > 0 {
+			parts = append(parts, row.Part)
+		}
+	}
+	return slices.Equal(parts, []string{"samples"})
 }

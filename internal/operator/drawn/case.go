@@ -10,6 +10,7 @@ import (
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // A Case is one exchange, with the challenges of one epoch that drew it.
@@ -70,16 +72,28 @@ func cipherOf(retention wire.Key) cipher.AEAD {
 	return aead
 }
 
+// checksumSize is the length of the checksum that ends a case's file, for [Check], which has no key. Files of data formats 1 and 2 lack it.
+const checksumSize = 4
+
 func (k *Case) encrypt(s config.Secrets) []byte {
-	return cipherOf(newestKey(s)).Seal(nil, nil, canon.Encode(k.code), nil)
+	file := cipherOf(newestKey(s)).Seal(nil, nil, canon.Encode(k.code), nil)
+	return binary.BigEndian.AppendUint32(file, disk.Checksum(0, file))
+}
+
+// hasChecksum reports whether a file ends with the checksum of the rest.
+func hasChecksum(file []byte) bool {
+	end := len(file) - checksumSize
+	return end > 0 && disk.Checksum(0, file[:end]) == binary.BigEndian.Uint32(file[end:])
 }
 
 // Decrypt returns the case in a file, and which of the retention keys it is under.
 func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
 	for _, key := range accord.RetentionKeys(s) {
-		if data, err := cipherOf(key).Open(nil, nil, file, nil); err == nil {
-			k := new(Case)
-			return k, key, canon.Decode(data, k.code)
+		for _, sealed := range [][]byte{file[:max(len(file)-checksumSize, 0)], file} {
+			if data, err := cipherOf(key).Open(nil, nil, sealed, nil); err == nil {
+				k := new(Case)
+				return k, key, canon.Decode(data, k.code)
+			}
 		}
 	}
 	return nil, wire.Key{}, errors.New("it is damaged, or under a retention key that this key file lacks")

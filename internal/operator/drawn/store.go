@@ -40,9 +40,10 @@ type Store struct {
 // An entry is what the store remembers of a file.
 type entry struct {
 	epoch      uint64
-	challenges []Challenge // none if the file could not be read
+	challenges []Challenge // none if the file has never been read
 	size       int64
-	key        uint64 // the fingerprint of the retention key that it is under, or 0 if the file could not be read
+	key        uint64 // the fingerprint of the retention key that it is under, or 0 if the file has never been read
+	unreadable bool   // the last read of it failed
 }
 
 func undecided(ch Challenge) bool { return ch.Verdict == evidence.Undecided }
@@ -53,8 +54,8 @@ func NewStore(folder disk.Disk, secrets config.Secrets, limit int64) *Store {
 	return &Store{folder: folder, secrets: secrets, limit: limit, files: map[string]entry{}, keys: map[uint64]int{}}
 }
 
-// Load reads the files that are in the folder, and encrypts again any that is under an older key. A file that it cannot read
-// stays, until it is the oldest and its space is needed.
+// Load reads the files that are in the folder, and writes again any that is under an older key or lacks its checksum. A file that
+// it cannot read stays, until it is replaced (see [Store.Unreadable]), or is the oldest and its space is needed.
 func (s *Store) Load() error {
 	names, err := s.folder.List()
 	if disk.Classify(err) == disk.Absent {
@@ -73,27 +74,29 @@ func (s *Store) load(name string) error {
 	if strings.HasSuffix(name, disk.Draft) {
 		return s.folder.Remove(name)
 	}
-	k, key, size, err := s.read(name)
+	k, key, file, err := s.read(name)
+	was, known := s.files[name]
 	switch {
-	case disk.Classify(err) == disk.Absent:
+	case disk.Classify(err) == disk.Absent && !known:
 		return nil
 	case err != nil:
-		s.set(name, &entry{size: size})
+		was.size, was.unreadable = max(was.size, int64(len(file))), true
+		s.set(name, &was)
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	s.set(name, &entry{k.Epoch, k.Challenges, size, shard.Fingerprint(key[:])})
-	if key != newestKey(s.secrets) {
+	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file)), shard.Fingerprint(key[:]), false})
+	if key != newestKey(s.secrets) || !hasChecksum(file) {
 		return s.write(k)
 	}
 	return nil
 }
 
-func (s *Store) read(name string) (k *Case, key wire.Key, size int64, err error) {
-	file, err := disk.ReadFile(s.folder, name)
+func (s *Store) read(name string) (k *Case, key wire.Key, file []byte, err error) {
+	file, err = disk.ReadFile(s.folder, name)
 	if err == nil {
 		k, key, err = Decrypt(s.secrets, file)
 	}
-	return k, key, int64(len(file)), err
+	return k, key, file, err
 }
 
 // set records a file's entry, or with nil that it has gone. The caller holds s.writing.
@@ -110,14 +113,17 @@ func (s *Store) set(name string, e *entry) {
 	}
 }
 
-// write stores a case. Names sort by epoch. The caller holds s.writing.
+// nameFormat makes a file's name from its case's [Name]. Names sort by epoch.
+const nameFormat = "%010d-%07d"
+
+// write stores a case. The caller holds s.writing.
 func (s *Store) write(k *Case) error {
-	name, file := fmt.Sprintf("%010d-%07d", k.Epoch, k.Challenges[0].Index), k.encrypt(s.secrets)
+	name, file := fmt.Sprintf(nameFormat, k.Epoch, k.Challenges[0].Index), k.encrypt(s.secrets)
 	if err := disk.Replace(s.folder, name, file); err != nil {
 		return err
 	}
 	key := newestKey(s.secrets)
-	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file)), shard.Fingerprint(key[:])})
+	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file)), shard.Fingerprint(key[:]), false})
 	return nil
 }
 
@@ -248,13 +254,13 @@ type Name struct {
 	Index uint32
 }
 
-// Failed returns the cases that have failed. room is how many more bytes of them the store can take without evicting one.
+// Failed returns the readable cases that have failed. room is how many more bytes of them the store can take without evicting one.
 func (s *Store) Failed() (names map[Name]bool, room int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	names, room = map[Name]bool{}, s.limit/2 // see victim
 	for _, e := range s.files {
-		if slices.ContainsFunc(e.challenges, failed) {
+		if !e.unreadable && slices.ContainsFunc(e.challenges, failed) {
 			names[Name{e.epoch, e.challenges[0].Index}], room = true, room-e.size
 		}
 	}

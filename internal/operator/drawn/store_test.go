@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -86,5 +87,47 @@ func TestNeitherAFloodNorOldMismatchesPushOutARecentMismatch(t *testing.T) {
 	names, _ := folder.List()
 	if cases, evicted := s.Stats(); len(names) != 10 || cases != 10 || evicted != 50 {
 		t.Errorf("there are %d files for %d cases, and %d were evicted", len(names), cases, evicted)
+	}
+}
+
+func TestAScrubFindsDamageAndTakesBackAFileThatReadsAgain(t *testing.T) {
+	dir := t.TempDir()
+	s := NewStore(disk.Folder(dir), config.Secrets{Retention: wire.Key{1}}, 1<<20)
+	for index := range uint32(scrubStep + 3) {
+		keep(t, s, 18, index)
+	}
+	const name = "0000000018-0000018"
+	sound, _ := disk.ReadFile(s.folder, name)
+	for _, content := range [][]byte{make([]byte, len(sound)), sound, {}, sound[:len(sound)-1], sound} {
+		if err := disk.Replace(s.folder, name, content); err != nil {
+			t.Fatal(err)
+		}
+		var want []Name
+		if !bytes.Equal(content, sound) {
+			want = []Name{{18, 18}}
+		}
+		if cases, damage, err := Check(dir); cases != scrubStep+3 || len(damage) != len(want) || err != nil {
+			t.Errorf("with %d bytes, the check gives %d, %v, %v", len(content), cases, damage, err)
+		}
+		next, _ := s.Scrub("")
+		next, _ = s.Scrub(next)
+		if next != "" || !slices.Equal(s.Unreadable(), want) {
+			t.Errorf("with %d bytes, the scrub ends at %q, and cannot read %v", len(content), next, s.Unreadable())
+		}
+	}
+}
+
+func TestACaseOfAnEarlierFormatIsReadAndGetsItsChecksum(t *testing.T) {
+	dir, secrets := t.TempDir(), config.Secrets{Retention: wire.Key{1}}
+	k := &Case{Epoch: 1, Challenges: []Challenge{{}}, Exchange: link.Exchange{Request: link.Request{Prompt: []byte(secret)}}, Answer: link.Piece{Server: "gateway-0 "}}
+	if err := disk.Replace(disk.Folder(dir), "0000000001-0000000", cipherOf(secrets.Retention).Seal(nil, nil, canon.Encode(k.code), nil)); err != nil {
+		t.Fatal(err)
+	}
+	s := NewStore(disk.Folder(dir), secrets, 1<<20)
+	if err := s.Load(); err != nil || find(t, s, 1, 0) == nil {
+		t.Fatal("it is not read:", err)
+	}
+	if cases, damage, err := Check(dir); cases != 1 || len(damage) > 0 || err != nil {
+		t.Errorf("the check gives %d, %v, %v", cases, damage, err)
 	}
 }

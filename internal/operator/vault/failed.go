@@ -18,6 +18,8 @@ import (
 const (
 	keepers         = 3
 	copyFailedEvery = 5 * time.Second
+	// mostUnreadable is how many of its unreadable cases, taken at random, a vault asks a peer for in a round. The peer may have none of them.
+	mostUnreadable = 16
 )
 
 // keeps reports whether a vault should have a copy of a failed case.
@@ -38,9 +40,14 @@ func (s server) Failed(ctx context.Context, _ *vaultpb.FailedRequest) (*vaultpb.
 	return reply, nil
 }
 
-// copyFailed keeps fetching the failed cases that this vault should keep and lacks, until ctx ends.
+// copyFailed keeps fetching the failed cases that this vault should keep and lacks, and those that it cannot read, until ctx ends.
 func (v *Vault) copyFailed(ctx context.Context) {
-	for sleep.For(ctx, copyFailedEvery) {
+	for next := ""; sleep.For(ctx, copyFailedEvery); {
+		unreadable := len(v.drawn.Unreadable())
+		var err error
+		if next, err = v.drawn.Scrub(next); len(v.drawn.Unreadable()) > unreadable {
+			v.self.Log.Warn("cannot read some samples that were kept", "err", err)
+		}
 		for _, peer := range v.self.Admitted(wire.Vault) {
 			if peer != v.self.Name {
 				v.copyFailedFrom(ctx, vaultpb.NewVaultClient(v.self.RPC.Dial(peer)))
@@ -54,11 +61,18 @@ func (v *Vault) copyFailedFrom(ctx context.Context, peer vaultpb.VaultClient) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	listed, err := peer.Failed(ctx, new(vaultpb.FailedRequest))
-	if err != nil || len(listed.Cases) == 0 {
+	if err != nil {
+		return
+	}
+	wanted, unreadable := listed.Cases, v.drawn.Unreadable()
+	for _, name := range unreadable[:min(len(unreadable), mostUnreadable)] {
+		wanted = append(wanted, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index})
+	}
+	if len(wanted) == 0 {
 		return
 	}
 	held, room := v.drawn.Failed()
-	for _, request := range listed.Cases {
+	for _, request := range wanted {
 		if held[drawn.Name{Epoch: request.Epoch, Index: request.Index}] || room < drawn.Size(nil) {
 			continue
 		}

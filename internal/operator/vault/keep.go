@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 )
 
 var errSlowDisk = errors.New("too many are waiting for the disk")
+
+// DrawnFolder returns where in a node's data folder a vault keeps its cases.
+func DrawnFolder(dataDir string) string { return filepath.Join(dataDir, drawnFolder) }
 
 // openDrawn gives the vault its store of cases.
 func (v *Vault) openDrawn() {

@@ -114,6 +114,17 @@ func (s *Store) Open() error {
 	return nil
 }
 
+// Check reads the file in the data folder of a replica that is not running. It may be missing, as it is until the guard is first passed.
+func Check(d disk.Disk) error {
+	data, err := disk.ReadFile(d, fileName)
+	if err == nil {
+		_, err = decodeState(data)
+	} else if disk.Classify(err) == disk.Absent {
+		return nil
+	}
+	return err
+}
+
 // SetAside renames a file that cannot be read, so that Open finds none.
 func (s *Store) SetAside() error { return s.disk.Rename(fileName, fileName+disk.Damaged) }
 

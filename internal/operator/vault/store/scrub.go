@@ -57,14 +57,18 @@ func (s *Store) markVerified(f *file) {
 
 func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err error) {
 	s.mu.Lock()
-	size, shards := f.size, f.index.shards
+	size, shards, hasGap := f.size, f.index.shards, f.index.gap != nil
 	s.mu.Unlock()
 
 	if handle, err := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); err == nil {
 		shards -= leadingShards(rateLimitedReader{ctx, limiter, io.NewSectionReader(handle, 0, size)})
 		handle.Close()
 	}
-	if shards != 0 && ctx.Err() == nil {
+	var indexErr error
+	if hasGap { // Only the saved index tells Check that the gap is known.
+		_, indexErr = readIndex(s.disk, f)
+	}
+	if (shards != 0 || errors.Is(indexErr, errBadIndex)) && ctx.Err() == nil {
 		err = s.rescan(f)
 	}
 	if ctx.Err() == nil && disk.Classify(err) != disk.Unknown {
@@ -214,6 +218,8 @@ func Check(dir string) (Report, error) {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
 		} else if indexErr != nil && found.holes > 0 {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
+		} else if errors.Is(indexErr, errBadIndex) && found.gap != nil { // Only a finished file has an index, so this is no torn write.
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: its index is damaged, and it has no shard at byte %d", path, found.gap.offset))
 		}
 	}
 	return r, nil

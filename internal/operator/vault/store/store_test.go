@@ -200,6 +200,28 @@ func TestACheckReportsAnIndexWhoseShardsAreGone(t *testing.T) {
 	}
 }
 
+func TestAScrubRewritesTheDamagedIndexOfAFileWithATornEnd(t *testing.T) {
+	dir, shards, index := firstFile(t)
+	b, _ := os.ReadFile(shards)
+	if err := errors.Join(os.WriteFile(shards, append(b, make([]byte, 100)...), 0o600), os.Remove(index)); err != nil {
+		t.Fatal(err)
+	}
+	s := open(t, dir)
+	defer s.Close()
+	if err := errors.Join(s.SaveIndexes(), os.WriteFile(index, make([]byte, 100), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []int{1, 0} {
+		if report, err := Check(dir); err != nil || len(report.Damage) != want {
+			t.Errorf("the check gives %+v, %v, want %d problems", report, err, want)
+		}
+		_, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0))
+		if err := errors.Join(err, s.SaveIndexes()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // Only the saved index tells a check that the damage in a file is already known.
 func TestAScrubRewritesTheDamagedIndexOfADamagedFile(t *testing.T) {
 	dir, shards, index := firstFile(t)
