@@ -111,6 +111,34 @@ func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 	})
 }
 
+func TestASpareOpeningOutlivesItsTapsRestartAndNotItsVerdict(t *testing.T) {
+	longUnderRace(t)
+	for how, end := range map[string]func(*testCluster){
+		"a stop":  func(c *testCluster) { c.Stop("tap") },
+		"a crash": func(c *testCluster) { time.Sleep(20 * time.Second); c.Kill("tap") },
+	} {
+		t.Run(how, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+				c.AllowHalt()
+				c.Chat(3)
+				c.Kill("checker-1", "checker-2")
+				bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+				time.Sleep(2 * time.Second)
+				end(c)
+				c.Kill("replica")
+				c.removePacks("0000000001.")
+				c.Restart("replica", "checker", "tap")
+				if !bubble.Within(40*time.Second, func() bool { return c.Progress().Frozen >= 1 }) {
+					t.Fatal("its epoch is never archived")
+				}
+				c.WantClean()
+				bubble.Eventually(t, "the tap to erase its spares", func() bool { return strings.Trim(string(c.Files("tap-0")["spares"]), "\x00") == "" })
+			})
+		})
+	}
+}
+
 func TestOneRestartedReplicaGivesTheEvidenceOfAnEpochUnderReview(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=grace=10m")

@@ -1,21 +1,30 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // A reveal names one encrypted opening, which nobody can make again. If every replica loses it before the checkers have voted, the
-// challenge can never end. So the tap keeps a spare of each that it has posted, in memory, until its epoch has all its verdicts.
+// challenge can never end. So the tap keeps a spare of each that it has posted, until its epoch has all its verdicts.
+// Those that have to wait for long also go into a file, in case the tap restarts. The tap works without that file.
 
 const (
 	maxSpares   = 32 << 20 // in bytes; later openings get none
 	spareRounds = 10 * time.Second
+	sparesFile  = "spares"
 )
 
 // spares are the encrypted openings of one epoch, each with one of its challenges.
@@ -35,11 +44,29 @@ func (r *Relay) keepSpare(epoch uint64, o quorum.Opening) {
 	}
 }
 
-// postSpares drops the spares that are no longer needed, and posts those of an epoch of which a majority says that an opening is lost.
+// neededSpares drops the spares that are no longer needed, and returns the rest.
+func (r *Relay) neededSpares() map[uint64]spares {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.spares, func(epoch uint64, _ spares) bool { return epoch <= r.status.Frozen || r.verdicts[epoch].complete() })
+	return maps.Clone(r.spares)
+}
+
+// postSpares keeps the file of spares up to date, and posts those of an epoch of which a majority says that an opening is lost.
 func (r *Relay) postSpares(ctx context.Context) {
+	file := r.loadSpares()
+	defer file.close(r.neededSpares)
+	before := r.neededSpares()
 	for client := quorum.New(r.self); sleep.For(ctx, spareRounds); {
+		now := r.neededSpares()
+		waiting := maps.Clone(now)
+		maps.DeleteFunc(waiting, func(epoch uint64, _ spares) bool { return before[epoch].bytes == 0 })
+		if file.write(waiting) {
+			_ = file.Sync() // The spares are still in memory.
+		}
+		before = now
+
 		r.mu.Lock()
-		maps.DeleteFunc(r.spares, func(epoch uint64, _ spares) bool { return epoch <= r.status.Frozen || r.verdicts[epoch].complete() })
 		var lost uint64
 		for epoch := range r.spares {
 			if epoch <= r.status.Settled && r.majority(func(a reply) bool { return a.LostOpening == epoch }) {
@@ -50,5 +77,90 @@ func (r *Relay) postSpares(ctx context.Context) {
 		r.mu.Unlock()
 		_, _ = client.Reveal(ctx, lost, openings...) // The next round tries again.
 		client.AskAnother()
+	}
+}
+
+// A spareFile holds a checksum, a length, so many bytes of spares, and then zeros. A crash during a write leaves it with no spares.
+type spareFile struct {
+	node.File                // nil if it could not be opened
+	domain    []byte         // ties the checksum to the accord
+	used      int            // how many of its bytes may not be zeros
+	holds     map[uint64]int // how many bytes of each epoch's spares it has; nil if that is not known
+}
+
+type savedSpare struct {
+	epoch uint64
+	quorum.Opening
+}
+
+func codeSpares(list *[]savedSpare) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		canon.List(c, list, func(s *savedSpare, c *canon.Coder) { c.U64(&s.epoch); c.U32(&s.Index); c.Bytes(&s.Blob) })
+	}
+}
+
+const spareHeader = sha256.Size + 4
+
+func (f *spareFile) header(body []byte) []byte {
+	sum := sha256.Sum256(slices.Concat(f.domain, body))
+	return binary.BigEndian.AppendUint32(sum[:], uint32(len(body)))
+}
+
+// loadSpares opens the file, and keeps the spares that are in it.
+func (r *Relay) loadSpares() *spareFile {
+	f := &spareFile{domain: r.self.Accord().Domain("tap-spares")}
+	file, err := r.self.Machine.OpenFile(filepath.Join(r.self.Dir, sparesFile))
+	if err != nil {
+		r.self.Log.Warn("cannot open the file in which the tap keeps spare openings", "err", err)
+		return f
+	}
+	data, _ := io.ReadAll(io.NewSectionReader(file, 0, 2*maxSpares)) // The checksum shows whether it has read enough.
+	f.File, f.used = file, len(bytes.TrimRight(data, "\x00"))
+	if len(data) < spareHeader {
+		return f
+	}
+	var list []savedSpare
+	body := data[spareHeader:min(spareHeader+int(binary.BigEndian.Uint32(data[sha256.Size:])), len(data))]
+	if bytes.Equal(data[:spareHeader], f.header(body)) && canon.Decode(body, codeSpares(&list)) == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, s := range list {
+			r.keepSpare(s.epoch, s.Opening)
+		}
+	}
+	return f
+}
+
+// write replaces what the file holds, unless that would change nothing. It reports whether it did.
+func (f *spareFile) write(all map[uint64]spares) bool {
+	var list []savedSpare
+	holds := map[uint64]int{}
+	for epoch, s := range all {
+		holds[epoch] = s.bytes
+		for _, o := range s.openings {
+			list = append(list, savedSpare{epoch, o})
+		}
+	}
+	if f.File == nil || len(list) == 0 && f.used == 0 || f.holds != nil && maps.Equal(holds, f.holds) {
+		return false
+	}
+	var data []byte
+	if len(list) > 0 {
+		body := canon.Encode(codeSpares(&list))
+		data = append(f.header(body), body...)
+	}
+	f.used, f.holds = max(f.used, len(data)), nil
+	if _, err := f.WriteAt(append(data, make([]byte, f.used-len(data))...), 0); err != nil {
+		return false
+	}
+	f.used, f.holds = len(data), holds
+	return true
+}
+
+// close writes all the spares that are still needed, however new.
+func (f *spareFile) close(needed func() map[uint64]spares) {
+	if f.File != nil {
+		f.write(needed())
+		f.Close()
 	}
 }
