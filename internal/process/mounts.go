@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,9 @@ import (
 // old disk, catch up, and confirm data there, which the disk would hide when it came. Nothing in the folder can show the
 // difference. So the node keeps a note, off that disk, of the mount points at which it has found its data, one to a line.
 // Any disk that is mounted there will do, so a replacement needs no person.
+//
+// A container sees its disk through a bind mount, which is made even if the host's mount point is bare. So after a tab, each line
+// has the folder of the file system that was mounted. With the disk that is, say, "/" or "/data", and without it "/srv/disk/data".
 
 const mountsSuffix = ".mounts"
 
@@ -36,22 +40,34 @@ func checkMounts(table mountTable, note string, log *slog.Logger, folders ...str
 	if disk.Classify(err) == disk.Absent {
 		err = nil
 	}
-	points := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
-	known := len(points)
+	roots := map[string]string{} // by mount point
+	for _, line := range strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }) {
+		point, root, _ := strings.Cut(line, "\t")
+		roots[point] = root
+	}
+	known := maps.Clone(roots)
 	for _, folder := range folders {
 		folder = resolve(folder)
 		mounted := table.diskOf(folder)
-		for _, point := range points {
-			if inside(folder, point) && !inside(mounted, point) {
+		for point := range roots {
+			if inside(folder, point) && !inside(mounted.point, point) {
 				return fmt.Errorf("no disk is mounted at %s, where this node's data was: mount it, or a new one; if the data no longer has a disk of its own there, delete %s", point, note)
 			}
 		}
-		if !inside(resolve(note), mounted) && !slices.Contains(points, mounted) {
-			points = append(points, mounted)
+		// A root that has lost a prefix is that of a disk which has come.
+		if was := roots[mounted.point]; was != "" && mounted.root != "/" && !strings.HasSuffix(was, mounted.root) {
+			return fmt.Errorf("no disk is mounted behind %s, it seems: that shows the folder %s of a file system, and this node's data was in %s; mount the host's disk, or a new one; if the folder is right, delete %s", mounted.point, mounted.root, was, note)
+		}
+		if !inside(resolve(note), mounted.point) {
+			roots[mounted.point] = mounted.root
 		}
 	}
-	if err == nil && len(points) > known {
-		err = disk.Replace(noteDir, name, []byte(strings.Join(points, "\n")+"\n"))
+	if err == nil && !maps.Equal(roots, known) {
+		text = nil
+		for _, point := range slices.Sorted(maps.Keys(roots)) {
+			text = fmt.Appendf(text, "%s\t%s\n", point, roots[point])
+		}
+		err = disk.Replace(noteDir, name, text)
 	}
 	if err != nil {
 		log.Warn("cannot note where its disk is mounted, so see to it that this node never starts before that disk", "err", err)
@@ -94,9 +110,9 @@ func parseMounts(text string) (table mountTable) {
 	return table
 }
 
-// diskOf returns the mount point of the disk that holds a path. A sandbox may mount a folder onto itself, to make it writable.
+// diskOf returns the mount of the disk that holds a path. A sandbox may mount a folder onto itself, to make it writable.
 // That is no disk.
-func (t mountTable) diskOf(path string) string {
+func (t mountTable) diskOf(path string) mount {
 	found := mount{point: "/"}
 	for _, m := range t {
 		onItself := m.device == found.device && m.root == filepath.Join(found.root, strings.TrimPrefix(m.point, found.point))
@@ -104,5 +120,5 @@ func (t mountTable) diskOf(path string) string {
 			found = m
 		}
 	}
-	return found.point
+	return found
 }

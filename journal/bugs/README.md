@@ -32,6 +32,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
 - [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
+- [Behind a bind mount, vaults ran without their disk and lost what they confirmed](bind-mount-hides-a-missing-disk.md)
 - [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
 - [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
