@@ -241,6 +241,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
 - [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
+- [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
 - [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
 - [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)

@@ -15,7 +15,7 @@ type absences struct {
 
 	mu      sync.Mutex
 	spans   []*span
-	started map[string]time.Time // when each replica's last dead spell ended
+	started map[string]*span // each replica's last dead spell that has ended
 }
 
 // A span is a time in which a replica could not reach the named tap, or could not reach anyone if tap is empty.
@@ -23,6 +23,7 @@ type span struct {
 	replica, tap string
 	from, to     time.Time // to is zero while it lasts
 	dead         bool      // it has lost its memory, and must catch up
+	wiped        bool      // it has lost its disk too
 }
 
 // begin starts an absence. If the replica is dead, it must catch up when the absence ends.
@@ -37,9 +38,20 @@ func (a *absences) begin(replica, tap string, dead bool) (end func()) {
 		s.to = time.Now()
 		if dead {
 			if a.started == nil {
-				a.started = map[string]time.Time{}
+				a.started = map[string]*span{}
 			}
-			a.started[replica] = s.to
+			a.started[replica] = s
+		}
+	}
+}
+
+// wiped notes that a replica which is dead will start on an empty disk.
+func (a *absences) wiped(replica string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.spans {
+		if s.replica == replica && s.dead && s.to.IsZero() {
+			s.wiped = true
 		}
 	}
 }
@@ -103,16 +115,21 @@ func (a *absences) outages(since time.Time) (lengths []time.Duration) {
 
 // useless returns the replicas that cannot have acknowledged or answered anything between two times.
 // Those are the absent ones, and any that have had too few peers to catch up from ever since they started.
+// One with an empty disk needs a majority, and any other needs half. That differs only for four or six.
 // It also reports whether the remaining replicas are too few for a quorum.
 func (a *absences) useless(from, to time.Time, tap string) (useless map[string]bool, noMajority bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	minority := (a.replicas - 1) / 2
 	useless = a.throughout(from, to, tap)
-	for replica, started := range a.started {
-		peers := a.throughout(started, to, "")
-		delete(peers, replica)
-		if started.Before(from) && len(peers) >= minority {
+	for replica, spell := range a.started {
+		away := a.throughout(spell.to, to, "")
+		delete(away, replica)
+		peers, needed := a.replicas-1-len(away), (a.replicas+1)/2
+		if spell.wiped {
+			needed = a.replicas/2 + 1
+		}
+		if spell.to.Before(from) && peers < needed {
 			useless[replica] = true
 		}
 	}

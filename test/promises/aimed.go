@@ -26,7 +26,7 @@ func (f *fault) restartWhileShort(damaged bool) {
 	if damaged {
 		started, ok = f.mayDamage(these[0])
 		if ok {
-			how = []func(*rig.Node){(*rig.Node).Wipe, (*rig.Node).Restore}[f.rng.IntN(2)]
+			how = []func(*rig.Node){f.wipe, (*rig.Node).Restore}[f.rng.IntN(2)]
 		}
 	}
 	f.kill(these[:1], syscall.SIGKILL, how)
@@ -77,7 +77,7 @@ func (f *fault) lastCopy() {
 	sleep(f.ctx, 2*time.Second)
 	each(append(tap, wiped...), func(n *rig.Node) { n.End(syscall.SIGKILL) })
 	back := f.absent(wiped, "", true)
-	each(wiped, (*rig.Node).Wipe)
+	each(wiped, f.wipe)
 	defer f.drop(last, wiped)()
 	defer f.rig.Delay(last[0], 30*time.Millisecond)()
 	back()
@@ -125,7 +125,7 @@ func (f *fault) hit(caught nodes) {
 	case 0:
 		f.kill(caught, syscall.SIGKILL, (*rig.Node).LosePower)
 	case 1:
-		f.damage(caught, (*rig.Node).Wipe)
+		f.damage(caught, f.wipe)
 	case 2:
 		defer f.drop(caught, f.rig.Nodes)()
 		defer f.strike(fmt.Sprint(caught, " goes on, mute"), caught...)()

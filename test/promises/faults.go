@@ -93,6 +93,12 @@ func (f *fault) absent(these nodes, tap string, dead bool) (end func()) {
 	}
 }
 
+// wipe empties the disk of a node that has been ended.
+func (f *fault) wipe(n *rig.Node) {
+	n.Wipe()
+	f.absences.wiped(n.Name)
+}
+
 func each(these nodes, do func(*rig.Node)) {
 	var all sync.WaitGroup
 	for _, n := range these {

@@ -5,6 +5,7 @@ package promises
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -148,6 +149,29 @@ func TestOnlyACertainAbsenceCounts(t *testing.T) {
 	want(sent, "tap-1", true)
 	resume()
 	want(sent, "tap-1", false)
+}
+
+func TestHalfOfTheReplicasAreEnoughOnlyForADiskThatIsNotEmpty(t *testing.T) {
+	for _, test := range []struct {
+		replicas, away int
+		wiped, useless bool
+	}{{3, 1, false, true}, {4, 0, true, false}, {4, 1, false, false}, {4, 1, true, true}, {4, 2, false, true},
+		{5, 1, true, false}, {5, 2, false, true}, {6, 2, false, false}, {6, 2, true, true}, {6, 3, false, true}} {
+		a := &absences{replicas: test.replicas}
+		for i := range test.away {
+			a.begin(fmt.Sprint("replica-", i+1), "", false)
+		}
+		time.Sleep(time.Millisecond)
+		start := a.begin("replica-0", "", true)
+		if test.wiped {
+			a.wiped("replica-0")
+		}
+		start()
+		time.Sleep(time.Millisecond)
+		if useless, _ := a.useless(time.Now(), time.Now(), ""); useless["replica-0"] != test.useless {
+			t.Errorf("%+v", test)
+		}
+	}
 }
 
 func TestACleanStopExcusesCatchingUpOnlyWithWitnesses(t *testing.T) {

@@ -37,6 +37,7 @@ func (f *fault) deadReplica() {
 
 // bareMajority keeps as many replicas dead as may be. Service must resume by itself after each of the others has been
 // restarted cleanly, and after one's disk was briefly full. A copy of a disk from an earlier clean stop must not be trusted.
+// Of four or six replicas, half then still run. They must bring that copy up to date, and are too few for an empty disk.
 func (f *fault) bareMajority() {
 	order := f.shuffled(f.rig.Role("replica"))
 	dead, live := order[:(f.Replicas-1)/2], order[(f.Replicas-1)/2:]
@@ -63,10 +64,38 @@ func (f *fault) bareMajority() {
 	start := f.stop(nodes{n}, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[f.rng.IntN(2)])
 	n.Restore()
 	f.absent(nodes{n}, "", true)()
+	catchUps := timesLogged(n, caughtUp)
 	start()
+	if f.Replicas%2 == 1 {
+		f.wantUnready(n, "an old copy of its disk", dead)
+		return
+	}
+	if !f.awaitReady(n) || !f.awaitService(f.ctx) || !f.awaitAudit(f.ctx) {
+		return
+	}
+	if timesLogged(n, caughtUp) == catchUps {
+		f.violate("catch-up", "%s is ready on an old copy of its disk, and has not caught up", n)
+	}
+	start = f.stop(nodes{n}, syscall.SIGKILL)
+	f.wipe(n)
+	start()
+	f.wantUnready(n, "an empty disk", dead)
+}
+
+// caughtUp is what a replica logs once it has copied from the others, and not if it has resumed from its own disk.
+const caughtUp = "lanes have caught up"
+
+func timesLogged(n *rig.Node, message string) int {
+	log, err := os.ReadFile(n.Log)
+	must(err)
+	return strings.Count(string(log), message)
+}
+
+// wantUnready watches a replica that has too few peers to catch up from.
+func (f *fault) wantUnready(n *rig.Node, disk string, dead nodes) {
 	for began := time.Now(); time.Since(began) < 6*time.Second && sleep(f.ctx, 100*time.Millisecond); {
 		if unready(nodes{n}) == nil {
-			f.violate("catch-up", "%s is ready on an old copy of its disk, while %v are dead", n, dead)
+			f.violate("catch-up", "%s is ready on %s, while %v are dead", n, disk, dead)
 			return
 		}
 	}
@@ -135,7 +164,7 @@ func (r *run) loseMajority(ctx context.Context) {
 		start := f.stop(killed, syscall.SIGKILL)
 		f.absent(wiped, "", true)
 		f.majorityLost.Store(true)
-		each(wiped, (*rig.Node).Wipe)
+		each(wiped, f.wipe)
 		heal()
 		healBack()
 		start()

@@ -39,7 +39,7 @@ var kinds = []kind{
 	{"delay", 6, (*fault).delay},
 	{"clock", 6, (*fault).clock},
 	{"old-disk", 5, func(f *fault) { f.damage(f.pick("replica", "vault", "office"), (*rig.Node).Restore) }},
-	{"empty-disk", 5, func(f *fault) { f.damage(f.pick(), (*rig.Node).Wipe) }},
+	{"empty-disk", 5, func(f *fault) { f.damage(f.pick(), f.wipe) }},
 	{"corrupt-disk", 5, (*fault).corrupt},
 	{"full-disk", 4, (*fault).fill},
 	{"long-absence", 1, (*fault).longAbsence},

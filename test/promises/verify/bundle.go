@@ -97,6 +97,17 @@ var (
 	ErrVerdict = errors.New("the verdicts")
 )
 
+// amendments reads the list that a bundle or a finding carries, and returns the number of the last.
+func (a *Accord) amendments(r *reader) (last uint64) {
+	r.each(func() {
+		number := (&reader{data: r.data, at: r.at}).u64()
+		r.require(number > last, "the amendments are repeated or out of order")
+		last = number
+		a.amendment(r)
+	})
+	return last
+}
+
 // Bundle checks an exported bundle whole.
 func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	r, b := &reader{data: data}, new(Bundle)
@@ -104,13 +115,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	body := r.at
 	version := r.u8()
 	r.require(version == 3, fmt.Sprint("a bundle of format version ", version))
-	var last uint64
-	r.each(func() {
-		number := (&reader{data: r.data, at: r.at}).u64()
-		r.require(number > last, "the amendments are repeated or out of order")
-		last = number
-		a.amendment(r)
-	})
+	a.amendments(r)
 	previous := Seal{Root: a.ID}
 	if r.bool() {
 		previous = a.published(r)

@@ -29,7 +29,12 @@ type figures struct {
 // check: no run of the soak gives grounds for one against the operator.
 func (a *Accord) Finding(data []byte) error {
 	r := &reader{data: data}
-	r.require(r.name() == "facts" && r.u8() == 1, "not a finding")
+	kind, version := r.name(), r.u8()
+	if kind == "facts" && version == 2 {
+		r.require(a.amendments(r) > 0, "a finding without amendments has the first form")
+		kind, version = r.name(), r.u8()
+	}
+	r.require(kind == "facts" && version == 1, "not a finding")
 	cause, lane := r.u8(), r.lane()
 	said := figures{r.u64(), r.u64(), r.u64(), r.u64(), [4]uint64{r.u64(), r.u64(), r.u64(), r.u64()}}
 	number := lane.Number

@@ -128,6 +128,18 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 	if a.Amend(amendment(1, 6, "operator", "office-0")) == nil {
 		t.Error("accepted a second first amendment")
 	}
+	carrying := func(amendments ...[]byte) error {
+		head := slices.Concat(name("facts"), []byte{2}, u32(uint32(len(amendments))))
+		_, first := load(t)
+		return first.Finding(slices.Concat(head, slices.Concat(amendments...), unhex(v.Findings["dissented"])))
+	}
+	signed := a.terms[1].amendment
+	if err := carrying(signed); err != nil {
+		t.Errorf("a finding that carries the amendment: %v", err)
+	}
+	if carrying() == nil || carrying(signed, signed) == nil || carrying(append(slices.Clone(signed[:len(signed)-1]), ^signed[len(signed)-1])) == nil {
+		t.Error("accepted a finding whose amendments are missing, repeated or forged")
+	}
 	good := func(epoch uint64, under string) bool {
 		return a.signs(epoch, "checker", "checker-0", nil, ed25519.Sign(key(under), nil))
 	}
