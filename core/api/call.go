@@ -59,7 +59,7 @@ type Call struct {
 	Headers link.Headers // for the operator
 
 	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Release that reported true, or nil if
-	// that had one. It is called from inside Release or Fail, when a stream ends with an error. Without a receipt, nobody
+	// that had one. It is called from inside SendReceipt, and Release or Fail when a stream ends with an error. Without a receipt, nobody
 	// could tell that text from output that went around the tap.
 	ReceiptSoFar func() []byte
 
@@ -141,6 +141,18 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		c.wake()
 	}
 	return true
+}
+
+// SendReceipt gives a stream that has begun the result of ReceiptSoFar, and leaves it open.
+func (c *Call) SendReceipt() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.begun && !c.ended {
+		out := c.pending()
+		out.body = openai.AppendReceipt(out.body, c.ReceiptSoFar())
+		c.charge()
+		c.wake()
+	}
 }
 
 // Streamed reports whether the client gets each release as it comes.

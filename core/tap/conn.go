@@ -36,7 +36,7 @@ const (
 //
 //   - send writes batches of requests to the gateway;
 //   - receive reads frames, and appends their records to the lane (commit.go);
-//   - connect waits until those records are committed, and releases the text to clients (release.go).
+//   - releaseAll waits until those records are committed, and releases the text to clients (release.go).
 type conn struct {
 	session    *session
 	number     uint32 // among the lane's connections, counting from 1
@@ -95,11 +95,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 		c.committing <- c.disconnect()
 		close(c.committing)
 	}()
-	for m := range c.committing {
-		c.release(ctx, m)
-		c.room.Release(m.size)
-		m.recycle()
-	}
+	c.releaseAll(ctx)
 	if c.heard.Load() != 0 {
 		s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 	} else if ctx.Err() == nil {

@@ -2,6 +2,8 @@ package tap
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
@@ -81,17 +83,66 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	s.delivered.Add(delivered)
 }
 
-// A tap that is killed can give no receipt, and checkers excuse that only for young streams. So each release of a slow stream
-// has one. A stream is slow once it is slowAfter old, while it has had fewer than one release for each slowRelease of its age.
+// A tap that is killed can give no receipt, and checkers excuse that only for streams that are under ten seconds old. So each release
+// of an old stream has one. A slow stream can afford that sooner. It is slow once it is slowAfter old, while it has had fewer than one
+// release for each slowRelease of its age.
 const (
+	oldAfter    = 7 * time.Second
 	slowAfter   = 5 * time.Second
 	slowRelease = 250 * time.Millisecond
+
+	stalledEvery = 500 * time.Millisecond // how often a connection looks for old streams that have stalled with no receipt
 )
 
 // wantsReceipt reports whether the client is to get a receipt with the piece.
 func (x *exchange) wantsReceipt(p *link.Piece, now time.Time) bool {
-	slow := x.call.Streamed() && len(p.Text) > 0 && now.Sub(x.admitted) > max(slowAfter, time.Duration(x.releases)*slowRelease)
-	return p.Finish != wire.Open || x.call.EveryRelease || slow
+	if p.Finish != wire.Open || x.call.EveryRelease {
+		return true
+	}
+	return x.call.Streamed() && len(p.Text) > 0 && (x.isOld(now) || now.Sub(x.admitted) > max(slowAfter, time.Duration(x.releases)*slowRelease))
+}
+
+// isOld reports whether all the text that the client has got should have a receipt by now. A client that has fallen behind is
+// spared those, since they would have it cut off as a slow reader. Probes read at once.
+func (x *exchange) isOld(now time.Time) bool {
+	return now.Sub(x.admitted) > oldAfter && !x.call.Backlogged()
+}
+
+// receiptStalled gives a receipt to each old stream whose latest release had none, since no other release may come.
+// Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
+func receiptStalled(exchanges []*exchange) {
+	now := time.Now()
+	for _, x := range exchanges {
+		if x.releases > 0 && !x.receipted && !x.failed && x.isOld(now) {
+			x.call.SendReceipt()
+			x.receipted = true
+		}
+	}
+}
+
+// releaseAll releases the connection's frames until there are no more.
+func (c *conn) releaseAll(ctx context.Context) {
+	look := time.NewTicker(stalledEvery)
+	defer look.Stop()
+	if c.session.ticker != nil { // Clients must then get nothing between ticks.
+		look.Stop()
+	}
+	for {
+		select {
+		case m, ok := <-c.committing:
+			if !ok {
+				return
+			}
+			c.release(ctx, m)
+			c.room.Release(m.size)
+			m.recycle()
+		case <-look.C:
+			c.session.mu.Lock()
+			open := slices.Collect(maps.Values(c.open))
+			c.session.mu.Unlock()
+			receiptStalled(open)
+		}
+	}
 }
 
 // receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was

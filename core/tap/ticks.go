@@ -116,6 +116,7 @@ func (t *tap) untilTick() time.Duration { return time.Until(t.tickAfter(time.Now
 func (s *session) runTicks(ctx context.Context) {
 	period, lead := s.ticker.Tick.Duration, s.ticker.Lead.Duration
 	var committing []*commit
+	var open []*exchange
 	previous := s.tickAfter(s.started)
 	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
 		// Make up for ticks that were skipped, or every stream would stay behind by that much.
@@ -129,6 +130,11 @@ func (s *session) runTicks(ctx context.Context) {
 			at = s.nextTick(at, 0)
 			sleep.Precisely(time.Until(at))
 			committing = s.releaseCommitted(committing)
+			s.mu.Lock()
+			open = append(open[:0], s.ticker.answers...)
+			s.mu.Unlock()
+			receiptStalled(open)
+			clear(open)
 		}
 	}
 	time.Sleep(s.untilTick())

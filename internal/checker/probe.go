@@ -79,6 +79,11 @@ func (n *linkStatus) live(tap string) bool {
 	return i >= 0 && n.links[i].Lane > 0 && !n.links[i].Gap && time.Since(n.asked) < 4*watchEvery
 }
 
+// stoppedSince reports whether the replicas said that a tap has stopped, after an earlier answer in which it was recording.
+func (n *linkStatus) stoppedSince(was quorum.Link) bool {
+	return !was.Gap && slices.ContainsFunc(n.links, func(l quorum.Link) bool { return l.Tap == was.Tap && (l.Gap || l.Lane > was.Lane) })
+}
+
 func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *prober {
 	p := &prober{
 		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
@@ -238,9 +243,13 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	report, end := p.counters.begin(sent)
 	defer end()
 	patience := max(a.Policy.MaxAge.Duration, leastPatience) + probeTimeout
-	var outwaited atomic.Bool // The tap was still running when the probe had taken probeTimeout.
-	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience)
+	var outwaited, stopped atomic.Bool // When the probe had taken probeTimeout, the tap was still running, or was known to have stopped.
+	slow := time.AfterFunc(probeTimeout, func() {
+		links := p.links.Load()
+		outwaited.Store(wasLive && links.live(link.Tap))
+		stopped.Store(wasLive && links.stoppedSince(link))
+	})
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience, stopped.Load)
 	slow.Stop()
 	if ctx.Err() != nil {
 		return
@@ -272,10 +281,12 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 		}
 	case found == broken:
 		found = p.explainBreak(ctx, link)
+		// A tap that hangs or loses power closes nothing. A bypass could have sent the same bytes and hung up in time, so it gains nothing by that.
+		hung := stopped.Load() && !x.abandoned() && x.lastBytes.Sub(sent) <= probeTimeout
 		switch {
 		case p.wasDown(ctx, link.Tap, x.firstBytes):
 			found = odd
-		case found == interrupted && ended.Sub(sent) > probeTimeout: // A bypass could hold its streams until the tap's next restart.
+		case found == interrupted && ended.Sub(sent) > probeTimeout && !hung: // A bypass could hold its streams until the tap's next restart.
 			found = broken
 		}
 	}

@@ -32,13 +32,14 @@ const (
 
 	// Once a response's body has begun, the probe ends when its answer has not grown for stalledAfter. Otherwise a bypass could
 	// put off being found by never closing the connection. But a probe waits on while it has a valid receipt for all that has
-	// come, since nothing has been found yet, and a bypass could add its own text afterwards.
+	// come, since nothing has been found yet, and a bypass could add its own text afterwards. It also waits on the start of an answer
+	// whose tap has stopped, which may hang or have lost power. What comes next tells that from a bypass.
 	stalledAfter = 15 * time.Second
 
-	probeBytes = 16 << 20 // the most of a response that is read
+	probeBytes = 48 << 20 // the most of a response that is read; the longest answer fits, with a receipt for each token
 
 	// The probes under way may hold sendingBytes in all. Each is charged for its response, and probeCost for its connection.
-	sendingBytes = 256 << 20
+	sendingBytes = 768 << 20
 	probeCost    = 64 << 10
 )
 
@@ -58,6 +59,7 @@ type probeResult struct {
 	status            int       // of the response, or 0
 	begun             bool      // the link sent something
 	firstBytes        time.Time // when the body began
+	lastBytes         time.Time // when it last grew
 	err               error     // why the response is missing or incomplete
 }
 
@@ -116,7 +118,8 @@ type sender struct {
 }
 
 // send posts a template's request to the link at the given URL. It waits for the answer for as long as patience, if there is room.
-func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration) (x probeResult) {
+// tapStopped reports whether the link's tap is known to have stopped soon after the request was sent.
+func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration, tapStopped func() bool) (x probeResult) {
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -162,8 +165,8 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
-	go s.endIfStalled(ctx, cancel, x, &received)
-	x.firstBytes, x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
+	go s.endIfStalled(ctx, cancel, x, &received, tapStopped)
+	x.firstBytes, x.lastBytes, x.err = s.read(io.LimitReader(response.Body, probeBytes), &received)
 	x.response = *received.Load()
 	if x.err == nil && len(x.response) == 0 && !response.ProtoAtLeast(1, 1) { // Go then ignores chunks, and some clients do not.
 		x.err = errOldHTTP
@@ -171,35 +174,40 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	return x
 }
 
-// read appends all of a body to received, and adds its length to s.held. It returns when the first bytes came.
-func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first time.Time, _ error) {
+// read appends all of a body to received, and adds its length to s.held. It returns when the first and the last bytes came.
+func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first, last time.Time, _ error) {
 	for part := make([]byte, 16<<10); ; {
 		n, err := body.Read(part)
-		if n > 0 && first.IsZero() {
-			first = time.Now()
+		if n > 0 {
+			last = time.Now()
+		}
+		if first.IsZero() {
+			first = last
 		}
 		received.Store(new(append(*received.Load(), part[:n]...)))
 		full := s.held.Add(int64(n)) > sendingBytes
 		switch {
 		case err == io.EOF:
-			return first, nil
+			return first, last, nil
 		case err != nil:
-			return first, err
+			return first, last, err
 		case full:
-			return first, errNoRoom
+			return first, last, errNoRoom
 		}
 	}
 }
 
 // endIfStalled cancels a probe whose answer has stalled, unless ctx ends first.
-func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
+func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte], tapStopped func() bool) {
 	most, grew := 0, time.Now()
 	for sleep.For(ctx, stalledAfter/3) {
 		x.response = *received.Load()
 		if size := x.answerSize(); size > most || len(x.response) == 0 {
 			most, grew = size, time.Now()
 		} else if time.Since(grew) >= stalledAfter {
-			if _, release := x.examine(s.accord(), ""); release == nil {
+			ifCut := x
+			ifCut.err = io.ErrUnexpectedEOF
+			if found, release := ifCut.examine(s.accord(), ""); release == nil && (found != broken || !tapStopped()) {
 				cancel(errStalled)
 			}
 			grew = time.Now()

@@ -9,6 +9,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
 - [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
+- [One fault during probes that outlast the gap budget can leave coverage unconfirmed (open)](fault-ends-very-long-probes.md)
 - [A few requests from anybody make the answers claim hold (open)](few-requests-pass-for-customers.md)
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
 - [A lying replica can stop the audit for good, even once it is turned off (open)](liar-stops-the-audit-for-good.md)
@@ -20,7 +21,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
-- [A tap's crash during probes with long answers can leave coverage unconfirmed (open)](tap-crash-breaks-long-probes.md)
 
 ## Fixed, or not reproduced
 
@@ -110,6 +110,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [A tap that hung during streamed probes left coverage unconfirmed](hung-tap-breaks-young-probes.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
@@ -258,6 +259,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
+- [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)

@@ -8,8 +8,8 @@
 
 **Fix.** Such probes count only once their waits have covered more than `gap_budget`. A link may refuse probes for so long anyway, so it gains nothing by holding them. The waits are added up until there has been none for `gap_budget` and 20 intervals of `probe`.
 
-A stream that is over five seconds old also gets a receipt with each release, while it has had fewer than four a second. That covers every made-up probe that is old enough to matter, unless it has stalled.
+A stream that is over five seconds old also gets a receipt with each release, while it has had fewer than four a second. That covers every made-up probe that is old enough to matter. [A later fix](tap-crash-breaks-long-probes.md) covers fast streams, and stalled ones.
 
-**Cost.** Such a stream grows by up to about 2 kB for each second of its age. Faults that come close together share one budget. [Probes with long answers](tap-crash-breaks-long-probes.md) can still break.
+**Cost.** Such a stream grows by up to about 2 kB for each second of its age. Faults that come close together share one budget.
 
 **Test.** `TestOneFaultDuringSlowProbesLeavesCoverageHolding`, in `test/coverage`, and `TestWaitsInVainAreAddedUpUntilALinkHasLongBeenWithoutOne`, in `internal/checker`.

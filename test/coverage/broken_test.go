@@ -3,6 +3,7 @@ package coverage
 import (
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -56,21 +58,43 @@ func TestOneFaultDuringSlowProbesLeavesCoverageHolding(t *testing.T) {
 	}
 }
 
-// A tap that is killed can give no receipt, and a fast stream has had none. Its restart excuses only probes that are under ten seconds old.
+// startWithProbes starts a cluster whose checkers probe with streams of so many tokens, at eight a second.
+func startWithProbes(t *testing.T, tokens int, flags ...string) *bubble.Cluster {
+	templates := filepath.Join(t.TempDir(), "probes")
+	if err := os.WriteFile(templates, []byte(`{"body":`+bubble.Request("Hello", tokens, true)+"}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := bubble.Start(t, append(flags, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=8")...)
+	for _, checker := range c.Names("checker") {
+		c.RestartWith(checker, "--probes="+templates)
+	}
+	return c
+}
+
+// A tap that is killed can give no receipt, and its restart excuses only probes that are under ten seconds old.
 func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute under the race detector")
 	}
-	templates := filepath.Join(t.TempDir(), "probes")
-	if err := os.WriteFile(templates, []byte(`{"body":`+bubble.Request("Hello", 200, true)+"}"), 0o600); err != nil {
-		t.Fatal(err)
+	bubble.Test(t, func(t *testing.T) {
+		c := startWithProbes(t, 200, "--policy=probe=1s")
+		time.Sleep(27 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(8 * time.Second)
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
+		}
+	})
+}
+
+// All of their text has receipts. But a link that holds probes, and drops them now and then, looks the same.
+func TestAFaultDuringProbesThatOutlastTheGapBudgetLeavesCoverageHolding(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute under the race detector")
 	}
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--vaults=3", "--epoch=10s", "--samples=2", "--pace=8", "--policy=probe=1s")
-		for _, checker := range c.Names("checker") {
-			c.RestartWith(checker, "--probes="+templates)
-		}
-		time.Sleep(27 * time.Second)
+		c := startWithProbes(t, 200, "--policy=probe=1s", "--policy=gap_budget=10s")
+		time.Sleep(20 * time.Second)
 		c.Restart("tap-0")
 		time.Sleep(8 * time.Second)
 		var broken error
@@ -78,6 +102,60 @@ func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
 			broken = errors.New(got.Because)
 		}
 		knownbug.MayShow(t, broken, "kept breaking off") // Probes come at random.
+	})
+}
+
+// The streams are too young to have receipts when their tap stops, and their connections stay open until they are old.
+func TestATapThatHangsDuringYoungProbesLeavesCoverageHolding(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute under the race detector")
+	}
+	for name, mend := range map[string]func(*bubble.Cluster, ...string){"restarted": (*bubble.Cluster).Restart, "woken": (*bubble.Cluster).Resume} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startWithProbes(t, 40, "--policy=probe=1s", "--policy=gap_budget=1m")
+				time.Sleep(8 * time.Second)
+				c.Pause("tap-0")
+				time.Sleep(21 * time.Second)
+				mend(c, "tap-0")
+				time.Sleep(8 * time.Second)
+				if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+					t.Errorf("coverage is %s: %s", got.State, got.Because)
+				}
+			})
+		})
+	}
+}
+
+// A front begins its own streams just before the tap is killed. It goes on with them only once they have long been silent.
+func TestABypassCannotPassForATapThatHangs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const front = "127.0.0.1:9999"
+		c := startWithProbes(t, 1, "--policy=probe=200ms")
+		waitCoverage(t, c, standing.Holds, "")
+		listener, err := c.Machine("front").Listen(front)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
+			for _, part := range []string{`data: {"id":"chatcmpl-`, "more"} {
+				io.WriteString(w, part)
+				http.NewResponseController(w).Flush()
+				if part != "more" {
+					sleep.For(r.Context(), 21*time.Second)
+				}
+			}
+			panic(http.ErrAbortHandler)
+		})}
+		defer server.Close()
+		go server.Serve(listener)
+		undo := c.Redirect(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), front)
+		time.Sleep(4 * time.Second)
+		undo()
+		c.Restart("tap-0")
+		time.Sleep(21 * time.Second)
+		waitCoverage(t, c, standing.Unconfirmed, "kept breaking off")
 	})
 }
 
