@@ -93,6 +93,20 @@ export class Accord {
   }
 
   /**
+   * Reports whether a release is signed with an earlier key than the last that is listed for its tap. Replicas refuse such a key
+   * at once, so it can have recorded no new request. A tap that is retired keeps its key, since it serves on for a while.
+   */
+  async keyWasReplaced(release) {
+    const listed = this.#versions.flatMap((version) => version.terms.nodes).filter((node) => node.name === release.signer && node.role === "tap");
+    const earlier = new Map(listed.map((node) => [hex(node.key), node.key]));
+    if (listed.length > 0) earlier.delete(hex(listed.at(-1).key));
+    for (const key of earlier.values()) {
+      if (await signedBy(key, release.signature, join([this.domain("release"), release.signed]))) return true;
+    }
+    return false;
+  }
+
+  /**
    * Throws unless the statement's signer has the role, and signed it with the key that it had in the epoch or a later one.
    * A cosignature signs a message of its own, in place of its encoding.
    */

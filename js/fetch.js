@@ -29,6 +29,7 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
     const { method, url } = original;
     const signal = init?.signal ?? input.signal;
     const sent = new Date().toISOString().replace(/\.\d+/, "");
+    const known = verifier.accord;
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -37,14 +38,17 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
       // If the call itself failed, a library would take that for a network error, and send the prompt again.
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
-    const check = checkerFor(verifier, body, sent, onVerified);
+    const check = checkerFor(verifier, known, body, sent, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
 }
 
-/** Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended. */
-function checkerFor(verifier, requestBody, sent, onVerified) {
+/**
+ * Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended.
+ * known is the accord that the verifier had when the request was sent.
+ */
+function checkerFor(verifier, known, requestBody, sent, onVerified) {
   let request;
   return async (body, receipt, last) => {
     if (!receipt) throw missingReceipt();
@@ -55,6 +59,9 @@ function checkerFor(verifier, requestBody, sent, onVerified) {
       request ??= readRequest(fromUTF8(requestBody), verifier.accord.maxTokens);
       return checkBodies(verifier.accord, request, body, receipt);
     });
+    if (await known.keyWasReplaced(release)) {
+      throw new ReceiptError("invalid", "the receipt is invalid: its key had been replaced before the request was sent, and may have been stolen");
+    }
     if (!last) return;
     if (!ended) throw new ReceiptError("truncated", "the stream stopped before its last event");
     await onVerified?.({ request: base64(requestBody), response: base64(utf8(body)), receipt, sent });

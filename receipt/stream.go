@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
@@ -25,7 +26,8 @@ const restFactor = 4
 type stream struct {
 	ctx       context.Context
 	transport *Transport
-	asked     Exchange // with no response
+	known     *wire.Accord // when the request was sent
+	asked     Exchange     // with no response
 	source    io.Closer
 	arrived   chan struct{} // signals a new receipt
 	ended     chan struct{} // closed once the receiver has stopped
@@ -43,8 +45,8 @@ type stream struct {
 	err       error // what Read returns once unread is empty
 }
 
-func newStream(ctx context.Context, t *Transport, asked Exchange, body io.ReadCloser) *stream {
-	s := &stream{ctx: ctx, transport: t, asked: asked, source: body, arrived: make(chan struct{}, 1), ended: make(chan struct{})}
+func newStream(ctx context.Context, t *Transport, known *wire.Accord, asked Exchange, body io.ReadCloser) *stream {
+	s := &stream{ctx: ctx, transport: t, known: known, asked: asked, source: body, arrived: make(chan struct{}, 1), ended: make(chan struct{})}
 	go s.receive(body)
 	return s
 }
@@ -107,7 +109,7 @@ func (s *stream) verifyMore() error {
 	// A client may stop reading at the event that says why the answer ended. So that waits until the exchange can be saved.
 	if last || len(e.Response) > s.verified && !isComplete(e.Receipt) {
 		began := time.Now()
-		if err := s.transport.check(s.ctx, e, last); err != nil {
+		if err := s.transport.check(s.ctx, s.known, e, last); err != nil {
 			return err
 		}
 		s.restUntil = time.Now().Add(restFactor * time.Since(began))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -45,7 +46,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := Exchange{Request: request, Sent: time.Now().UTC().Truncate(time.Second)}
+	e, known := Exchange{Request: request, Sent: time.Now().UTC().Truncate(time.Second)}, t.Verifier.Accord()
 	response, err := cmp.Or(t.Base, http.DefaultTransport).RoundTrip(r)
 	if err != nil || response.StatusCode >= 400 {
 		return response, err
@@ -62,7 +63,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return response, nil
 	}
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
-		response.Body, response.ContentLength = newStream(r.Context(), t, e, response.Body), -1
+		response.Body, response.ContentLength = newStream(r.Context(), t, known, e, response.Body), -1
 		response.Header.Del("Content-Length")
 		return response, nil
 	}
@@ -72,7 +73,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	e.Response, e.Receipt = body, response.Header.Get(openai.ReceiptHeader)
-	if err := t.check(r.Context(), &e, true); err != nil {
+	if err := t.check(r.Context(), known, &e, true); err != nil {
 		response.Body = failedBody{err}
 		return response, nil
 	}
@@ -99,19 +100,23 @@ func withReceipts(r *http.Request) (_ *http.Request, body []byte, err error) {
 }
 
 // check checks a response as far as it has come. If last is set, nothing more will come, so the answer must have ended.
-func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
+// known is the accord that the verifier had when the request was sent, or nil.
+func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, last bool) error {
 	if e.Receipt == "" {
 		return ErrMissing
 	}
-	_, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
+	r, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
 	if err != nil && t.Verifier.SignerIsUnknown(e.Receipt) {
 		refreshErr := t.Verifier.Refresh(ctx)
-		if _, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
+		if r, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
 			err = errors.Join(err, refreshErr)
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if known != nil && keyWasReplaced(known, &r.Release) {
+		return fmt.Errorf("%w: its key had been replaced before the request was sent, and may have been stolen", ErrInvalid)
 	}
 	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
 		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
@@ -127,6 +132,18 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 		t.Verified(&Exchange{Request: bytes.Clone(e.Request), Response: bytes.Clone(e.Response), Receipt: e.Receipt, Sent: e.Sent})
 	}
 	return nil
+}
+
+// keyWasReplaced reports whether a release is signed with an earlier key than the last that an accord lists for its tap. Replicas
+// refuse such a key at once, so it can have recorded no new request. A tap that is retired keeps its key, since it serves on for a while.
+func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
+	for terms := range a.Since(0) {
+		if _, listed := terms.Node(r.Lane.Tap); listed {
+			m := terms.LastAmendment()
+			return m != nil && a.SignedWithReplacedKey(r, m.From)
+		}
+	}
+	return false
 }
 
 // A failedBody stands in for an answer that is withheld.

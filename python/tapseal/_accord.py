@@ -92,6 +92,16 @@ class Accord:
         """Reports whether a tap signed a release, with any key that it has had."""
         return self._signed("release", signature, "tap", self.versions)
 
+    def key_was_replaced(self, release: Signature) -> bool:
+        """Reports whether a release is signed with an earlier key than the last that is listed for its tap.
+
+        Replicas refuse such a key at once, so it can have recorded no new request. A tap that is retired keeps its key, since it
+        serves on for a while.
+        """
+        tap = (release.signer, "tap")
+        listed = [terms for terms in self.versions if tap in terms.keys]
+        return self._signed("release", release, "tap", [terms for terms in listed if terms.keys[tap] != listed[-1].keys[tap]])
+
     def _signed(self, kind: str, signature: Signature, role: str, versions: list[Terms]) -> bool:
         keys = {terms.keys.get((signature.signer, role)) for terms in versions}
         return any(key and signed_by(key, signature.value, self.domain(kind) + signature.signed) for key in keys)

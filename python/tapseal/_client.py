@@ -9,6 +9,7 @@ from typing import Any
 import httpx2
 from anyio import to_thread
 
+from ._accord import Accord
 from ._console import Console
 from ._exchange import Exchange, missing_receipt
 
@@ -34,7 +35,7 @@ class Checking:
         options.setdefault("limits", httpx2.Limits(max_connections=1000, max_keepalive_connections=100))  # as in OpenAI's own client
         super().__init__(**options)
 
-    def _checked(self, request: httpx2.Request, response: httpx2.Response, sent: float) -> httpx2.Response:
+    def _checked(self, request: httpx2.Request, response: httpx2.Response, sent: float, known: Accord) -> httpx2.Response:
         """Returns a copy of an unread response, whose body is verified as it is read. Errors and the list of models have no receipt."""
         lists_models = request.method == "GET" and re.search(r"/v1/models(/|$)", request.url.path)
         if response.status_code >= 400 or (response.status_code == 200 and lists_models):
@@ -46,7 +47,7 @@ class Checking:
         headers["Content-Type"] = "text/event-stream" if streamed else "application/json"  # no receipt covers a charset
         headers.pop("Content-Length", None)
         headers.pop("Content-Encoding", None)
-        exchange = Exchange(self._console, request.content, sent, streamed, headers.get("Tapseal-Receipt", ""))
+        exchange = Exchange(self._console, known, request.content, sent, streamed, headers.get("Tapseal-Receipt", ""))
         body = VerifiedBody(response, exchange, self._on_verified)
         return httpx2.Response(200, headers=headers, stream=body, request=request, extensions=response.extensions)
 
@@ -62,10 +63,10 @@ class Client(Checking, httpx2.Client):
 
     def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         request.read()
-        sent = time.time()
+        sent, known = time.time(), self._console.accord
         response = super().send(request, **sending(request, options))
         try:
-            response = self._checked(request, response, sent)
+            response = self._checked(request, response, sent, known)
             if not stream:
                 response.read()
         except BaseException:
@@ -79,10 +80,10 @@ class AsyncClient(Checking, httpx2.AsyncClient):
 
     async def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         await request.aread()
-        sent = time.time()
+        sent, known = time.time(), self._console.accord
         response = await super().send(request, **sending(request, options))
         try:
-            response = self._checked(request, response, sent)
+            response = self._checked(request, response, sent, known)
             if not stream:
                 await response.aread()
         except BaseException:

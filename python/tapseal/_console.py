@@ -28,6 +28,10 @@ class Console:
         self._refreshing = threading.Lock()
         self._accord = self._fetch()
 
+    @property
+    def accord(self) -> Accord:
+        return self._accord
+
     def verify(self, release: Signature) -> Accord:
         """Raises unless a tap signed the release. It asks the console again first, since the tap may have a new key."""
         if self._accord.is_release(release):

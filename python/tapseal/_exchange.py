@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from ._accord import Accord
 from ._answer import NOT_AN_ANSWER, Answer
 from ._chat import ChatAnswer
 from ._console import Console
@@ -55,7 +56,8 @@ class Exchange:
     Both return the bytes that a valid receipt now covers, without a stream's receipt comments. Neither may be called after an error.
     """
 
-    def __init__(self, console: Console, request: bytes, sent: float, streamed: bool, header_receipt: str):
+    def __init__(self, console: Console, known: Accord, request: bytes, sent: float, streamed: bool, header_receipt: str):
+        self._known = known  # the accord as it was when the request was sent
         self._console, self._request, self._streamed, self._header_receipt = console, request, streamed, header_receipt
         self._sent = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(sent))
         self._size = 0
@@ -111,6 +113,8 @@ class Exchange:
         """Verifies a receipt's signature, and returns the answer, which is now to be held to that receipt."""
         receipt = Receipt(text)
         accord = self._console.verify(receipt.signature)
+        replaced = self._known.key_was_replaced(receipt.signature)
+        expect(not replaced, "its key had been replaced before the request was sent, and may have been stolen")
         if not self._answer:
             request = Request(self._request, accord.max_tokens)
             expect(request.stream == self._streamed, NOT_AN_ANSWER)

@@ -335,6 +335,56 @@ func TestARunningClientLearnsOfATapsNewKey(t *testing.T) {
 	})
 }
 
+// The scripted tap goes on signing with its first key, as a thief would.
+func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	// amend gives a node a new key, and so a new name if it is not to be the same node.
+	amend := func(a *wire.Accord, node, name string) *wire.Accord {
+		terms, secrets := a.Terms, config.Secrets{Signing: accord.NewSecret()}
+		terms.Nodes = slices.Clone(terms.Nodes)
+		n := &terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == node })]
+		if n.Name, n.Key = name, secrets.Public(); name != node {
+			n.Addr, n.Public = "127.0.0.1:1", "http://127.0.0.1:2"
+		}
+		m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: 5 * (a.AmendmentCount() + 1), Terms: terms}
+		m.Agree(a, s.Secrets[accord.OperatorName].SigningKey())
+		s.Sign(m, "office-0")
+		return must(a.Amend(m))
+	}
+	replaced := amend(s.Accord, "tap-0", "tap-0")
+	for name, c := range map[string]struct {
+		accord *wire.Accord
+		want   string
+	}{
+		"its key is replaced":                 {replaced, "invalid"},
+		"its key is replaced, and it retires": {amend(replaced, "tap-0", "tap-9"), "invalid"},
+		"it retires":                          {amend(s.Accord, "tap-0", "tap-9"), ""},
+		"another's key is replaced":           {amend(s.Accord, "gateway-0", "gateway-0"), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := s.config
+			config.Console = serveAccords(t, c.accord)
+			withEachChecker(t, func(t *testing.T, run checker) {
+				for _, got := range run(t, config, ask(s.url, "chat", true, 0, ""), ask(s.url, "responses", false, 0, "")) {
+					if got.Failure != c.want || got.Failure != "" && (got.Read != "" || !strings.Contains(got.Detail, "replaced")) {
+						t.Errorf("got %+v, want the failure %q", got, c.want)
+					}
+				}
+			})
+		})
+	}
+
+	// An exchange that was saved may be from before the amendment.
+	saved, config := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange, s.config
+	config.Console = serveAccords(t, replaced)
+	withEachProver(t, func(t *testing.T, run checker) {
+		if got := run(t, config, job{Exchange: saved})[0]; got.Failure != "" {
+			t.Errorf("a saved exchange gives %+v", got)
+		}
+	})
+}
+
 func TestAConsoleCannotSwapThePinnedAccord(t *testing.T) {
 	t.Parallel()
 	s, impostor := newScriptedTap(t), newScriptedTap(t)
