@@ -6,6 +6,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../README.md#known-issues).
 
+- [One answer that is larger than a link's quota leaves the answers claim unconfirmed (open)](answer-larger-than-the-quota.md)
 - [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
 - [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
@@ -192,6 +193,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
+- [Clients passed new answers under a tap's key that had been replaced](replaced-key-passes-for-new-answers.md)
 - [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
 - [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
 - [One replica could run the others out of memory](replica-exhausts-replica.md)

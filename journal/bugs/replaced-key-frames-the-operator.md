@@ -7,7 +7,7 @@
 **Cause.** A statement that belongs to no epoch verifies under any key that its signer ever had. That is so for releases, heads, lane claims, probes, measurements, watches, attestations and notes. Only the call for complaints refused a retired key.
 
 **Fix.** Such statements must stay valid, and nothing in one shows its age. But a genuine one reached every replica while its key was in force. So replicas and readers take one only from two replicas (`evidence.Vouching`). A head under a retired key counts only in a lane that this key claimed, and makes no new fork.
-A replica that has lost its disk still takes them from one, and so does one that has yet to hear of the epoch from which the key is retired. Either is a second fault. A client that checks a receipt offline cannot date it, and still accepts any key that the tap has had.
+A replica that has lost its disk still takes them from one, and so does one that has yet to hear of the epoch from which the key is retired. Either is a second fault. A client that checks a receipt offline cannot date it, and still accepts any key that the tap has had. [One that has just sent the request does not](replaced-key-passes-for-new-answers.md).
 
 **Cost.** One more signature check for each such statement of a node whose key was replaced.
 

@@ -203,6 +203,9 @@ func (r *run) checkCause(f *evidence.Finding) {
 	if f.Cause == evidence.DrawOverdue && f.Subject == evidence.Inspection { // A draw also waits for a checker, which is not the office's time.
 		roles = append(slices.Clip(roles), "checker")
 	}
+	if f.Cause == evidence.VerdictOverdue && f.Subject != evidence.Inspection { // The checkers' time begins once every opening has come.
+		roles = causes[evidence.CheckerAbsent]
+	}
 	possible := !listed || slices.ContainsFunc(roles, func(role string) bool { return r.touched[role] })
 	r.mu.Unlock()
 	if !possible {

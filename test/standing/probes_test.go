@@ -73,3 +73,17 @@ func TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding(t *testing.T) {
 		knownbug.MayShow(t, broken, "Probes failed to get receipts") // Probes come at random.
 	})
 }
+
+// The answer is not streamed, so it comes in one piece, which is larger than all that the link may carry in an epoch.
+func TestOneAnswerThatIsLargerThanTheQuotaLeavesTheAnswersHolding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=volume_requests=1000", "--policy=volume_bytes=2000", "--policy=max_samples=2")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 1000, false))
+		c.WantClean()
+		var broken error
+		if answers := c.Standing().Claims.Answers; answers.State != standing.Holds {
+			broken = errors.New(answers.Because)
+		}
+		knownbug.Shows(t, broken, "its draw was thinner than agreed")
+	})
+}
