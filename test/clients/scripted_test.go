@@ -344,7 +344,8 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		terms, secrets := a.Terms, config.Secrets{Signing: accord.NewSecret()}
 		terms.Nodes = slices.Clone(terms.Nodes)
 		n := &terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == node })]
-		if n.Name, n.Key = name, secrets.Public(); name != node {
+		n.Name, n.Key = name, secrets.Public()
+		if name != node {
 			n.Addr, n.Public = "127.0.0.1:1", "http://127.0.0.1:2"
 		}
 		m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: 5 * (a.AmendmentCount() + 1), Terms: terms}
