@@ -29,6 +29,7 @@ type fake struct {
 	delay  time.Duration
 	facts  [][]byte
 	bundle []byte
+	sealed bool // it has every release, in epoch 0
 	err    error
 	calls  atomic.Int32
 }
@@ -48,7 +49,11 @@ func (f *fake) Seal(ctx context.Context, _ *pb.Epoch) (*pb.Facts, error) {
 }
 
 func (f *fake) Releases(context.Context, *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
-	return &pb.ReleaseStatuses{Statuses: []*pb.ReleaseStatus{{State: pb.ReleaseStatus_MISSING}}}, f.err
+	state := pb.ReleaseStatus_MISSING
+	if f.sealed {
+		state = pb.ReleaseStatus_SEALED
+	}
+	return &pb.ReleaseStatuses{Statuses: []*pb.ReleaseStatus{{State: state}}}, f.err
 }
 
 func (f *fake) Bundle(_ *pb.Epoch, out pb.Replica_BundleServer) error {

@@ -111,6 +111,31 @@ func TestOneReplicaCannotRefuseAComplaint(t *testing.T) {
 	})
 }
 
+func TestOneReplicasWordSettlesNoReceipt(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
+		client := serve(t, c, &fake{}, &fake{sealed: true}, &fake{sealed: true}, &fake{sealed: true})
+		if got, err := client.Releases(t.Context(), make([]wire.Release, 1)); err != nil || got[0].State != Sealed {
+			t.Errorf("only the first replica calls the receipt missing, and the client says %v, %v", got, err)
+		}
+	})
+}
+
+func TestALiarGainsNothingByAnsweringFirst(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
+		slow := &fake{delay: time.Second, facts: published(c, time.Second, "replica-1", "replica-2", "replica-3")}
+		client := serve(t, c, &fake{}, slow, slow, slow)
+		known, err := fromMajority(t.Context(), client, func(ctx context.Context, replica *Client) (bool, error) {
+			_, err := replica.Seal(ctx, 1)
+			return err == nil, nil
+		})
+		if err != nil || !slices.Contains(known, true) {
+			t.Errorf("the first replica hides an epoch, and the reader has only %v, %v", known, err)
+		}
+	})
+}
+
 func TestABundleWithOtherAmendmentsThanTheLedgerIsPassedOver(t *testing.T) {
 	c := nodetest.New(t, nil)
 	enacted, refused := amended(t, c, 5, 7), amended(t, c, 5, 8)

@@ -50,6 +50,14 @@ func TestTimeRunsOnlyWhileAMajorityIsFit(t *testing.T) {
 			defer func() { stops[i]() }()
 		}
 		passes(0, 10*time.Second-Tick, 10*time.Second+Tick)
+		before := clocks[0].Now()
+		for i := range clocks { // as a bad time server would
+			cluster.Machine(fmt.Sprint("replica-", i)).(*sim.Process).SetSkew(24 * time.Hour)
+		}
+		passes(0, 10*time.Second-Tick, 10*time.Second+Tick)
+		if passed := clocks[0].Now() - before; passed > 13*time.Second+Tick {
+			t.Fatalf("the wall clocks leapt, and %v passed in 13 s", passed)
+		}
 		unfit[0].Store(true)
 		passes(0, 10*time.Second-Tick, 10*time.Second+Tick) // It follows the other three.
 		stops[1]()

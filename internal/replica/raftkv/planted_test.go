@@ -15,6 +15,7 @@ func TestTheGuardsTestsCatchPlantedFaults(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong, test string }{
 		{"no barrier, and a forgotten vote", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenVoteCannotElectAnAbsentCandidate"},
 		{"no barrier, and a forgotten ack", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenAckCannotCommitAnAbsentLeadersEntry"},
+		{"trust any file, however old", "guard.go", "err == nil && !s.resumes.Load()", "err == nil && s.state.Load().term == 1", "TestAForgotten"},
 		{"count a vote for an earlier run", "raft.go", "msg.GetVote() != l.runID", "false", "TestAVoteForAnEarlierRunOfTheCandidateDoesNotCount"},
 		{"resume a run that had not passed the guard", "store.go", "s.voting.Load() || s.resumes.Load()", "true", "TestOnlyACleanStop"},
 	} {
