@@ -21,8 +21,8 @@ import (
 // time with the replica's own clocks, from which a reader can work out real time.
 //
 // A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent or Heard
-// changes, at each seal, and after any interruption. Time that is not covered by a majority's watches
-// counts as not recorded.
+// changes, at each seal, after any interruption, and when the pace of ledger time has changed. Time that is not
+// covered by a majority's watches counts as not recorded.
 type Watch struct {
 	Epoch      uint64        // the open epoch, whose terms say which taps the watch is about
 	From, To   time.Duration // ledger time

@@ -50,6 +50,7 @@ type span struct {
 	doubtful    time.Duration // the part of length that no more than half of the clocks show
 	byWall      bool          // length rests on wall clocks
 	to          time.Duration // if watched, the ledger time at which it ends
+	broken      bool          // if watched, some replica began or ceased to watch during it, or at its start
 }
 
 // replicaWatches has one list for each replica: its watches, in order of ledger time and without
@@ -299,6 +300,7 @@ func (all replicaWatches) spans(a *wire.Accord, wholeLife bool) (spans []span) {
 			continue
 		}
 		s := watchedSpan(a, edge-from, watches, owed)
+		s.broken = len(watches) != len(owed) || slices.ContainsFunc(watches, func(w *evidence.Watch) bool { _, was := owed[w.Signer]; return !was })
 		s.to, owed = edge, owed.after(s.length, edge-from, watches)
 		if len(spans) == 0 && from > 0 && wholeLife {
 			spans = append(spans, span{length: from, terms: a.At(1), first: 1, last: s.last})
@@ -312,7 +314,45 @@ func (all replicaWatches) spans(a *wire.Accord, wholeLife bool) (spans []span) {
 			spans = append(spans, s)
 		}
 	}
+	all.removeDrift(a, spans)
 	return spans
+}
+
+// mostDrift is the most that breaks in the watches are taken to explain within one span. A clock that is further out was set.
+const mostDrift = 2 * time.Second
+
+// removeDrift adjusts the spans that follow breaks in the watches. Each break is timed only to about a tick, and the errors would
+// add up, until a past period lay on other epochs. Wall clocks have no such drift. So the timeline is made to keep its distance
+// from them, by their median. Gaps and outages keep their lengths.
+func (all replicaWatches) removeDrift(a *wire.Accord, spans []span) {
+	presents := map[string]time.Time{} // by each replica's clock, the end of the timeline
+	var age time.Duration              // of the end of the span at hand
+	var recorded *span                 // the next that has no gap, unless it has been adjusted
+	broken := true
+	for i := len(spans) - 1; i >= 0 && age < longestSpan; i-- {
+		s := &spans[i]
+		if s.watched && broken {
+			watches := all.covering(s.to)
+			var drifts []time.Duration
+			for _, w := range watches {
+				if drift := wallBefore(w, s.to).Add(age).Sub(presents[w.Signer]); drift.Abs() <= mostDrift {
+					drifts = append(drifts, drift)
+				} else {
+					presents[w.Signer] = wallBefore(w, s.to).Add(age)
+				}
+			}
+			broken = len(drifts) < a.Majority() || recorded == nil
+			if !broken {
+				drift := min(lowerMedian(drifts), recorded.length)
+				recorded.length, age = recorded.length-drift, age-drift
+				recorded = nil
+			}
+		}
+		if s.watched && len(s.silent) == 0 {
+			recorded = s
+		}
+		age, broken = evidence.SaturatingAdd(age, s.length), broken || s.broken
+	}
 }
 
 // extend adds the next watched span to s, and reports true, unless anything changed between the two.
@@ -321,7 +361,7 @@ func (s *span) extend(next span) bool {
 	if !s.watched || s.first != next.first || s.last != next.last || !slices.Equal(s.silent, next.silent) || !sameTaps {
 		return false
 	}
-	s.length, s.to = evidence.SaturatingAdd(s.length, next.length), next.to
+	s.length, s.to, s.broken = evidence.SaturatingAdd(s.length, next.length), next.to, s.broken || next.broken
 	for tap, length := range next.charged {
 		s.charged[tap] = evidence.SaturatingAdd(s.charged[tap], length)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -28,9 +29,11 @@ const (
 	// appends at least every 250 ms, and refuses requests after this long without a majority.
 	quietAfter = 1500 * time.Millisecond
 
-	// longestWatch is the length at which a watch ends and another begins. Readers interpolate the real time of a
-	// moment within a watch, and this bounds their error.
+	// longestWatch is the length at which a watch ends and another begins.
 	longestWatch = time.Hour
+	// mostUneven bounds the error of a reader, who interpolates the real time of a moment within a watch. Ledger time runs
+	// slower while the replicas are busy, so a watch also ends once no steady pace fits all of it this well.
+	mostUneven = time.Second
 	// jumpsApart is the least time between two jumps of the wall clock that each end a watch, unless the second is over
 	// twice as large. Without this limit, a clock that keeps jumping would fill the disks with watches.
 	jumpsApart = time.Minute
@@ -108,6 +111,17 @@ func (p *tapActivity) recording(now laneSize, uptime time.Duration) bool {
 	return true
 }
 
+// A paces is the range of paces, in real time for each unit of ledger time, that fit every snapshot of a watch.
+type paces struct{ least, most float64 }
+
+// admit reports whether a watch can grow to these lengths, and narrows the range to fit that moment too.
+func (p *paces) admit(length, ledger time.Duration) bool {
+	pace, slack := float64(length)/float64(ledger), float64(mostUneven)/float64(ledger)
+	fits := p.least <= pace && pace <= p.most
+	p.least, p.most = max(p.least, pace-slack), min(p.most, pace+slack)
+	return fits
+}
+
 // A watcher turns snapshots into watches. It does no I/O.
 type watcher struct {
 	previous *snapshot // the last snapshot at which ledger time had advanced
@@ -116,6 +130,7 @@ type watcher struct {
 	jumped   time.Duration     // the uptime at which a jump of the wall clock last ended a watch, or 0
 	jump     time.Duration     // the size of that jump
 	open     *evidence.Watch   // the watch that is growing, or nil
+	paces    paces             // of that watch
 	unsaved  []*evidence.Watch // the watches that the saved evidence lacks, or has a shorter version of
 }
 
@@ -132,7 +147,9 @@ func (w *watcher) observe(s snapshot) {
 		return
 	}
 	silent, heard := w.silent(&s)
-	if w.open == nil || !slices.Equal(silent, w.open.Silent) || !slices.Equal(heard, w.open.Heard) || s.epoch != previous.epoch || w.open.Length >= longestWatch {
+	step := s.uptime - previous.uptime
+	goesOn := w.open != nil && slices.Equal(silent, w.open.Silent) && slices.Equal(heard, w.open.Heard) && s.epoch == previous.epoch
+	if !goesOn || w.open.Length >= longestWatch || !w.paces.admit(w.open.Length+step, s.ledger-w.open.From) {
 		from, start := previous.ledger, previous.wall
 		if w.open == nil && w.watched != nil {
 			// Readers time an outage from one watch's end to the next one's start. A wall clock that lost time must not shorten it.
@@ -147,9 +164,11 @@ func (w *watcher) observe(s snapshot) {
 			from += time.Nanosecond
 		}
 		w.open = &evidence.Watch{Epoch: s.epoch, From: from, Start: start, Silent: silent, Heard: heard}
+		w.paces = paces{0, math.Inf(1)}
+		w.paces.admit(step, s.ledger-from)
 	}
 	w.open.To, w.open.End, w.watched = s.ledger, s.wall, &s
-	w.open.Length += s.uptime - previous.uptime
+	w.open.Length += step
 	if !slices.Contains(w.unsaved, w.open) {
 		w.unsaved = append(w.unsaved, w.open)
 	}

@@ -266,6 +266,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
+- [Pauses and restarts of replicas moved the past, and lengthened gaps](timeline-drifts.md)
 - [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
 - [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
 - [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
