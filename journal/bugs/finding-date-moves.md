@@ -8,7 +8,7 @@
 
 **Fix.** No rule that reads only the measurements can keep a date. Suppose that one did, and call the replicas' measurements a, b, c and d. Any two must give a finding, since one replica may be dead and another lying. More must not change its date. So a and b give the date of all four, and so do c and d. The date from a and b thus equals that from c and d, whatever those say, and so it is a constant. Waiting for three is no better: a, b and c must agree with b, c and d, and one step at a time that again replaces them all. The same holds for anything else that depends on the date, such as whether a period includes the finding.
 
-So only an agreement among the replicas could fix a date. One liar can [stop any agreement](liar-stops-the-audit-for-good.md), and must not be able to hide a finding. The finding would therefore be listed before its date is agreed, and the date could still move once. That was not built.
+So only an agreement among the replicas could fix a date. One liar can [stop any agreement](liar-stops-the-audit-for-good.md), and must not be able to hide a finding. The finding would therefore be listed before its date is agreed, and the date could still move once. That was not built. Nor can a reader keep the date that it saw first: the console, a command and a restarted office would then disagree for good.
 
 What can be kept is that no period passes because a finding has left it. That [held for concealment](finding-leaves-its-period.md), and now holds for every finding about a lane that leaves coverage in doubt: `receipt-unproven`, `bypass-unproven` and `tap-silent`. Before, such a period went from unconfirmed to compliant.
 

@@ -18,7 +18,9 @@
 2. As leader, or as the source of a starting store, hand out a false log: one that contradicts what another has committed, or whose index is about to overflow. The Raft library can then fail for good.
 3. Fill Raft's state up to its limit of 32 MiB, with keys that nobody deletes.
 
-The first cannot be closed with Raft. Two honest replicas have cosigned one value and the third another, and the liar may hold a certificate for the first that it has shown to nobody. The third may change its mind only if it is sure that no certificate exists for its own value. But it would see the same if the silent replica were honest, and had cosigned its value together with a liar among the other two. That takes a view change with signed proofs, as in PBFT, which means replacing Raft, and would close the other two as well. It is possible, and was not built. The ninth promise allows the stop.
+We tried letting a replica cosign a later value of Raft's. The slot was then decided, but a liar got certificates for both values, which could reverse a verdict. `TestAReplicaCosignsOneValueForASlotEvenAfterARestart` fails so.
+
+No narrower rule for changing one's mind is safe. Two honest replicas have cosigned one value and the third another, and the liar may hold a certificate for the first that it has shown to nobody. The third may change its mind only if it is sure that no certificate exists for its own value. But it would see the same if the silent replica were honest, and had cosigned its value together with a liar among the other two. That takes a view change with signed proofs, as in PBFT, which means replacing Raft, and would close the other two as well. It is possible, and was not built: it adds two signed and synced steps to every decision, whose locks must outlast old and empty disks. A mistake there would change evidence, whereas this bug loses no record and gives no wrong answer. The ninth promise allows the stop.
 
 **Cost.** The parties must [sign a successor accord](../../docs/operate/replicas.md#a-lying-replica), and unfinished epochs get no verdicts.
 

@@ -14,6 +14,8 @@ We did remove what made it worse: [the taps' own reason to stop](slow-audit-stop
 The backlog still drains slowly. After 25 s of 3,000 requests a second, 24 nodes on four cores of a busy machine opened about a hundred samples a second, and replicas were at times too starved to answer `status`.
 We looked for proofs of large draws that were abandoned and begun again, and found none. `TestAHundredThousandHonestChallengesRaiseNoAlarm` had not ended there after five minutes. It needs more cores.
 
+An epoch that is shorter than the audit's own steps, as on a starved machine, is the same case. Up to three epochs are opened at once, which leaves some slack.
+
 **Cost.** None.
 
 **Test.** `TestLinksServeWhileAnOverloadedAuditMoves`, which is expected to fail. It also checks that every sample matches afterwards.

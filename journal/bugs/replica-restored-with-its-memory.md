@@ -6,7 +6,9 @@
 
 **Cause.** It is in a state that it really was in, and nothing in its memory or on its disk says otherwise.
 
-**Fix.** None is possible. Say that A, B and C confirm a write while D is cut off. A and B then go back to snapshots, and C is cut off in turn. A, B and D now have the same states, and get the same messages, as if A and B had only been paused and the write had never been made. Then they must go on. A counter in each message would not help, since D has seen none of the later ones. Nor would a clock, which shows the same jump after a pause.
+**Fix.** None is possible. Say that A, B and C confirm a write while D is cut off. A and B then go back to snapshots, and C is cut off in turn. The tap, which also knew of the write, has crashed. A, B and D now have the same states, and get the same messages, as if C and the tap had died at the moment of the snapshots, just as D came back. Three sound replicas must go on after that. A counter in each message would not help, since D has seen none of the later ones.
+
+Nor would it do to treat every pause as a restart. A machine's clocks go back with its memory, so it sees no pause until somebody sets them, and it may have answered by then. D cannot see it either, if it has restarted too, since nodes need no true clock.
 
 One such replica does nothing that a liar could not, so among four or six it changes no evidence. It takes two at once, as above.
 
