@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -63,7 +64,7 @@ type prober struct {
 	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
-	missing sync.Map     // from a tap's name to the time.Time at which a probe's receipt was first found missing
+	missing sync.Map     // from a tap's name to its first missingReceipt
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
@@ -162,7 +163,6 @@ func (p *prober) watch(ctx context.Context) {
 		asked := time.Now()
 		links, err := p.ledger.AgreedLinks(ctx)
 		p.heard.Store(err == nil)
-		p.forgetMissingIfCutOff()
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
 			p.counters.noteGaps(links, asked, time.Now())
@@ -292,7 +292,7 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	}
 	if release != nil {
 		switch state, refused := p.lookUp(ctx, release); {
-		case state == ledger.Missing && p.isMissingAgain(link.Tap, sent):
+		case state == ledger.Missing && p.isMissingAgain(link.Tap, sent, p.runs(ctx)):
 			found = unreceipted
 		case state == ledger.Missing || refused: // A complaint makes a finding, but only one for each lane.
 			p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", link.Tap, "lane", release.Lane)
@@ -331,21 +331,50 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	}
 }
 
-// isMissingAgain notes that a probe's receipt is missing, and reports whether another's had been found missing before that probe was sent.
-//
-// After a cold start a complaint convicts nobody, since the receipt may be from a time that the replicas have lost. That may be true of
-// the first probe too, but not of one that was sent afterwards, unless the replicas have gone back in time again.
-func (p *prober) isMissingAgain(tap string, sent time.Time) bool {
-	p.forgetMissingIfCutOff()
-	first, _ := p.missing.LoadOrStore(tap, time.Now())
-	return first.(time.Time).Before(sent)
+// A missingReceipt says when a receipt was found missing, and which run of each replica answered then.
+type missingReceipt struct {
+	runs map[string]uint64
+	at   time.Time
 }
 
-// forgetMissingIfCutOff forgets the missing receipts if the replicas have been silent for long enough to be put back on old disks.
-func (p *prober) forgetMissingIfCutOff() {
-	if time.Since(p.links.Load().asked) > quorum.StuckAfter {
-		p.missing.Clear()
+// isMissingAgain notes that a probe's receipt is missing, and reports whether another's had been found missing before that probe was sent.
+// runs are those of the replicas, since the look-up.
+//
+// After a cold start a complaint convicts nobody, since the receipt may be from a time that the replicas have lost. That may be true of
+// the first probe too, but not of one that was sent afterwards, as long as some replica of every majority has kept running.
+func (p *prober) isMissingAgain(tap string, sent time.Time, runs map[string]uint64) bool {
+	now := missingReceipt{runs, time.Now()}
+	stored, _ := p.missing.LoadOrStore(tap, now)
+	first, restarted := stored.(missingReceipt), 0
+	for replica, run := range runs {
+		if run == 0 || run != first.runs[replica] {
+			restarted++
+		}
 	}
+	if restarted > len(runs)/2 {
+		p.missing.Store(tap, now)
+		return false
+	}
+	return first.at.Before(sent)
+}
+
+// runs returns the number that names each replica's process, or 0 if it is silent. A replica gives it whenever it is asked to save facts.
+func (p *prober) runs(ctx context.Context) map[string]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
+	defer cancel()
+	replicas := p.self.Accord().Names(wire.Replica)
+	replies, runs := make([]*replicapb.Results, len(replicas)), map[string]uint64{}
+	var asking sync.WaitGroup
+	for i, replica := range replicas {
+		asking.Go(func() {
+			replies[i], _ = replicapb.NewReplicaClient(p.self.RPC.Dial(replica)).Save(ctx, new(replicapb.Submission))
+		})
+	}
+	asking.Wait()
+	for i, replica := range replicas {
+		runs[replica] = replies[i].GetRun()
+	}
+	return runs
 }
 
 // lookUp has the replicas check that a release's record is in its lane, since someone with a copy of the tap's key could sign

@@ -127,6 +127,9 @@ type witness struct {
 func (witness) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) { return new(pb.Facts), nil }
 
 func (w witness) Save(_ context.Context, s *pb.Submission) (*pb.Results, error) {
+	if len(s.Facts) == 0 {
+		return &pb.Results{Run: 1}, nil
+	}
 	var p evidence.Probe
 	err := wire.Unmarshal(s.Facts[0], &p)
 	w.probes <- p
@@ -210,17 +213,17 @@ func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
 func TestAMissingReceiptCountsAgainstNoProbeAfterTheReplicasNextOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := new(prober)
-		missing := func(outage time.Duration) bool {
+		missing := func(outage time.Duration, a, b, c, d uint64) bool {
 			time.Sleep(time.Hour)
 			sent := time.Now()
-			p.links.Store(&linkStatus{asked: sent})
 			time.Sleep(outage)
-			return p.isMissingAgain("tap-0", sent)
+			return p.isMissingAgain("tap-0", sent, map[string]uint64{"a": a, "b": b, "c": c, "d": d})
 		}
-		if missing(time.Minute) || missing(time.Minute) {
+		if missing(time.Minute, 1, 1, 1, 1) || missing(time.Minute, 2, 2, 2, 2) || missing(watchEvery, 3, 3, 3, 2) ||
+			missing(watchEvery, 0, 0, 0, 2) || missing(watchEvery, 0, 0, 0, 2) || missing(watchEvery, 4, 4, 4, 2) {
 			t.Error("a receipt that the replicas may have lost counts as a bypass")
 		}
-		if !missing(watchEvery) {
+		if !missing(watchEvery, 4, 4, 4, 2) || !missing(time.Minute, 4, 4, 5, 0) {
 			t.Error("a forger goes on unconvicted")
 		}
 	})

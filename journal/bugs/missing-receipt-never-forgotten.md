@@ -6,8 +6,9 @@
 
 **Cause.** A checker took any probe that was sent after it had found a receipt missing to be from no lost time. That holds only until the replicas go back again.
 
-**Fix.** It forgets the missing receipts whenever the replicas have not answered it for five seconds.
+**Fix.** With a missing receipt it notes the random number that names each replica's process. A later one counts only if some replica of every majority still gives the same.
+At first it forgot after five seconds without an answer from the replicas, but a script can put disks back sooner.
 
-**Cost.** After such an outage, a forger needs two more probes to be convicted, and not one.
+**Cost.** Once most replicas have restarted, a forger needs two more probes to be convicted, and not one. Each missing receipt costs a call to every replica, and up to five seconds if one hangs.
 
 **Test.** `TestAMissingReceiptCountsAgainstNoProbeAfterTheReplicasNextOutage`, in `internal/checker`.
