@@ -8,6 +8,8 @@
 
 **Fix.** None is possible within the promises. While links serve, samples come faster than they can be opened. So the backlog grows without end, or some samples are not drawn, or the links stop.
 The first breaks the promise that the queue drains, and fills the vaults. The second lets a cheat choose its own number of samples, by opening them slowly, since nobody can tell that from overload.
+Longer epochs during a backlog are the second in another form: a cheat would choose how few samples an hour it faces. Serving only some requests helps no more, since the number of samples does not depend on the traffic.
+The test's slow vaults do exactly what a cheat would, which is to wait before they open. So any rule that passes it lets a cheat put its reveals off for free.
 An epoch without traffic gets no samples, so stopping is what drains the queue. Refusing such an accord would need the machines' speed, which it does not state.
 
 We did remove what made it worse: [the taps' own reason to stop](slow-audit-stops-taps.md), and [work that was done many times over](overloaded-vaults-repeat-work.md).
