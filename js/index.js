@@ -47,10 +47,25 @@ export class Verifier {
   }
 
   async refresh() {
-    if (!this.#console) return;
-    const { accord, predecessor } = await this.#call("accord");
+    await this.#refresh();
+  }
+
+  /** Resolves to true if the office cannot tell whether it has every amendment. */
+  async #refresh() {
+    if (!this.#console) return false;
+    const { accord, predecessor, stale } = await this.#call("accord");
     this.#earlier = predecessor;
     await this.#learn(accord);
+    return stale === true;
+  }
+
+  /** Reports whether a receipt is signed with a key that only a new amendment could make valid. */
+  async #signerIsUnknown(receipt) {
+    try {
+      return await verifyRelease(this.#accord, parseReceipt(receipt).release).then(() => false, () => true);
+    } catch {
+      return false;
+    }
   }
 
   /** Adopts an accord in base64, from a source that need not be trusted. It never goes back to fewer amendments. */
@@ -104,10 +119,12 @@ export class Verifier {
   async prove(exchange) {
     // Behind a load balancer, any tap may have answered, even one added since the last refresh.
     const { epoch, provedBy } = await this.check(exchange).catch(async (error) => {
-      const known = this.#accord;
-      await this.refresh().catch(() => {});
-      if (this.#accord === known) throw error;
-      return this.check(exchange);
+      if (!this.#console || !(exchange.proof || (await this.#signerIsUnknown(exchange.receipt)))) throw error;
+      const stale = await this.#refresh().catch(() => true);
+      return this.check(exchange).catch(async (again) => {
+        const mayBeTrue = stale && again.code === "invalid" && (await this.#signerIsUnknown(exchange.receipt));
+        throw mayBeTrue ? new Error("the office cannot say whether a tap has a newer key: try again later") : again;
+      });
     });
     if (provedBy) return { status: "sealed", epoch, provedBy, exchange };
     const { release } = parseReceipt(exchange.receipt);

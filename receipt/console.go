@@ -63,14 +63,16 @@ func NewConsole(address string, client *http.Client) (*Console, error) {
 	return c, nil
 }
 
-// accord returns the encoded accord, and the identity of the one that it succeeded if there is one. Neither is verified.
-func (c *Console) accord(ctx context.Context) (encoded []byte, predecessor wire.Hash, _ error) {
-	var answer struct {
-		Accord      []byte
-		Predecessor wire.Hash
-	}
+// accord returns the encoded accord, and what the office says of it. Nothing is verified.
+func (c *Console) accord(ctx context.Context) (answer servedAccord, _ error) {
 	err := c.call(ctx, http.MethodGet, "/accord", nil, &answer)
-	return answer.Accord, answer.Predecessor, err
+	return answer, err
+}
+
+type servedAccord struct {
+	Accord      []byte
+	Predecessor wire.Hash // the accord that it succeeded, if there is one
+	Stale       bool      // the office cannot tell whether there are more amendments
 }
 
 // LookUp returns the status of each release, in order. These are the office's word: [Verifier.ProveReleases] gets proofs.

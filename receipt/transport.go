@@ -107,7 +107,7 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	}
 	r, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
 	if err != nil && t.Verifier.SignerIsUnknown(e.Receipt) {
-		refreshErr := t.Verifier.Refresh(ctx)
+		refreshErr := t.Verifier.CatchUp(ctx)
 		if r, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
 			err = errors.Join(err, refreshErr)
 		}

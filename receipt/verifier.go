@@ -166,14 +166,34 @@ func (v *Verifier) Refresh(ctx context.Context) error {
 	if v.console == nil {
 		return nil
 	}
-	encoded, earlier, err := v.console.accord(ctx)
+	_, err := v.refresh(ctx)
+	return err
+}
+
+func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
+	served, err := v.console.accord(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	v.mu.Lock()
-	v.earlier = cmp.Or(earlier, v.earlier)
+	v.earlier = cmp.Or(served.Predecessor, v.earlier)
 	v.mu.Unlock()
-	return v.learn(encoded)
+	return served.Stale, v.learn(served.Accord)
+}
+
+var errStale = errors.New("the office cannot reach the replicas, so a tap may have a key that it does not know of: try again later")
+
+// CatchUp is like Refresh, but also fails if the office cannot tell whether it has every amendment. Otherwise a
+// receipt whose signer is still unknown is forged, if it was given before the call.
+func (v *Verifier) CatchUp(ctx context.Context) error {
+	if v.console == nil {
+		return nil
+	}
+	stale, err := v.refresh(ctx)
+	if err == nil && stale {
+		return errStale
+	}
+	return err
 }
 
 // learn adopts an encoded accord, from a source that need not be trusted.
@@ -259,6 +279,11 @@ func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
 	return earlier, a.SignedBefore(earlier, &r.Release)
 }
 
+func (v *Verifier) isOfEarlierAccord(e *Exchange) bool {
+	_, ok := v.earlierAccordOf(e)
+	return ok
+}
+
 func (v *Verifier) check(e *Exchange) (*Result, error) {
 	if len(e.Accord) > 0 {
 		if err := v.learn(e.Accord); err != nil {
@@ -324,7 +349,7 @@ var errOffline = errors.New("only the office's console can make a proof of inclu
 // it has ended, the error is [ErrExpiredEarly].
 func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
 	if v.SignerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
-		if err := v.Refresh(ctx); err != nil {
+		if err := v.CatchUp(ctx); err != nil && v.SignerIsUnknown(e.Receipt) && !v.isOfEarlierAccord(e) {
 			return Status{}, err
 		}
 	}

@@ -298,9 +298,9 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 			p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", link.Tap, "lane", release.Lane)
 			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
 			return
-		case state == ledger.Expired && p.isRecent(sent): // No record of this probe can have expired yet.
+		case state == ledger.Expired && p.isRecent(ctx, sent): // No record of this probe can have expired yet.
 			found = unreceipted
-		case state == ledger.Expired && p.isRecent(ended):
+		case state == ledger.Expired && p.isRecent(ctx, ended):
 			found = odd
 		}
 	}
@@ -484,7 +484,7 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 	if !p.retry(ctx, keptBypasses, lookUp) {
 		return found, nil, false
 	}
-	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && p.isRecent(sent) {
+	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && p.isRecent(ctx, sent) {
 		return unreceipted, nil, !p.retired(ctx, tap)
 	}
 	return found, release, true
@@ -502,13 +502,18 @@ func movedSince(old, now *wire.Accord, tap string) bool {
 
 // isRecent reports whether a record that was made at the given time must still be kept. That is so for the shortest receipt
 // window that the accord has had. Half of that is allowed for the replicas' errors in measuring it.
-func (p *prober) isRecent(t time.Time) bool {
+func (p *prober) isRecent(ctx context.Context, t time.Time) bool {
+	age := max(time.Since(t), time.Since(t.Round(0))) // The monotonic clock stops while a machine is suspended.
+	// An amendment may have shortened the window while this checker was cut off.
+	if !p.retry(ctx, keptBypasses, func() error { return p.ledger.CatchUp(ctx) }) {
+		return false
+	}
 	a := p.self.Accord()
 	window := a.At(0).Policy.ReceiptWindow.Duration
 	for _, m := range a.Amendments() {
 		window = min(window, m.Terms.Policy.ReceiptWindow.Duration)
 	}
-	return max(time.Since(t), time.Since(t.Round(0))) < window/2 // The monotonic clock stops while a machine is suspended.
+	return age < window/2
 }
 
 // couldSeeBypass reports whether a dark probe is evidence that the link was serving no output. The probe

@@ -56,18 +56,23 @@ func (r registry) Releases(_ context.Context, q *pb.ReleasesRequest) (*pb.Releas
 // amend returns a with the edits applied to its nodes, one amendment for each.
 func (b bench) amend(a *wire.Accord, edits ...func([]wire.Node) []wire.Node) *wire.Accord {
 	for _, edit := range edits {
-		n := uint64(len(a.Amendments())) + 1
-		m := &wire.Amendment{Number: n, From: 10 * n, Terms: a.Terms}
-		m.Terms.Nodes = edit(slices.Clone(a.Nodes))
-		m.Agree(a, b.Secrets[accord.OperatorName].SigningKey())
-		b.Sign(m, "office-0")
-		next, err := a.Amend(m)
-		if err != nil {
-			b.t.Fatal(err)
-		}
-		a = next
+		terms := a.Terms
+		terms.Nodes = edit(slices.Clone(a.Nodes))
+		a = b.amendTo(a, terms)
 	}
 	return a
+}
+
+func (b bench) amendTo(a *wire.Accord, terms wire.Terms) *wire.Accord {
+	n := uint64(len(a.Amendments())) + 1
+	m := &wire.Amendment{Number: n, From: 10 * n, Terms: terms}
+	m.Agree(a, b.Secrets[accord.OperatorName].SigningKey())
+	b.Sign(m, "office-0")
+	next, err := a.Amend(m)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return next
 }
 
 // Each case probes tap-0's link once, and gets an answer.
@@ -99,6 +104,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 		signer        string // of the receipt, with its first key; "" for no receipt
 		otherRequest  bool
 		noExhibit     bool
+		shortened     bool // the checker has also missed an amendment to a very short receipt window
 		state         pb.ReleaseStatus_State
 		want          string
 	}{
@@ -114,6 +120,8 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 		"a replaced key, outside its lane":       {known: edits{rekey}, signer: "tap-0", state: missing, want: bypass},
 		"a replaced key, for a forgotten record": {known: edits{rekey}, signer: "tap-0", state: expired, want: bypass},
 		"the tap's key, for a forgotten record":  {signer: "tap-0", state: expired, want: bypass},
+		"a record that may be forgotten by now":  {shortened: true, signer: "tap-0", state: expired, want: tested},
+		"the same, with a replaced key":          {known: edits{rekey}, shortened: true, signer: "tap-0", state: expired, want: tested},
 		"a receipt that no complaint can prove":  {signer: "tap-1", state: missing, noExhibit: true, want: noTest},
 		"a swap that was undone":                 {missed: edits{swap, swap}, signer: "tap-1", state: committed, want: noTest},
 		"no receipt, while the link had moved":   {missed: edits{swap, swap}, want: ignored},
@@ -125,7 +133,13 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 			b := bench{nodetest.New(t, nodetest.Counts{wire.Tap: 2, wire.Replica: 4}), t}
 			b.Secrets["tap-2"] = newcomer
 			known := b.amend(b.Accord, c.known...)
-			r := registry{witness{probes: make(chan evidence.Probe, 16)}, b.amend(known, c.missed...).Amendments(), c.state, new(atomic.Bool), c.noExhibit}
+			latest := b.amend(known, c.missed...)
+			if c.shortened {
+				terms := latest.Terms
+				terms.Policy.ReceiptWindow.Duration = time.Nanosecond
+				latest = b.amendTo(latest, terms)
+			}
+			r := registry{witness{probes: make(chan evidence.Probe, 16)}, latest.Amendments(), c.state, new(atomic.Bool), c.noExhibit}
 			for _, name := range b.Accord.Names(wire.Replica) {
 				replica, own := b.Self(name), r
 				if name == "replica-0" {

@@ -78,6 +78,9 @@ func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 // A lookUp returns the status of each release. With an error it returns none, unless it has proofs to save.
 type lookUp func(context.Context, []wire.Release) ([]receipt.Status, error)
 
+// A keyCheck reports whether the verifier began with every key that a tap has by now.
+type keyCheck func(context.Context) bool
+
 func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	switch {
 	case c.Console == "" && c.Dir == "" && c.Accord == "":
@@ -100,7 +103,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if c.Dir != "" {
 		connect = c.withKey
 	}
-	verifier, ask, err := connect(ctx)
+	verifier, ask, knewAll, err := connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -116,8 +119,8 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 		return askErr
 	}
 	h.fillIn(statuses, verifier)
-	if c.Console == "" && c.Dir == "" {
-		h.excuseUnknownKeys()
+	if slices.ContainsFunc(h.rows, func(row receiptRow) bool { return row.unknownKey }) && !knewAll(ctx) {
+		h.excuseUnknownKeys(c.Console == "" && c.Dir == "")
 	}
 	if c.Save != "" {
 		h.inPlace = inPlace
@@ -163,28 +166,30 @@ func proveSealed(v *receipt.Verifier) lookUp {
 }
 
 // asUser returns the means to check receipts without a key: through the console, or else offline.
-func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lookUp, err error) {
+func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lookUp, _ keyCheck, err error) {
 	settings := receipt.Config{Console: c.Console}
 	if new(wire.Hash).UnmarshalText([]byte(c.Accord)) == nil {
 		settings.AccordID = c.Accord
 	} else if c.Accord != "" {
 		if settings.Accord, err = config.LoadAccord(c.Accord); err != nil {
-			return nil, nil, fmt.Errorf("--accord takes an identity of 64 hexadecimal digits, or an accord's file: %w", err)
+			return nil, nil, nil, fmt.Errorf("--accord takes an identity of 64 hexadecimal digits, or an accord's file: %w", err)
 		}
 	}
 	if v, err = receipt.NewVerifier(ctx, settings); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if c.Accord == "" && !c.JSON {
 		fmt.Fprintf(os.Stderr, "Trusting the console for the accord %q. To pin it, add --accord %s\n", v.Accord().Name, v.Accord().ID())
 	}
+	first := v.Accord()
+	knewAll := func(ctx context.Context) bool { return c.Console != "" && v.CatchUp(ctx) == nil && v.Accord() == first }
 	switch {
 	case c.Save != "":
-		return v, proveSealed(v), nil
+		return v, proveSealed(v), knewAll, nil
 	case c.Console != "":
-		return v, v.Console().LookUp, nil
+		return v, v.Console().LookUp, knewAll, nil
 	}
-	return v, askNobody, nil
+	return v, askNobody, knewAll, nil
 }
 
 func askNobody(_ context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
@@ -195,16 +200,18 @@ func askNobody(_ context.Context, releases []wire.Release) (statuses []receipt.S
 }
 
 // withKey returns the means to check receipts at the replicas.
-func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookUp, error) {
+func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookUp, keyCheck, error) {
 	self, err := ClientFlags{Dir: c.Dir, As: c.As}.Self()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	client := ledger.New(self)
 	if _, err := client.Amendments(ctx); err != nil { // a tap's key may be newer than the accord's file
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: self.Accord()})
+	first := self.Accord()
+	knewAll := func(ctx context.Context) bool { return client.CatchUp(ctx) == nil && self.Accord() == first }
+	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: first})
 	return v, func(ctx context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
 		found, err := client.Releases(ctx, releases)
 		if err != nil {
@@ -214,7 +221,7 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 			statuses = append(statuses, receipt.Status{State: receipt.State(s.State.String()), Epoch: s.Epoch})
 		}
 		return statuses, nil
-	}, err
+	}, knewAll, err
 }
 
 // epochOrDash formats a receipt's epoch, which is 0 until it is sealed.

@@ -112,11 +112,15 @@ func describeProof(r *wire.Release) string {
 	return "proved under a root that a majority of replicas cosigned"
 }
 
-// excuseUnknownKeys is for a check with no network, which cannot know of the latest amendments.
-func (h *history) excuseUnknownKeys() {
+// excuseUnknownKeys is for a check that may have lacked the latest amendments.
+func (h *history) excuseUnknownKeys(offline bool) {
+	advice := "run this again once the replicas can be reached"
+	if offline {
+		advice = "ask with --console"
+	}
 	for i := range h.rows {
 		if row := &h.rows[i]; row.unknownKey {
-			row.Status, row.Detail = unproven, "not checked, since it is signed with no key that is known here: a tap may have a newer one, so ask with --console"
+			row.Status, row.Detail = unproven, "not checked, since it is signed with no key that is known here: a tap may have a newer one, so "+advice
 		}
 	}
 }

@@ -63,6 +63,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
 - [A checker that was cut off during a gap made its own probes pass for customers](cut-off-checker-passes-for-customers.md)
+- [An office that was cut off called true receipts invalid](cut-off-office-calls-receipt-invalid.md)
 - [Damage to a replica's files passed for a crash](damage-passes-for-a-crash.md)
 - [A vault on damaged files said that it was ready, and confirmed text was then lost](damaged-vault-says-ready.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
@@ -143,6 +144,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
 - [Later faults moved a period's mismatches out of it](mismatch-slides.md)
+- [A checker that had missed a shorter receipt window reported a bypass](missed-window-makes-a-bypass.md)
 - [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
 - [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)

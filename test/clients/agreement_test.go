@@ -254,6 +254,27 @@ func TestOfflineAReceiptUnderAnUnknownKeyIsNotCalledAForgery(t *testing.T) {
 	}), writeLines(t, &later))
 }
 
+func TestAnUnknownKeyIsAForgeryOnlyIfTheOfficeHasEveryAmendment(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	r := must(evidence.ParseReceipt(e.Receipt))
+	s.Secrets["tap-0"] = config.Secrets{Signing: accord.NewSecret()}
+	s.Sign(&r.Release, "tap-0")
+	e.Receipt = string(r.Append(nil))
+	for stale, want := range map[bool][2]string{false: {"invalid", "invalid"}, true: {"unproven", "other"}} {
+		console := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "stale": stale})
+		})
+		wantVerify(t, 1, want[0], "--console", console, writeLines(t, e))
+		withEachProver(t, func(t *testing.T, run checker) {
+			if o := run(t, receipt.Config{Console: console}, job{Exchange: e, Prove: true})[0]; o.Failure != want[1] {
+				t.Errorf("with stale %t, got %+v", stale, o)
+			}
+		})
+	}
+}
+
 func TestWithNoReleaseScheduleTheOfficeAloneProvesNothing(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -146,5 +148,38 @@ func TestAnOfficeThatMayLackAmendmentsHandsOutNoAccord(t *testing.T) {
 		bubble.Eventually(t, "a refusal", func() bool { return strings.Contains(c.Page("/api/v1/accord"), "whether the accord was amended") })
 		heal()
 		bubble.Eventually(t, "the accord", func() bool { return strings.Contains(c.Page("/api/v1/accord"), c.Accord().ID().String()) })
+	})
+}
+
+func TestAnOfficeThatIsCutOffCallsNoNewKeyForged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3")
+		bubble.Eventually(t, "the accord", func() bool { return strings.Contains(c.Page("/api/v1/accord"), c.Accord().ID().String()) })
+		heal := c.Partition([]string{"office-0"}, c.Names("replica", "tap", "checker"))
+		c.Amend(c.NewKey("tap-0"))
+		time.Sleep(3 * time.Second)
+		a := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		e := &receipt.Exchange{Request: a.Request, Response: a.Response, Receipt: a.Receipt}
+		r, err := evidence.ParseReceipt(a.Receipt)
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		v, err := receipt.NewVerifier(t.Context(), receipt.Config{Console: c.Node("office-0").Public, HTTPClient: c.HTTP})
+		if err != nil || !v.SignerIsUnknown(a.Receipt) {
+			t.Fatalf("a client must still be able to start, and with the old accord: %v", err)
+		}
+		if _, err := v.Prove(t.Context(), e); err == nil || errors.Is(err, receipt.ErrInvalid) {
+			t.Errorf("a true receipt gives %v", err)
+		}
+		if _, err := v.Console().Complain(t.Context(), &r.Release); err == nil || !strings.Contains(err.Error(), "whether the accord was amended") {
+			t.Errorf("a complaint gives %v", err)
+		}
+		heal()
+		bubble.Eventually(t, "the receipt to be on record", func() bool { _, err := v.Prove(t.Context(), e); return err == nil })
+		r.Release.Index++
+		if _, err := v.Console().Complain(t.Context(), &r.Release); err == nil || !strings.Contains(err.Error(), "No tap of this accord") {
+			t.Errorf("a forgery gives %v", err)
+		}
 	})
 }

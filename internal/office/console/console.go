@@ -75,6 +75,9 @@ type console struct {
 	logIsWhole atomic.Bool
 	// mayLackAmendments is set from the start until a majority of the replicas has answered. A true receipt could look forged.
 	mayLackAmendments atomic.Bool
+	// After that, the office may still be cut off. So catchUp asks again whenever mustCatchUp has a value.
+	mustCatchUp chan struct{}
+	caughtUp    atomic.Pointer[time.Time] // when it began its latest call that a majority answered; nil before the first
 
 	snapshot  atomic.Pointer[snapshot]
 	replicas  atomic.Pointer[[]Replica]
@@ -87,7 +90,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
 		pages:  parsePages(),
-		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}},
+		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
 	for _, name := range self.Accord().Names(wire.Replica) {

@@ -19,8 +19,11 @@ import (
 // maxPublicBody leaves room for maxLookups releases with the longest names, in base64.
 const maxPublicBody = 128 << 10
 
-// catchUpWait is how long a request waits for an office that has just started to learn the amendments.
+// catchUpWait is how long a request waits for the office to learn the amendments, or that there are no more.
 const catchUpWait = 5 * time.Second
+
+// catchUpEvery is the least time between the questions to the replicas that requests can cause.
+const catchUpEvery = 50 * time.Millisecond
 
 // receiptPagePolicy keeps the page that handles users' text from submitting a form, or talking to another site.
 const receiptPagePolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -75,16 +78,46 @@ func preflight(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-var errBehind = &refusal{http.StatusServiceUnavailable, "The office has just started, and has yet to learn from the replicas whether the accord was amended. Try again shortly."}
+var errBehind = &refusal{http.StatusServiceUnavailable, "The office has yet to learn from the replicas whether the accord was amended. Try again shortly."}
 
-// catchUp learns any amendments that the office has missed, or lost with its disk.
+// catchUp learns any amendments that the office has missed, or lost with its disk. It does so again whenever a request asks for that.
 func (c *console) catchUp(ctx context.Context) {
-	for c.ledger.CatchUp(ctx) != nil {
-		if !sleep.For(ctx, refresh/10) {
+	for {
+		began := time.Now()
+		if c.ledger.CatchUp(ctx) != nil {
+			if !sleep.For(ctx, refresh/10) {
+				return
+			}
+			continue
+		}
+		c.caughtUp.Store(&began)
+		c.mayLackAmendments.Store(false)
+		sleep.For(ctx, catchUpEvery)
+		select {
+		case <-c.mustCatchUp:
+		case <-ctx.Done():
 			return
 		}
 	}
-	c.mayLackAmendments.Store(false)
+}
+
+// updateAccord reports whether q.accord, which it replaces, has every amendment that was decided before the request came.
+func (q *query) updateAccord() (current bool) {
+	c, asked := q.console, time.Now()
+	if c.caughtUp.Load() == nil {
+		return !q.mayLackAmendments
+	}
+	select {
+	case c.mustCatchUp <- struct{}{}:
+	default:
+	}
+	for c.caughtUp.Load().Before(asked) {
+		if time.Since(asked) > catchUpWait || !sleep.For(q.Context(), catchUpEvery/5) {
+			return false
+		}
+	}
+	q.accord = c.self.Accord()
+	return true
 }
 
 // A publicAccord is the accord as clients fetch it. Only Accord can be verified. The rest is for people.
@@ -95,6 +128,7 @@ type publicAccord struct {
 	Accord     []byte    `json:"accord"` // from wire.Accord.Marshal
 
 	Predecessor wire.Hash `json:"predecessor,omitzero"` // the accord that a loss ended, so that its receipts are not taken for forgeries
+	Stale       bool      `json:"stale,omitzero"`       // no majority of the replicas answers, so there may be amendments that it lacks
 }
 
 func (q *query) publicAccord() (any, error) {
@@ -104,8 +138,9 @@ func (q *query) publicAccord() (any, error) {
 	if q.mayLackAmendments {
 		return nil, errBehind
 	}
+	current := q.updateAccord()
 	a := q.accord
-	public := publicAccord{ID: a.ID(), Name: a.Name, Amendments: len(a.Amendments()), Accord: evidence.MarshalAccord(a)}
+	public := publicAccord{ID: a.ID(), Name: a.Name, Amendments: len(a.Amendments()), Accord: evidence.MarshalAccord(a), Stale: !current}
 	if loss := a.Loss(); loss != nil {
 		public.Predecessor = loss.Predecessor
 	}

@@ -44,10 +44,11 @@ func (q *query) signedRelease(data []byte) (release wire.Release, _ error) {
 	if wire.Unmarshal(data, &release) != nil {
 		return release, badRequest(`Send only the release of a receipt, in base64, as "tapseal receipt" does.`)
 	}
-	if release.Verify(q.accord) != nil {
-		if q.mayLackAmendments {
-			return release, errBehind
-		}
+	switch {
+	case release.Verify(q.accord) == nil:
+	case !q.updateAccord():
+		return release, errBehind
+	case release.Verify(q.accord) != nil:
 		return release, badRequest("No tap of this accord signed that release.")
 	}
 	return release, nil

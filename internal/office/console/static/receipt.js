@@ -43,7 +43,8 @@ async function judge(verifier, line) {
     return { status: "invalid", message: "this line is not a saved exchange" };
   }
   try {
-    return { ...(await verifier.check(exchange)), ...(await verifier.prove(exchange)) };
+    const proved = await verifier.prove(exchange); // first, since it learns of keys that are newer than this page
+    return { ...(await verifier.check(exchange)), ...proved };
   } catch (error) {
     if (error.code === "expired-early") return { status: error.code };
     return { status: error instanceof ReceiptError && error.code !== "earlier-accord" ? "invalid" : "unknown", message: error.message };
