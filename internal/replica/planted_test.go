@@ -82,8 +82,13 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(p.file)
 			must(t, err)
-			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+p.test, p.folder).CombinedOutput()
+			changed := map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)}
+			if p.name == "cosigning unendorsed" { // Reading Raft has the same check, and either is enough.
+				path, err = filepath.Abs("tiebreak.go")
+				must(t, err)
+				changed[path] = longtest.Changed(t, path, " && proposal.Verify(r.self.Accord()) == nil", "")
+			}
+			out, _ := exec.Command("go", "test", "-overlay", longtest.Overlay(t, changed), "-vet=off", "-run", "^"+p.test, p.folder).CombinedOutput()
 			if !bytes.Contains(out, []byte("--- FAIL: "+p.test)) {
 				t.Errorf("not caught:\n%s", out)
 			}
