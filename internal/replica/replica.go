@@ -176,6 +176,7 @@ func newReplica(self *node.Self) *replica {
 		runID: rand.Uint64()>>1 | 1<<62, started: time.Now(), refusals: rate.Sometimes{Interval: time.Second},
 	}
 	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch
+	r.observer.Lacks = func(epoch uint64, opening wire.Hash) bool { return r.lanes.BlobSize(epoch, opening) == 0 }
 	r.reminders.Store(new(reminderWait))
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })

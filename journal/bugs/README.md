@@ -44,6 +44,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A checker that lacked the new opening key said that it was ready](checker-without-the-opening-key-is-ready.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
+- [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
 - [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)

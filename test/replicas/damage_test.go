@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -109,6 +110,38 @@ func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 		c.WantClean()
 		bubble.Eventually(t, "the alarm to end", func() bool { return !c.reportsLostEvidence() })
 	})
+}
+
+// The checkers run, and have nothing to replay. If the openings are there and the checkers are not, the wait is theirs.
+func TestTheCheckersAreNotChargedForOpeningsThatTheReplicasHaveLost(t *testing.T) {
+	longUnderRace(t)
+	for want, lose := range map[string]bool{evidence.Inspection: true, "checkers": false} {
+		t.Run(want, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s", "--policy=overdue=12s")
+				c.AllowHalt()
+				c.Chat(3)
+				c.Kill("checker-1", "checker-2")
+				bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+				time.Sleep(2 * time.Second)
+				if lose {
+					c.Kill("replica")
+					c.removePacks("0000000001.")
+					c.Restart("replica", "checker", "tap") // which would otherwise still have the opening
+				}
+				time.Sleep(40 * time.Second)
+				var named []string
+				for _, f := range c.Findings() {
+					if f.Cause == evidence.VerdictOverdue {
+						named = append(named, f.Subject)
+					}
+				}
+				if !slices.Equal(slices.Compact(named), []string{want}) {
+					t.Errorf("the overdue verdicts are charged to %v", named)
+				}
+			})
+		})
+	}
 }
 
 func TestASpareOpeningOutlivesItsTapsRestartAndNotItsVerdict(t *testing.T) {

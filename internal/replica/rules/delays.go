@@ -26,6 +26,7 @@ type observedEpoch struct {
 	quiet  time.Duration // the time since the last opening of this epoch or an earlier one
 
 	count *VoteCount // at the last look before the epoch was archived
+	next  int        // which of its awaited openings to look for
 
 	droppedOpenings bool // see [Observer.DroppedOpenings]
 }
@@ -95,6 +96,7 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 func (o *Observer) followEpochs(s State) {
 	archived, openingCame := s.LastArchived(), false // for this epoch or an earlier one
 	step, saving := o.copied.step(o), o.spread.step(o)
+	lacking := false // an opening of this epoch or an earlier one, behind which the checkers may be waiting
 	for _, epoch := range slices.Sorted(maps.Keys(o.epochs)) {
 		e := o.epochs[epoch]
 		if epoch > archived {
@@ -114,7 +116,8 @@ func (o *Observer) followEpochs(s State) {
 			reached = frozen
 		}
 		e.waited = max(0, e.waited+min(step, o.now-e.publishedAt))
-		if saving < 0 || e.stage > awaitingReveals || e.stage == awaitingReveals && o.Stopwatch.TakingOpenings(epoch, o.realTime) {
+		lacking = lacking || reached != frozen && o.lacksOpening(epoch, e)
+		if saving < 0 || e.stage > awaitingReveals && !lacking || e.stage == awaitingReveals && o.Stopwatch.TakingOpenings(epoch, o.realTime) {
 			e.own += saving
 		}
 		e.own = max(0, min(e.own, e.waited))
@@ -145,6 +148,23 @@ func (o *Observer) followEpochs(s State) {
 			e.restart()
 		}
 	}
+}
+
+// lacksOpening reports whether this replica lacks an opening that the checkers need. It looks for a few at a time, in rotation,
+// and stays with one that it does not find.
+func (o *Observer) lacksOpening(epoch uint64, e *observedEpoch) bool {
+	const perLook = 128
+	if o.Lacks == nil || e.count == nil {
+		return false
+	}
+	for range min(perLook, len(e.count.awaited)) {
+		e.next %= len(e.count.awaited)
+		if o.Lacks(epoch, e.count.awaited[e.next]) {
+			return true
+		}
+		e.next++
+	}
+	return false
 }
 
 func (e *observedEpoch) restart() { e.waited, e.away, e.own, e.quiet = 0, 0, 0, 0 }

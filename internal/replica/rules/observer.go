@@ -38,6 +38,8 @@ type Observer struct {
 	Stopwatch interface {
 		TakingOpenings(epoch uint64, realTime time.Duration) bool
 	}
+	// Lacks, if set, reports whether this replica has no copy of an opening.
+	Lacks func(epoch uint64, opening wire.Hash) bool
 
 	mu sync.Mutex
 

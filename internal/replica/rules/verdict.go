@@ -20,6 +20,8 @@ type VoteCount struct {
 	Misses        uint32                   // how many of the reveals name no opening
 	Verdicts      [3]evidence.Verdicts     // indexed by wire.Basis
 	Participation []evidence.Participation // one for each checker
+
+	awaited []wire.Hash // the openings that checkers have yet to fetch, for a verdict or else for a third vote
 }
 
 // Pending returns how many challenges have no verdict yet.
@@ -41,6 +43,7 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, evidence.Participation{Checker: name})
 	}
+	var forThirdVotes []wire.Hash
 	for index, ch := range challenges {
 		if ch.Reveal != nil {
 			c.Reveals++
@@ -58,6 +61,13 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 		case evidence.RevealMissed:
 			totals.Missed++
 		}
+		switch {
+		case ch.Reveal == nil || ch.Reveal.Missed():
+		case verdict == evidence.Undecided:
+			c.awaited = append(c.awaited, ch.Reveal.Blob)
+		case len(ch.Votes) < len(checkers):
+			forThirdVotes = append(forThirdVotes, ch.Reveal.Blob)
+		}
 		for _, v := range ch.Votes {
 			at := slices.Index(checkers, v.Signer)
 			if at < 0 {
@@ -69,6 +79,9 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 				p.Dissents++
 			}
 		}
+	}
+	if c.Pending() == 0 {
+		c.awaited = forThirdVotes
 	}
 	return c
 }
