@@ -152,7 +152,7 @@ func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) 
 	if err != nil {
 		return nil, err
 	}
-	summary := bundle.Count(state.Accord)
+	summary := bundle.Count(state.AccordFor(&bundle.Published.Seal))
 	summary.Bundle = archive.Summary.Bundle
 	r.sign(summary)
 	return summary, nil

@@ -88,7 +88,7 @@ func (r *replica) proofs(ctx context.Context, state rules.State, epoch uint64) (
 		return proofs, nil
 	}
 	seal := state.Seal(epoch)
-	picked, err := state.Draw(epoch).Samples(state.Accord, seal)
+	picked, err := state.Draw(epoch).Samples(state.AccordFor(seal), seal)
 	if err != nil {
 		return nil, err
 	}

@@ -63,3 +63,37 @@ func TestASealThatAnAmendmentOvertakesIsMadeAgain(t *testing.T) {
 	w.Publish()
 	w.Publish()
 }
+
+// Among three or five replicas a liar can hand out such an amendment, and a person can among any. A replica that counted
+// challenges by it would crash on the first certified reveal beyond that count, at every start.
+func TestAnAmendmentThatTheLedgerNeverTookChangesNoSealedEpochsChallenges(t *testing.T) {
+	for _, drawnBefore := range []bool{false, true} {
+		w := rulestest.New(t, 1)
+		w.Lanes[w.Open("tap-0")].Add(2)
+		epoch, first := w.Publish(), w.Accord
+		m := &wire.Amendment{Number: 1, From: epoch, Terms: first.Terms}
+		m.Terms.Policy.Samples = 1
+		m.Agree(first, w.Keys[accord.OperatorName])
+		w.SignAs(m, "office-0")
+		misled, err := first.Amend(m)
+		must(t, err)
+
+		draw := w.OfficeDraw(epoch)
+		must(t, w.State().AdmitDraw(draw))
+		state := w.State()
+		if !drawnBefore {
+			state.Accord = misled
+		}
+		w.Commit(state.Save(draw))
+		want := first.Policy.Samples
+		if got := w.State().ChallengeCount(epoch); got != want || want < 2 {
+			t.Fatalf("the epoch has %d challenges of %d", got, want)
+		}
+		w.RevealAll(epoch)
+		state = w.State()
+		state.Accord = misled
+		if c := state.CountVotes(epoch); c.Reveals != want {
+			t.Errorf("it has %d reveals of %d", c.Reveals, want)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (s State) Bundle(epoch uint64, proofs []wire.Proof) *evidence.Bundle {
 
 // describe returns the unsigned archive of a bundle, which data encodes and chunks hold.
 func (s State) describe(bundle *evidence.Bundle, data []byte, chunks []wire.Hash) *Archive {
-	a := &Archive{Summary: *bundle.Count(s.Accord), Chunks: chunks, closed: closedBy(&bundle.Published.Seal)}
+	a := &Archive{Summary: *bundle.Count(s.AccordFor(&bundle.Published.Seal)), Chunks: chunks, closed: closedBy(&bundle.Published.Seal)}
 	a.Summary.Bundle = sha256.Sum256(data)
 	for _, checker := range s.Accord.Names(wire.Checker) {
 		var absent wire.ChallengeSet

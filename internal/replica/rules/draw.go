@@ -31,7 +31,8 @@ func (s State) AdmitDraw(d *wire.Draw) error {
 	case s.Now() < s.DrawHeldUntil(d.Epoch):
 		return fmt.Errorf("%w: the vaults are still answering the epochs before %d", ErrNotYet, d.Epoch)
 	}
-	picked, err := d.Samples(s.Accord, s.Seal(d.Epoch))
+	seal := s.Seal(d.Epoch)
+	picked, err := d.Samples(s.AccordFor(seal), seal)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}

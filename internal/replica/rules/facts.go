@@ -159,7 +159,8 @@ func (s State) Save(f wire.Fact) (change kv.Txn) {
 	case *wire.Published:
 		change = s.notePublished(&f.Seal)
 	case *wire.Draw:
-		n := uint32(s.Seal(f.Epoch).SampleCount(s.Accord))
+		seal := s.Seal(f.Epoch)
+		n := uint32(seal.SampleCount(s.AccordFor(seal)))
 		change = put(reviews.at(f.Epoch).entry(review{challenges: n, unrevealed: n}), s.mark(drawTimes.at(f.Epoch)))
 	case *evidence.Certificate:
 		switch f.Slot.Matter {

@@ -88,6 +88,17 @@ func (s State) certifiedAccord() *wire.Accord {
 	return s.Accord
 }
 
+// AccordFor returns the accord by which to count a saved seal's samples. That is s.Accord, unless this replica has since been
+// given an amendment that the seal shows was never taken.
+func (s State) AccordFor(seal *wire.Seal) *wire.Accord {
+	for a := s.Accord; a != nil; a = a.Previous() {
+		if a.CheckVersion(seal) == nil {
+			return a
+		}
+	}
+	return s.Accord
+}
+
 // OpenPolicy returns the policy of the open epoch, which is the one after the last seal.
 func (s State) OpenPolicy() wire.Policy { return s.policy(s.LastSealed() + 1) }
 

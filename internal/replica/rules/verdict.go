@@ -37,7 +37,8 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 	var bases []wire.Basis
 	challenges := s.Challenges(epoch)
 	if len(challenges) > 0 {
-		bases = s.Seal(epoch).Bases(s.Accord)
+		seal := s.Seal(epoch)
+		bases = seal.Bases(s.AccordFor(seal))
 	}
 	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(wire.Checker)
 	for _, name := range checkers {
