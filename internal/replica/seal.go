@@ -108,7 +108,8 @@ func (r *replica) beginReport(ctx context.Context, epoch uint64) *wire.HeadRepor
 	}
 	age, previousAge := r.epochAge(state), time.Duration(0)
 	if seen := r.epochStart.Load(); seen != nil {
-		previousAge = seen.previousAge
+		// If this process saw the seal late, age already has the time since. Counting it twice would make the seal look late.
+		previousAge = max(0, seen.previousAge-max(0, age-time.Since(seen.at)))
 	}
 	return state.BeginReport(age, previousAge)
 }

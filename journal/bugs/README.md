@@ -108,6 +108,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [The vaults could still be blamed for a hang of the replicas' disks](hang-charged-at-the-next-look.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
 - [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
@@ -174,6 +175,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
+- [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)

@@ -64,3 +64,30 @@ func TestTheAuditMovesAndLinksServeOnSlowDisks(t *testing.T) {
 		c.WantClean()
 	})
 }
+
+// The two see the seal late. They must not bear that out themselves, by the length that they report for the next epoch.
+func TestTwoReplicasThatWerePausedAcrossASealDoNotCallItLate(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--replicas=6", "--vaults=3", "--epoch=10s", "--samples=2", "--policy=overdue=4s", "--policy=probe=1000h")
+		c.WaitSealed(1)
+		time.Sleep(8 * time.Second)
+		c.Pause("replica-4", "replica-5")
+		time.Sleep(7 * time.Second)
+		c.Resume("replica-4", "replica-5")
+		time.Sleep(3 * time.Second)
+		c.Pause("replica-2", "replica-3") // so that the next seal needs the reports of the first two
+		time.Sleep(3500 * time.Millisecond)
+		c.Resume("replica-2", "replica-3")
+		c.WaitSealed(3)
+		time.Sleep(3 * time.Second)
+		if says := c.Epochs()[2].Length; says > 12*time.Second {
+			t.Errorf("the next seal says that its epoch lasted %v", says)
+		}
+		for _, f := range c.Findings() {
+			if f.Cause == evidence.SealOverdue {
+				t.Error(f.Detail())
+			}
+		}
+	})
+}

@@ -64,3 +64,29 @@ func TestASealThatIsOnlySeenLateIsNotOverdue(t *testing.T) {
 	}
 	w.WantFindings()
 }
+
+// A hung disk also blocks the task that observes. Its first look afterwards may come when the replicas can save again.
+func TestNobodyIsChargedForAHangThatEndsBeforeTheNextLook(t *testing.T) {
+	for _, noticed := range []time.Duration{0, 2 * time.Second, 10 * time.Second} {
+		w, _ := observed(t)
+		epoch := w.Publish()
+		hang := func() {
+			w.Pass(time.Second)
+			w.Unsaved = true
+			w.Pass(noticed)
+			w.Time += 40 * time.Second
+			w.Unsaved = false
+			w.Pass(time.Second)
+		}
+		must(t, w.Draw(epoch))
+		hang()
+		w.RevealAll(epoch)
+		hang()
+		w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
+		for _, f := range w.Findings() {
+			if f.Subject != evidence.Inspection {
+				t.Errorf("with looks for %v of the hang, the %s are charged: %s", noticed, f.Subject, f.Detail())
+			}
+		}
+	}
+}

@@ -68,19 +68,30 @@ type Observer struct {
 // A contact is the last time that this replica did something with a majority.
 type contact struct {
 	real, at time.Duration // in real time, and by the observer's clock
-	lost     bool          // at the last look, that was longer ago than unconfirmedFor
+	lost     bool          // at the last look or since, that was longer ago than unconfirmedFor
+	owed     time.Duration // what the next look must take back, for a loss that no look saw
+}
+
+// renew notes a contact. Whatever held it up, such as a hung disk, may have held up the looks too.
+func (c *contact) renew(o *Observer, realTime time.Duration) {
+	if !c.lost && realTime-c.real > unconfirmedFor {
+		c.lost, c.owed = true, o.now-c.at
+	}
+	c.real, c.at = realTime, o.now
 }
 
 // step returns by how much the waits that depend on the contact grow at this look. When the contact turns out to be lost, that
 // is negative, and takes back what was counted since it was last made.
 func (c *contact) step(o *Observer) time.Duration {
-	wasLost := c.lost
-	c.lost = o.realTime-c.real > unconfirmedFor
+	wasLost, owed := c.lost, c.owed
+	c.lost, c.owed = o.realTime-c.real > unconfirmedFor, 0
 	switch {
+	case !c.lost && wasLost: // The contact was missing for an unknown part of the step.
+		return min(o.step, TickEvery) - owed
 	case !c.lost:
 		return o.step
 	case wasLost:
-		return 0
+		return -owed
 	}
 	return min(0, c.at-(o.now-o.step))
 }
@@ -90,7 +101,7 @@ func (c *contact) step(o *Observer) time.Duration {
 func (o *Observer) Copied(realTime time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.copied.real, o.copied.at = realTime, o.now
+	o.copied.renew(o, realTime)
 }
 
 // Spread notes that a majority has saved all of this replica's facts. While that fails, openings and votes cannot be saved
@@ -98,7 +109,7 @@ func (o *Observer) Copied(realTime time.Duration) {
 func (o *Observer) Spread(realTime time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.spread.real, o.spread.at = realTime, o.now
+	o.spread.renew(o, realTime)
 }
 
 // DroppedOpenings notes that this replica has deleted some of an epoch's openings before every checker had voted on them. No

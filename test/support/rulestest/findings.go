@@ -68,15 +68,20 @@ func (w *World) Observe() {
 				o.Called(n.Name, state.Now()+w.Stalled)
 			}
 		}
-		if !w.Lagging {
-			o.Copied(state.Now() + w.Stalled)
-		}
-		if !w.Lagging && !w.Unsaved {
-			o.Spread(state.Now() + w.Stalled)
-		}
+		w.keepInTouch(o, state.Now())
 		for _, m := range o.Follow(state, state.Now()+w.Stalled) {
 			w.Save(m, "")
 		}
+	}
+}
+
+// keepInTouch has an observer's replica copy and save at a ledger time, as far as it can.
+func (w *World) keepInTouch(o *rules.Observer, at time.Duration) {
+	if !w.Lagging {
+		o.Copied(at + w.Stalled)
+	}
+	if !w.Lagging && !w.Unsaved {
+		o.Spread(at + w.Stalled)
 	}
 }
 

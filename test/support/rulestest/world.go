@@ -104,6 +104,11 @@ func (w *World) Commit(change kv.Txn) {
 func (w *World) Skip(d time.Duration) {
 	w.Observe()
 	defer w.Observe()
+	for _, o := range w.Observers.Observers {
+		for at := time.Second; at < d; at += time.Second {
+			w.keepInTouch(o, w.Time+at)
+		}
+	}
 	w.Time += d
 }
 
