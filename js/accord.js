@@ -93,8 +93,8 @@ export class Accord {
   }
 
   /**
-   * Reports whether a release is signed with an earlier key than the last that is listed for its tap. Replicas refuse such a key
-   * at once, so it can have recorded no new request. A tap that is retired keeps its key, since it serves on for a while.
+   * Reports whether a release is signed with an earlier key than the last that is listed for its tap. Such a key may have been
+   * stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since it serves on for a while.
    */
   async keyWasReplaced(release) {
     const listed = this.#versions.flatMap((version) => version.terms.nodes).filter((node) => node.name === release.signer && node.role === "tap");

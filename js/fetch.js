@@ -18,8 +18,8 @@ const maxStream = 256 << 20;
  */
 const restFactor = 4;
 
-/** See Verifier.wrapFetch in index.d.ts. */
-export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {}) {
+/** See Verifier.wrapFetch in index.d.ts. isOnRecord asks the office about a release, and never rejects. */
+export function wrapFetch(verifier, isOnRecord, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
     const body = new Uint8Array(await original.arrayBuffer());
@@ -30,6 +30,7 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
     const signal = init?.signal ?? input.signal;
     const sent = new Date().toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
+    const isStolen = async (release) => (await known.keyWasReplaced(release)) && !(await isOnRecord(release));
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -38,7 +39,7 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
       // If the call itself failed, a library would take that for a network error, and send the prompt again.
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
-    const check = checkerFor(verifier, known, body, sent, onVerified);
+    const check = checkerFor(verifier, isStolen, body, sent, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
@@ -46,9 +47,9 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
 
 /**
  * Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended.
- * known is the accord that the verifier had when the request was sent.
+ * isStolen goes by the accord that the verifier had when the request was sent.
  */
-function checkerFor(verifier, known, requestBody, sent, onVerified) {
+function checkerFor(verifier, isStolen, requestBody, sent, onVerified) {
   let request;
   return async (body, receipt, last) => {
     if (!receipt) throw missingReceipt();
@@ -59,8 +60,8 @@ function checkerFor(verifier, known, requestBody, sent, onVerified) {
       request ??= readRequest(fromUTF8(requestBody), verifier.accord.maxTokens);
       return checkBodies(verifier.accord, request, body, receipt);
     });
-    if (await known.keyWasReplaced(release)) {
-      throw new ReceiptError("invalid", "the receipt is invalid: its key had been replaced before the request was sent, and may have been stolen");
+    if (await isStolen(release)) {
+      throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced, and the office does not say that the answer is on record");
     }
     if (!last) return;
     if (!ended) throw new ReceiptError("truncated", "the stream stopped before its last event");

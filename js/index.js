@@ -78,7 +78,12 @@ export class Verifier {
 
   wrapFetch(options) {
     expect(this.#accord, "wrapping fetch needs the accord, and so a console");
-    return wrapFetch(this, options);
+    return wrapFetch(this, (release) => this.#isOnRecord(release).catch(() => false), options);
+  }
+
+  async #isOnRecord(release) {
+    const { receipts } = await this.#call("receipts", { releases: [encodeRelease(release)] });
+    return ["committed", "sealed"].includes(receipts[0].status);
   }
 
   async check(exchange) {

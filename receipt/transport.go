@@ -115,8 +115,8 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if known != nil && keyWasReplaced(known, &r.Release) {
-		return fmt.Errorf("%w: its key had been replaced before the request was sent, and may have been stolen", ErrInvalid)
+	if known != nil && keyWasReplaced(known, &r.Release) && !t.Verifier.isOnRecord(ctx, &r.Release) {
+		return fmt.Errorf("%w: its key has been replaced, and the office does not say that the answer is on record", ErrInvalid)
 	}
 	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
 		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
@@ -134,8 +134,8 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	return nil
 }
 
-// keyWasReplaced reports whether a release is signed with an earlier key than the last that an accord lists for its tap. Replicas
-// refuse such a key at once, so it can have recorded no new request. A tap that is retired keeps its key, since it serves on for a while.
+// keyWasReplaced reports whether a release is signed with an earlier key than the last that an accord lists for its tap. Such a key
+// may have been stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since it serves on for a while.
 func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 	for terms := range a.Since(0) {
 		if _, listed := terms.Node(r.Lane.Tap); listed {
@@ -144,6 +144,15 @@ func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 		}
 	}
 	return false
+}
+
+// isOnRecord reports whether the office says that a release's record is in its lane.
+func (v *Verifier) isOnRecord(ctx context.Context, r *wire.Release) bool {
+	if v.console == nil {
+		return false
+	}
+	statuses, err := v.console.LookUp(ctx, []wire.Release{*r})
+	return err == nil && (statuses[0].State == Committed || statuses[0].State == Sealed)
 }
 
 // A failedBody stands in for an answer that is withheld.

@@ -6,8 +6,10 @@
 
 **Cause.** A receipt has no date, so any key that its tap ever had was accepted. But a client that has just sent the request knows the date.
 
-**Fix.** The three packages refuse a key that had been replaced in the accord which they held when they sent the request. Replicas refuse such a key as soon as they have the amendment. Answers that were under way still pass, and so do saved ones. A tap that is only retired keeps its key, since it serves on until that epoch.
+**Fix.** If the key had been replaced in the accord that a client held when it sent the request, the three packages ask the office whether the release is on record, and refuse it otherwise. Answers that were under way still pass, and so do saved ones. A tap that is only retired keeps its key, since it serves on until that epoch.
 
-**Cost.** One more signature check for each earlier key of a tap. Replicas close the old key's connections a second after the amendment. A client that learns of it within that second, and is still answered by the old tap, calls a true receipt invalid. A client that gets no answer under the new key hears of it only when it next fetches the accord.
+Refusing such a key outright was tried first. An independent test then had true answers refused, since replicas close the old key's connections only a second after the amendment.
+
+**Cost.** One more signature check for each earlier key of a tap. In that second, a client that has just started waits for the console, and refuses a true answer if that is down. A client that gets no answer under the new key hears of it only when it next fetches the accord.
 
 **Test.** `TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced`, in `test/clients`.

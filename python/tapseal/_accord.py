@@ -95,8 +95,8 @@ class Accord:
     def key_was_replaced(self, release: Signature) -> bool:
         """Reports whether a release is signed with an earlier key than the last that is listed for its tap.
 
-        Replicas refuse such a key at once, so it can have recorded no new request. A tap that is retired keeps its key, since it
-        serves on for a while.
+        Such a key may have been stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since
+        it serves on for a while.
         """
         tap = (release.signer, "tap")
         listed = [terms for terms in self.versions if tap in terms.keys]

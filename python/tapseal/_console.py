@@ -23,7 +23,7 @@ class Console:
         expect(url.startswith(("https://", "http://")), "the console's address must start with https:// or http://")
         authenticated = url.startswith("https://") or re.fullmatch(r"localhost|127(\.\d+){3}|::1", urlsplit(url).hostname or "")
         expect(accord_id or authenticated, f"anyone on the way to {url} could send another accord: use https, or pin the accord's identity")
-        self._url, self._http_options = url.rstrip("/") + "/api/v1/accord", http_options
+        self._url, self._http_options = url.rstrip("/") + "/api/v1", http_options
         self._id = bytes.fromhex(accord_id or "")
         self._refreshing = threading.Lock()
         self._accord = self._fetch()
@@ -47,14 +47,27 @@ class Console:
         expect(self._accord.is_release(release), problem)
         return self._accord
 
-    def _fetch(self) -> Accord:
+    def is_on_record(self, release: Signature) -> bool:
+        """Reports whether the office says that a release's record is in its lane. The release says nothing about the text."""
+        encoded = base64.b64encode(b"\x07release" + release.signed + release.value).decode()
+        try:
+            response = self._call("POST", "receipts", {"releases": [encoded]})
+            return response.status_code == 200 and response.json()["receipts"][0]["status"] in ("committed", "sealed")
+        except (ValueError, LookupError, TypeError, httpx2.HTTPError):
+            return False
+
+    def _call(self, method: str, name: str, body: object = None) -> httpx2.Response:
         for _ in range(MAX_TRIES):
-            response = httpx2.get(self._url, timeout=60, **self._http_options)
+            response = httpx2.request(method, f"{self._url}/{name}", json=body, timeout=60, **self._http_options)
             if response.status_code != 429:
                 break
             time.sleep(1)
+        return response
+
+    def _fetch(self) -> Accord:
+        response = self._call("GET", "accord")
         is_json = response.status_code == 200 and response.content.startswith(b'{"')
-        expect(is_json, f"{self._url} answered {response.status_code}, with no accord. Is that the address of the office's console?")
+        expect(is_json, f"{response.url} answered {response.status_code}, with no accord. Is that the address of the office's console?")
         accord = Accord(base64.b64decode(response.json().get("accord", "")))
         self._id = self._id or accord.id
         expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")

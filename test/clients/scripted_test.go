@@ -356,16 +356,32 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 	replaced := amend(s.Accord, "tap-0", "tap-0")
 	for name, c := range map[string]struct {
 		accord *wire.Accord
+		state  receipt.State // that the office gives the true release
 		want   string
 	}{
-		"its key is replaced":                 {replaced, "invalid"},
-		"its key is replaced, and it retires": {amend(replaced, "tap-0", "tap-9"), "invalid"},
-		"it retires":                          {amend(s.Accord, "tap-0", "tap-9"), ""},
-		"another's key is replaced":           {amend(s.Accord, "gateway-0", "gateway-0"), ""},
+		"its key is replaced":                 {replaced, receipt.Missing, "invalid"},
+		"it names a forgotten record":         {replaced, receipt.Expired, "invalid"},
+		"the office does not say":             {replaced, "", "invalid"},
+		"it has yet to be cut off":            {replaced, receipt.Committed, ""},
+		"its key is replaced, and it retires": {amend(replaced, "tap-0", "tap-9"), receipt.Missing, "invalid"},
+		"it retires":                          {amend(s.Accord, "tap-0", "tap-9"), "", ""},
+		"another's key is replaced":           {amend(s.Accord, "gateway-0", "gateway-0"), "", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := s.config
-			config.Console = serveAccords(t, c.accord)
+			config.Console = serve(t, func(w http.ResponseWriter, r *http.Request) {
+				var asked struct{ Releases [][]byte }
+				var release wire.Release
+				json.NewDecoder(r.Body).Decode(&asked)
+				switch {
+				case r.Method == http.MethodGet:
+					json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(c.accord)})
+				case c.state == "" || len(asked.Releases) != 1 || wire.Unmarshal(asked.Releases[0], &release) != nil || release.Verify(s.Accord) != nil:
+					w.WriteHeader(http.StatusServiceUnavailable)
+				default:
+					json.NewEncoder(w).Encode(map[string]any{"receipts": []map[string]any{{"status": c.state}}})
+				}
+			})
 			withEachChecker(t, func(t *testing.T, run checker) {
 				for _, got := range run(t, config, ask(s.url, "chat", true, 0, ""), ask(s.url, "responses", false, 0, "")) {
 					if got.Failure != c.want || got.Failure != "" && (got.Read != "" || !strings.Contains(got.Detail, "replaced")) {
