@@ -71,6 +71,8 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 		row := receiptRow{Line: number}
 		var e receipt.Exchange
 		switch result, err := checkLine(verifier, line, &e); {
+		case err != nil && h.unfinished > 0 && !json.Valid(line):
+			row.Status, row.Detail = unproven, "not checked, since the last line is unfinished: if it is still being written, run this again"
 		case errors.Is(err, errNoAccord), errors.Is(err, receipt.ErrEarlierAccord):
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:

@@ -108,6 +108,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [`receipt verify` called a line invalid that was still being written](half-line-called-invalid.md)
 - [The vaults could still be blamed for a hang of the replicas' disks](hang-charged-at-the-next-look.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -272,6 +273,18 @@ func TestAnUnknownKeyIsAForgeryOnlyIfTheOfficeHasEveryAmendment(t *testing.T) {
 				t.Errorf("with stale %t, got %+v", stale, o)
 			}
 		})
+	}
+}
+
+func TestALineThatIsStillBeingWrittenIsNotCalledAForgery(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	path := writeLines(t, checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange)
+	line := must(os.ReadFile(path))
+	half := line[:len(line)/2]
+	for ending, want := range map[string]string{"": "unproven", "\n": "invalid"} {
+		check(t, os.WriteFile(path, slices.Concat(half, []byte(ending)), 0o600))
+		wantVerify(t, 1, want, "--console", s.config.Console, path)
 	}
 }
 
