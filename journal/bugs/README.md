@@ -245,6 +245,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Nodes used a server that was not set up as in the recipe](server-right-only-while-idle.md)
 - [A server with another chat template was taken for the declared one](server-taken-for-another-profile.md)
 - [A llama-server's own stop string reached answers](servers-stop-string-reached-answers.md)
+- [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
 - [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)

@@ -195,8 +195,10 @@ type committedSaver struct {
 // save writes what is due. A new epoch is noted at once, so that the next run knows what this one may have pruned.
 func (s *committedSaver) save(epoch uint64, c *committed) {
 	if name := fmt.Sprint(settledPrefix, epoch); epoch > s.epoch && disk.WriteUnsynced(s.folder, name, s.permit.Load().GetData()) == nil {
-		_ = s.folder.Sync(name)                                 // Other vaults have the permit too.
-		_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
+		// Pruning goes on if a sync fails, since other vaults have the permit too. The old file then stays until the next start.
+		if s.folder.Sync(name) == nil && s.folder.SyncNames() == nil {
+			_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
+		}
 		s.epoch = epoch
 	}
 	if time.Since(s.at) < askTapsEvery {
