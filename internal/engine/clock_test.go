@@ -160,3 +160,39 @@ func TestARouterIsStartingUntilTheFirstCheckOfASlowServerEnds(t *testing.T) {
 		})
 	}
 }
+
+// The alias has a server of its own, so the profile gets a new pool, whose checks are slow.
+func TestAnAliasThatAddsAServerInterruptsNoService(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	alias := *m
+	alias.Name = "alias"
+	before := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }).Accord
+	after := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m, alias} }).Accord
+	synctest.Test(t, func(t *testing.T) {
+		const slow = maxStartDelay + 10*time.Second
+		var terms atomic.Pointer[wire.Accord]
+		terms.Store(before)
+		server := func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				reporting(w, r)
+				return
+			}
+			io.Copy(io.Discard, r.Body)
+			if terms.Load() == after {
+				sleep.For(r.Context(), slow)
+			}
+			answering(w, r)
+		}
+		first, second := inMemory(t, server), inMemory(t, server)
+		first.model, second.model = m.Name, alias.Name
+		r := NewRouter(t.Context(), RouterConfig{
+			Servers: Servers{first, second}, Log: slog.New(slog.DiscardHandler), Terms: func() (*wire.Accord, uint64) { return terms.Load(), 1 },
+		})
+		terms.Store(after)
+		for began := time.Now(); r.InService() < 2; time.Sleep(100 * time.Millisecond) {
+			if len(r.Lacks()) > 0 || time.Since(began) > 4*slow {
+				t.Fatalf("after %v, %d servers are in service", time.Since(began), r.InService())
+			}
+		}
+	})
+}

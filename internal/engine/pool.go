@@ -130,6 +130,9 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 // checks reports whether the pool asks its servers for known answers.
 func (p *Pool) checks() bool { return !p.config.Unchecked && len(p.config.Model.KnownAnswers) > 0 }
 
+// starting reports whether the pool has no server in service, and has yet to check some.
+func (p *Pool) starting() bool { return !p.checked.Load() && p.InService() == 0 }
+
 // InService returns how many servers are taking exchanges.
 func (p *Pool) InService() (n int) {
 	for _, m := range p.members {

@@ -44,6 +44,25 @@ type Router struct {
 type route struct {
 	pool *Pool              // nil if the profile has no servers, or they have not been checked yet
 	stop context.CancelFunc // stops the pool
+
+	before *atomic.Pointer[route] // the route that this one replaces, for as long as the pool is starting; nil if there was none
+}
+
+// serving returns the pool that takes the route's exchanges now, or nil.
+func (to route) serving() *Pool {
+	if to.before != nil {
+		if before := to.before.Load(); before != nil {
+			return before.serving()
+		}
+	}
+	return to.pool
+}
+
+// takeOver stops the route that this one replaces, once its own pool has started or ctx has ended. Exchanges run on.
+func (to route) takeOver(ctx context.Context) {
+	for to.pool.starting() && sleep.For(ctx, followInterval) {
+	}
+	to.before.Swap(nil).stop()
 }
 
 // NewRouter returns a router that follows the accord and watches the servers until ctx ends. Like [NewPool], it first
@@ -93,16 +112,25 @@ func (r *Router) follow(ctx context.Context, a *wire.Accord, epoch uint64) {
 				Servers: servers, Model: m, Unchecked: r.config.Unchecked, RestartTime: r.config.RestartTime,
 				Log: r.config.Log.With("model", m.Name, "profile", profile),
 			})
+			to := route{pool: pool, stop: stop}
+			if was.pool != nil {
+				to.before = new(atomic.Pointer[route])
+				to.before.Store(&was)
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			routes[profile] = route{pool, stop}
+			routes[profile] = to
 		})
 	}
 	starting.Wait()
 	r.routes.Store(&routes)
 	for profile, was := range old {
-		if was.pool != nil && was.pool != routes[profile].pool {
+		switch to := routes[profile]; {
+		case was.pool == nil || was.pool == to.pool:
+		case to.pool == nil:
 			was.stop() // Its exchanges run on.
+		default:
+			go to.takeOver(ctx)
 		}
 	}
 }
@@ -112,7 +140,7 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	to, routed := (*r.routes.Load())[x.Profile]
 	switch {
 	case to.pool != nil:
-		return to.pool.Start(x, emit)
+		return to.serving().Start(x, emit)
 	case !routed && r.config.BuiltIn != nil:
 		return r.config.BuiltIn.Start(x, emit)
 	case !routed: // A tap that has been paused may ask for a profile that is long gone. That is not the operator's fault.
@@ -126,7 +154,7 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 // Lacks returns the digests of the profiles that have no server in service, one after another.
 func (r *Router) Lacks() (digests []byte) {
 	for profile, to := range *r.routes.Load() {
-		if to.pool == nil || to.pool.InService() == 0 {
+		if to.pool == nil || to.serving().InService() == 0 {
 			digests = append(digests, profile[:]...)
 		}
 	}
@@ -136,7 +164,7 @@ func (r *Router) Lacks() (digests []byte) {
 // Starting reports whether a profile is still waiting for the checks that [NewRouter] began. A large model's can take minutes.
 func (r *Router) Starting() bool {
 	for _, to := range r.first {
-		if to.pool != nil && !to.pool.checked.Load() && to.pool.InService() == 0 {
+		if to.pool != nil && to.pool.starting() {
 			return true
 		}
 	}
@@ -150,7 +178,7 @@ func (r *Router) InService() int {
 		if to.pool == nil {
 			continue
 		}
-		for _, m := range to.pool.members {
+		for _, m := range to.serving().members {
 			if m.inService.Load() != nil && !slices.Contains(servers, m.server) {
 				servers = append(servers, m.server)
 			}
