@@ -26,6 +26,7 @@ These are among [the known issues](../../README.md#known-issues).
 ## Fixed, or not reproduced
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
@@ -209,6 +210,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
 - [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)
 - [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
+- [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)

@@ -25,6 +25,9 @@ func TestAWitnessThatHasSeenAnotherHistoryNeedsAttention(t *testing.T) {
 	if err := witness.Submit(t.Context()); before || !warned() {
 		t.Errorf("a warning before the refusal: %v; after it: %v; the refusal: %v", before, warned(), err)
 	}
+	if report := c.reportFile(t, ""); !strings.Contains(report, "witness.example says that it has seen another history") {
+		t.Error("the report does not say so")
+	}
 	if _, err := c.addWitness(keyAtURL); err == nil {
 		t.Error("one witness can be given twice")
 	}

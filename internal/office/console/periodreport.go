@@ -238,7 +238,13 @@ func (q *query) newPeriodReport() (*PeriodReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return q.snapshot.periodReport(q.accord, q.assessBetween(from, to), from, to, q.now), nil
+	r := q.snapshot.periodReport(q.accord, q.assessBetween(from, to), from, to, q.now)
+	for _, w := range q.console.witnesses {
+		if status := w.Status(); status.Conflict {
+			r.Cautions = append(r.Cautions, "The witness "+status.Name+" says that it has seen another history of the epochs. This report may rest on a record that was replaced.")
+		}
+	}
+	return r, nil
 }
 
 // assessBetween is like [console.assess], for a period that may have an end.
