@@ -207,6 +207,12 @@ func (t *tap) openLanes(ctx context.Context) {
 // openLane claims the tap's next lane.
 func (t *tap) openLane(ctx context.Context, client *quorum.Client) (id wire.LaneID, _ error) {
 	_, err := quorum.Retry(ctx, func() (any, error) { return nil, t.memory.remindMajority(ctx, client) })
+	if err == nil { // This host may have been down while an amendment moved the tap.
+		_, err = client.Await(ctx, func(quorum.Status) bool { return true })
+	}
+	if err == nil && t.superseded() {
+		err = context.Cause(t.self.Current())
+	}
 	if err == nil {
 		id, err = client.OpenLane(ctx)
 	}

@@ -50,7 +50,7 @@ type snapshot struct {
 	heard  map[string]bool // the taps that are calling this replica
 }
 
-// A laneSize is how many records this replica holds of a tap's latest lane.
+// A laneSize is how many records this replica holds of the latest lane that a tap has written.
 type laneSize struct{ number, size uint64 }
 
 // A tapActivity follows the growth of one tap's lanes.
@@ -228,6 +228,12 @@ func (r *replica) recordCoverage() task {
 					return err
 				}
 				s.lanes[tap] = laneSize{id.Number, size}
+			}
+		}
+		// A claim alone ends no lane, so a tap may still be writing an earlier one.
+		for _, id := range slices.Backward(state.OpenLanes()) {
+			if latest := s.lanes[id.Tap]; latest.size == 0 && id.Number < latest.number {
+				s.lanes[id.Tap] = laneSize{id.Number, r.laneSize(id)}
 			}
 		}
 		w.observe(s)

@@ -286,6 +286,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An amendment that the ledger never took could crash a replica at every start](undecided-amendment-crashes-a-replica.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
 - [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
+- [A link read as not recording for good once its next lane was claimed and not used](unused-claim-stops-recording.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)

@@ -122,6 +122,12 @@ type Link struct {
 
 // Links returns the state of every tap that should be recording, now or later.
 func (s State) Links(heard LastHeard) (links []Link) {
+	lastHeard := map[string]time.Duration{} // on any live lane, since a claim alone does not end the one before
+	for id, at := range heard {
+		if s.IsOpen(id) && !s.HasGap(id) && id.Number < s.LatestLane(id.Tap) {
+			lastHeard[id.Tap] = max(lastHeard[id.Tap], at)
+		}
+	}
 	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) {
 		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
@@ -129,6 +135,11 @@ func (s State) Links(heard LastHeard) (links []Link) {
 			link.Gap, link.Silence = true, s.Now()-s.marked(gaps.at(id))
 		} else if s.isSilent(heard, id) {
 			link.Gap, link.Silence = true, s.Now()-heard[id]
+		}
+		if at, ok := lastHeard[tap]; ok && s.Now()-at < silentAfter {
+			link.Gap, link.Silence = false, 0
+		} else if ok {
+			link.Silence = min(link.Silence, s.Now()-at)
 		}
 		links = append(links, link)
 	}

@@ -258,6 +258,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measureme
 			o.lane(s, id)
 		}
 	}
+	o.hearEarlierLanes(s)
 	for id, l := range o.lanes {
 		if n := s.sightings(id); n > l.sightings {
 			l.sightings, l.sightedAt = n, o.now
@@ -327,6 +328,19 @@ func (o *Observer) dateExhibits(s State) {
 		o.measure(s, evidence.Measurement{Topic: e.Topic}, final)
 	}
 	o.dated = s.View.Revision()
+}
+
+// hearEarlierLanes keeps the gap after a lane that was only claimed from beginning while its tap still writes an earlier one.
+func (o *Observer) hearEarlierLanes(s State) {
+	for id, live := range o.lanes {
+		if !live.succeeded || !s.IsOpen(id) || s.HasGap(id) {
+			continue
+		}
+		latest := o.lanes[wire.LaneID{Tap: id.Tap, Number: s.LatestLane(id.Tap)}]
+		if latest != nil && live.heardAt-latest.heardAt >= silentAfter {
+			latest.heardAt, latest.heardWall, latest.absence, latest.earlier, latest.counted, latest.dark = live.heardAt, live.heardWall, 0, 0, 0, nil
+		}
+	}
 }
 
 // timeGap adds up the time since a lane was last heard in which its tap was away, until the tap claims the next lane.
