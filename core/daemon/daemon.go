@@ -136,7 +136,7 @@ func Exit(name string, err error) {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
-	if errors.Is(err, node.ErrRetired) || errors.Is(err, errMoved) {
+	if errors.Is(err, node.ErrRetired) || errors.Is(err, ErrMoved) {
 		os.Exit(ExitRetired)
 	}
 	os.Exit(2)

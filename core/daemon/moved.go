@@ -4,23 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// errMoved is the error of a node that is started on a host from which an amendment has moved it. It keeps its key, so it would
+// ErrMoved is the error of a node that is started on a host from which an amendment has moved it. It keeps its key, so it would
 // be a twin of the node on the new host: two taps would end each other's lanes, and two replicas would vote as one.
-var errMoved = errors.New("an amendment has moved this node to another host")
+var ErrMoved = errors.New("an amendment has moved this node to another host")
 
-// checkHost returns an error if the named node may be on a host that it has left. That is errMoved only if it is sure, since a
+// checkHost returns an error if the named node may be on a host that it has left. That is ErrMoved only if it is sure, since a
 // supervisor then gives up for good. given is the accord that the node was started with, and a also has the amendments that it has
 // saved. forwarded says that it was told where to listen.
 func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(host string) (bool, error)) error {
 	hostIn := func(terms *wire.Accord) string {
 		n, _ := terms.LastListed(name)
+		if console, err := url.Parse(n.Public); n.Role == wire.Office && err == nil {
+			return console.Hostname()
+		}
 		host, _, _ := net.SplitHostPort(n.Addr)
 		return host
+	}
+	if n, _ := a.LastListed(name); n.Role == wire.Office {
+		forwarded = true // Its only address is the console's, which is often a proxy's.
 	}
 	host := hostIn(a)
 	var left []string
@@ -43,7 +50,7 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 	case err != nil:
 		return fmt.Errorf("cannot tell whether the new address of %s is this host's: %w", name, err)
 	case wasHere:
-		return fmt.Errorf("%w: %s is now at %s, so %s", errMoved, name, host, remedy)
+		return fmt.Errorf("%w: %s is now at %s, so %s", ErrMoved, name, host, remedy)
 	}
 	return fmt.Errorf("%s has been moved to %s, which is not this host's address at present: %s", name, host, remedy)
 }

@@ -33,7 +33,7 @@ func TestAMovedNodeStartsOnlyOnItsNewHost(t *testing.T) {
 		"the same host, now behind a forwarder": {moved, []string{old}, true, true},
 	} {
 		err := checkHost(c.given, moved, "tap-0", c.forwarded, func(host string) (bool, error) { return slices.Contains(c.local, host), nil })
-		if forGood := !c.starts && c.local != nil; (err == nil) != c.starts || errors.Is(err, errMoved) != forGood {
+		if forGood := !c.starts && c.local != nil; (err == nil) != c.starts || errors.Is(err, ErrMoved) != forGood {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -43,12 +43,34 @@ func TestAMovedNodeStartsOnlyOnItsNewHost(t *testing.T) {
 		}
 		return false, errors.New("no such host")
 	}
-	if err := checkHost(first, moved, "tap-0", false, noDNS); err == nil || errors.Is(err, errMoved) {
+	if err := checkHost(first, moved, "tap-0", false, noDNS); err == nil || errors.Is(err, ErrMoved) {
 		t.Errorf("while the new name does not resolve, got %v, and it should be tried again", err)
 	}
 	for host, want := range map[string]bool{"127.0.0.1": true, "192.0.2.1": false} {
 		if got, _ := isLocal(host); got != want {
 			t.Errorf("%s is local: %v", host, got)
+		}
+	}
+}
+
+func TestAMovedOfficeDoesNotStartOnItsOldHost(t *testing.T) {
+	c := nodetest.New(t, nil)
+	at := func(host string) *wire.Accord {
+		return c.Amend(func(t *wire.Terms) {
+			t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == "office-0" })].Public = "https://" + host + ":7000"
+		})
+	}
+	before := at("old")
+	moved := at("new")
+	on := func(local string) func(string) (bool, error) {
+		return func(host string) (bool, error) { return host == local, nil }
+	}
+	if err := checkHost(before, moved, "office-0", false, on("old")); !errors.Is(err, ErrMoved) {
+		t.Errorf("on the old host, got %v", err)
+	}
+	for _, local := range []string{"new", "old", "one behind a proxy"} {
+		if err := checkHost(moved, moved, "office-0", false, on(local)); err != nil {
+			t.Errorf("with the amended accord, on the host %s, got %v", local, err)
 		}
 	}
 }

@@ -56,6 +56,7 @@ roles:
   tap:
     port: 7002
     publicPort: 7000
+    storage: 1Gi
     manualRestart: true # its link is down meanwhile, which counts against the link's budgets
   vault:
     storage: 500Gi
@@ -65,6 +66,7 @@ roles:
     publicPort: 7000
     storage: 10Gi
   gateway: {}
-  checker: {}
+  checker:
+    storage: 1Gi
   replayer:
     port: 0

@@ -100,7 +100,7 @@ func exitStatus(err error) int {
 		return 0
 	case errors.As(err, new(verificationError)):
 		return 1
-	case errors.Is(err, node.ErrRetired):
+	case errors.Is(err, node.ErrRetired), errors.Is(err, daemon.ErrMoved):
 		return daemon.ExitRetired
 	default:
 		return 2

@@ -74,7 +74,7 @@ var advice = map[wire.Role]map[State]string{
 	},
 	wire.Checker: {
 		Down:     "start it; verdicts go on while two checkers work",
-		NotReady: "start a replayer for it, with an engine for each model, and check that it reaches the replicas",
+		NotReady: "its /readyz says why: it may need a replayer with an engine for each model, a new opening key, or a way to the replicas",
 		Behind:   "add replayers, and look for errors in its log",
 		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -70,19 +71,55 @@ func (d Dir) CheckNotLeft(ended *wire.Accord) error {
 	return nil
 }
 
-// setAside renames a stopped node's data folder, unless it holds nothing.
+// setAside puts an empty folder in place of a stopped node's data folder, unless that holds nothing. The new one has the same
+// owner, and is on the same disk, even if the node reaches it by a link. One that was missing gets the owner of its parent.
 func setAside(folder, suffix string) error {
+	entry, err := os.Lstat(folder)
+	missing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !missing {
+		return err
+	}
 	lock, err := process.Lock(folder)
 	if err != nil {
 		return fmt.Errorf("%w; stop this host's nodes first", err)
 	}
 	defer lock.Close()
+	if missing {
+		parent, err := os.Stat(filepath.Dir(folder))
+		if err != nil {
+			return err
+		}
+		return giveTo(folder, parent)
+	}
 	entries, err := os.ReadDir(folder)
 	if err != nil || len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found" {
+		return err
+	}
+	old, err := lock.Stat()
+	if err != nil {
+		return err
+	}
+	if uid := ownerOf(entry).Uid; uid != 0 && uid != ownerOf(old).Uid { // A user could otherwise have root move any folder.
+		return fmt.Errorf("%s is a link to a folder of another user's; make the link as root, and run this again", folder)
+	}
+	if folder, err = filepath.EvalSymlinks(folder); err != nil {
 		return err
 	}
 	if err := os.Rename(folder, folder+suffix); err != nil {
 		return fmt.Errorf("%w; move the folder's contents elsewhere, and run this again", err)
 	}
-	return nil
+	if err := os.Mkdir(folder, old.Mode().Perm()); err != nil {
+		return err
+	}
+	return giveTo(folder, old)
+}
+
+func ownerOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
+
+// giveTo gives a folder that root has made to the owner of another.
+func giveTo(folder string, like fs.FileInfo) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	return os.Lchown(folder, int(ownerOf(like).Uid), int(ownerOf(like).Gid))
 }

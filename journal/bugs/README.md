@@ -42,6 +42,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
+- [Under Helm, taps and checkers forgot at each upgrade what they must remember](chart-wipes-taps-and-checkers.md)
 - [A checker that lacked the new opening key said that it was ready](checker-without-the-opening-key-is-ready.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
@@ -152,6 +153,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
 - [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
+- [A moved office ran on at its old host](moved-office-runs-on.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
 - [A request in a lane's first moments was counted as the operator's refusal](new-lane-charges-the-operator.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
@@ -267,6 +269,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A tap and a checker's replayers were stranded by changes of address](stranded-by-a-change-of-address.md)
 - [A stranger with 512 addresses had the inspectors' connections closed](strangers-evict-inspectors.md)
 - [A successor applies amendments that were not yet in force](successor-applies-later-amendments.md)
+- [`loss resume` gave the new folders to root, and took nodes off their disks](successor-folders-lose-owner-and-disk.md)
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)

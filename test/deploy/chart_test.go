@@ -58,6 +58,9 @@ func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 		if got := objects["StatefulSet/"+role].Spec.UpdateStrategy.Type; got != strategy {
 			t.Errorf("%s is upgraded by %q, want %s", role, got, strategy)
 		}
+		if lasts := len(objects["StatefulSet/"+role].Spec.Claims) > 0; !lasts && role != "gateway" && role != "replayer" {
+			t.Errorf("%s loses its data folder with its pod", role)
+		}
 		if got, ok := objects["PodDisruptionBudget/"+role]; !ok || got.Spec.MaxUnavailable != budget {
 			t.Errorf("a drain should take at most %d of the role %s: %+v", budget, role, got)
 		}
