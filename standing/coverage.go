@@ -82,6 +82,7 @@ type CoverageClaim struct {
 	lastEpoch      uint64        // if so, the last of them, or 0 if the inspection had not begun
 	sealedSince    time.Duration // and the total length of the epochs after that one
 	unread         uint64        // the last epoch that was not read, if the period needs it; otherwise 0
+	sighted        string        // the doubts that come from what probes got
 
 	// If the period may lie elsewhere, elsewhere has the claim for its two other placings. See placing.go.
 	elsewhere   []CoverageClaim
@@ -146,6 +147,9 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 		dated, both := t.assessCoverage(a, placings[1], e), t.assessCoverage(a, placings[2], e)
 		c.elsewhere, c.uncertainty = []CoverageClaim{dated, both}, uncertainty(placings[0], placings[1])
 		c.Claim, c.unread = settle(c.uncertainty, c.Claim, dated.Claim, both.Claim), max(c.unread, dated.unread, both.unread)
+		if c.State == Unconfirmed && !strings.Contains(c.Because, dated.sighted) { // A mere outage in one place must not hide a bypass in the other.
+			c.Because += " " + perhapsBeside(c.uncertainty, dated.sighted)
+		}
 	}
 	return c
 }
@@ -168,7 +172,7 @@ func (t *timeline) assessCoverage(a *wire.Accord, p placing, e CoverageEvidence)
 	concealed, found := c.coverageFindings(a, e.Findings)
 	own := slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return r.Epoch < firstEpoch })
 	goingOn, seen := c.sightings(a, own, e.Findings)
-	concealed = append(concealed, goingOn...)
+	concealed, c.sighted = append(concealed, goingOn...), strings.Join(seen, " ")
 	doubts = slices.Concat(doubts, c.gapDoubts(), earlySealDoubts(a, period), found, seen, c.earlierBypassDoubts(e.Findings), c.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings), c.redatedDoubts(e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)

@@ -223,6 +223,11 @@ func settle(uncertainty time.Duration, counted, dated, both Claim) Claim {
 			worst = c
 		}
 	}
-	return Claim{Unconfirmed, fmt.Sprintf("Some clock was wrong during or after this period, so its dates are uncertain by %s. This may be true of it, or of a time beside it: %s",
-		spell(uncertainty), worst.Because)}
+	return Claim{Unconfirmed, perhapsBeside(uncertainty, worst.Because)}
+}
+
+// perhapsBeside gives a reason that was found in only one of a period's placings.
+func perhapsBeside(uncertainty time.Duration, reason string) string {
+	return fmt.Sprintf("Some clock was wrong during or after this period, so its dates are uncertain by %s. This may be true of it, or of a time beside it: %s",
+		spell(uncertainty), reason)
 }

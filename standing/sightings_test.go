@@ -126,3 +126,22 @@ func TestALaterAmendmentDoesNotExcuseTooFewProbes(t *testing.T) {
 		t.Errorf("%s: %s", got.State, got.Because)
 	}
 }
+
+// The clocks lose 100 s during an outage, so the timeline puts the period of the odd probes at a time when a link was down.
+func TestAGapInOnePlacingDoesNotHideOddProbesInTheOther(t *testing.T) {
+	in := newInspection(t, 4)
+	in.serve(10)
+	in.serve(8, "tap-0")
+	in.serve(4)
+	from := in.Now
+	in.serve(2)
+	in.doubt(evidence.LinkDoubt{Odd: 9}, "checker-0", "checker-2")
+	to := in.Now
+	in.serve(20)
+	in.down(120)
+	in.setClocks(-100 * time.Second)
+	in.serve(3)
+	if got := in.standing(from, to).Claims.Coverage; got.State != standing.Unconfirmed || !strings.Contains(got.Because, "tap-0") || !strings.Contains(got.Because, "no valid receipt") {
+		t.Errorf("coverage is %s: %s", got.State, got.Because)
+	}
+}

@@ -175,6 +175,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
+- [With wrong clocks, a period's standing named an outage and left out a bypass](outage-hid-odd-probes.md)
 - [The console said "may be training" of a known outage](outage-looks-like-training.md)
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
