@@ -157,7 +157,7 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 	err, memory := cmp.Or(s.lost(), s.lanes.Err()), rules.Memory{Heard: true, Remembers: len(req.Data) > 0 || req.SawNoSeal}
 	switch {
 	case err != nil || len(req.Data) == 0:
-	case caller.Role == wire.Tap:
+	case caller.Role == wire.Tap && wire.KindOf(req.Data) != new(wire.Published).Kind(): // It may pass on a seal that a vault has kept.
 		err = s.checkLane(ctx, caller.Name, req.Data)
 	default:
 		accepted := new(wire.Published)

@@ -44,7 +44,7 @@ func TestOnlyAPublishedSealThatTheReplicasLackStopsThem(t *testing.T) {
 		c.Sign(&seal, "replica-0")
 		want(t, c.office.Remind(c.ctx, c.cosigned(seal, "replica-0")), quorum.ErrRejected)
 		rival := c.cosigned(seal, "replica-0", "replica-1")
-		want(t, c.client("tap-0").Remind(c.ctx, rival), quorum.ErrRejected)
+		want(t, c.client("tap-0").Remind(c.ctx, c.cosigned(seal, "replica-0")), quorum.ErrRejected)
 		c.status() // the replicas still answer
 
 		for name, r := range c.replicas {

@@ -15,6 +15,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A finding's date can move after it was listed (open)](finding-date-moves.md)
 - [A lying replica can stop the audit for good, even once it is turned off (open)](liar-stops-the-audit-for-good.md)
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
+- [Replicas on old copies can publish second roots before the vaults are heard (open)](old-copies-known-only-to-vaults.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends (open)](opening-gone-from-every-replica.md)
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)

@@ -8,7 +8,7 @@
 
 **Fix.** With the seal that lets the vaults prune, a tap now signs a permit for that epoch. Each vault keeps the latest on its disk, and shows it to every tap once a second.
 A tap that has seen a permit offers no draw up to its epoch. Replicas count time only while a tap offers the draw, so no reveal is missed, not even after a day. One vault's permit is enough.
-If the replicas stay behind the permit for `overdue`, the tap stops serving, and says that their disks went back in time.
+If the replicas stay behind the permit for `overdue`, the tap stops serving, and says that their disks went back in time. If they lack that epoch's seal too, [they are stopped](old-copies-known-only-to-vaults.md).
 
 The vaults' own word could not do this, since any operator could give it. The seal of the lost time could not either: it may be one that the old copies have too. Nothing of the permit leaves the site.
 

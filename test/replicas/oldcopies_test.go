@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -269,16 +270,48 @@ func TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait(t *testing.T) {
 	})
 }
 
+// With no answer in them, the epochs that are sealed again settle at once, and the replicas soon pass the vaults' permit.
+func TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies(t *testing.T) {
+	longUnderRace(t)
+	for name, restarted := range map[string][]string{"they keep running": nil, "they restart": {"vault", "gateway"}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, _ := rollBackTheInspection(t)
+				c.AllowHalt()
+				c.Restart(append(restarted, "replica", "tap", "office", "checker")...)
+				time.Sleep(20 * time.Second)
+				c.Restart("tap")
+				time.Sleep(5 * time.Second)
+				if _, err := ledger.New(c.As("office-0")).Status(t.Context()); !errors.Is(err, quorum.ErrHistoryLost) {
+					t.Errorf("the replicas say %v, so no loss can be declared", err)
+				}
+				if c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() {
+					t.Error("the link serves")
+				}
+			})
+		})
+	}
+}
+
+// rollBackTheInspection kills it, and puts back its disks of three epochs ago. It returns an epoch that was published since.
+func rollBackTheInspection(t *testing.T) (*testCluster, uint64) {
+	c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
+	c.WaitClosed(1)
+	restore := c.backUpAll("replica", "tap", "office", "checker")
+	c.Chat(3)
+	lost := c.Progress().Sealed + 3
+	c.WaitClosed(lost)
+	time.Sleep(2 * time.Second)
+	restore()
+	return c, lost
+}
+
 // Only the vaults know that epoch 1 was audited, and they have pruned it. No deadline may run for it again (P7).
 func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedIsNeverMissed(t *testing.T) {
 	longUnderRace(t)
 	for name, vaults := range map[string]func(*testCluster){
-		"they keep running": func(*testCluster) {},
-		"they restart, and two that have lost their disks give it up": func(c *testCluster) {
-			c.Crash("vault")
-			c.Wipe("vault-1", "vault-2")
-			c.Restart("vault")
-		},
+		"they restart": func(*testCluster) {},
+		"they restart, and two that have lost their disks give it up": func(c *testCluster) { c.Wipe("vault-1", "vault-2") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -291,7 +324,12 @@ func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedIsNeverMissed(t *testing.T) {
 				stop()
 				time.Sleep(2 * time.Second)
 				restore()
+				c.Crash("vault")
+				for _, vault := range c.Names("vault") {
+					c.must(c.Disk(vault).Remove("seal")) // which would stop the replicas at once
+				}
 				vaults(c)
+				c.Restart("vault")
 				c.Restart(inspection...)
 				bubble.Eventually(t, "the second draw", func() bool { return c.Progress().Drawn >= 1 })
 				time.Sleep(30 * time.Second)

@@ -52,3 +52,18 @@ func TestAForgedReceiptConvictsLongAfterACleanRestartOfEverything(t *testing.T) 
 		knownbug.Shows(t, broken, "gives receipt-unproven")
 	})
 }
+
+// The replicas cannot wait to hear from the operator, who could then keep an epoch from ever being sealed.
+func TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, lost := rollBackTheInspection(t)
+		c.Kill("vault")
+		c.Restart("replica", "tap", "office", "checker")
+		var broken error
+		if bubble.Within(30*time.Second, func() bool { return c.Progress().Published >= lost }) {
+			broken = errors.New("an epoch is published a second time")
+		}
+		knownbug.Shows(t, broken, "a second time")
+	})
+}

@@ -26,6 +26,7 @@ type StoredLanes struct {
 	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Earlier       []*LastFrame           `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`                                // of the unsettled lanes of the tap's earlier runs, whose notes it has lost
 	EarlierKnown  bool                   `protobuf:"varint,3,opt,name=earlier_known,json=earlierKnown,proto3" json:"earlier_known,omitempty"` // the replicas have answered, so that list is complete
+	WantsSeal     bool                   `protobuf:"varint,4,opt,name=wants_seal,json=wantsSeal,proto3" json:"wants_seal,omitempty"`          // the replicas are behind a permit, so the vault should call again with the last wire.Published that it has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +78,13 @@ func (x *StoredLanes) GetEarlier() []*LastFrame {
 func (x *StoredLanes) GetEarlierKnown() bool {
 	if x != nil {
 		return x.EarlierKnown
+	}
+	return false
+}
+
+func (x *StoredLanes) GetWantsSeal() bool {
+	if x != nil {
+		return x.WantsSeal
 	}
 	return false
 }
@@ -452,11 +460,13 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\x9b\x01\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xba\x01\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
-	"\rearlier_known\x18\x03 \x01(\bR\fearlierKnown\"V\n" +
+	"\rearlier_known\x18\x03 \x01(\bR\fearlierKnown\x12\x1d\n" +
+	"\n" +
+	"wants_seal\x18\x04 \x01(\bR\twantsSeal\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

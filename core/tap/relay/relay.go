@@ -46,6 +46,8 @@ type Relay struct {
 	spares   map[uint64]spares   // see spare.go
 	prunable *pb.SettledSeal     // nil until an epoch is settled
 	pruned   uint64              // the epoch of the latest permit that a vault has shown
+	shown    time.Time           // when it did
+	rollback *rollback           // nil unless the replicas have been found behind a permit; see rollback.go
 	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
 	followed uint64              // the last settled epoch that has been put there
 	recorded time.Time           // when a majority last confirmed an opening that the tap held
@@ -92,7 +94,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.postSpares, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.postSpares, r.remindOfSeal, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())
@@ -187,6 +189,7 @@ func (r *Relay) majority(holds func(reply) bool) bool {
 // recorded. The caller holds r.mu.
 func (r *Relay) learn(replica string, latest reply) {
 	r.replies[replica] = latest
+	r.noteRollback()
 	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
 		for _, candidate := range r.replies {
 			value := field(candidate.Progress)
@@ -234,7 +237,7 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 // fetchPrunable fetches and verifies the seal that lets the vaults prune, each time that another epoch is settled.
 func (r *Relay) fetchPrunable(ctx context.Context) {
 	var settled uint64
-	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.prunable.GetEpoch() }) {
+	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.prunable.GetEpoch() && r.rollback == nil }) {
 		reply, published, err := r.ledger.SealReply(ctx, settled)
 		if err != nil {
 			r.ledger.AskAnother()
@@ -255,7 +258,7 @@ func (r *Relay) notePermit(data []byte) {
 	known := max(r.pruned, r.status.Settled)
 	r.mu.Unlock()
 	if wire.Unmarshal(data, &permit) == nil && permit.Epoch > known && permit.Verify(r.self.Accord()) == nil {
-		r.update(func() { r.pruned = max(r.pruned, permit.Epoch) })
+		r.update(func() { r.pruned, r.shown = max(r.pruned, permit.Epoch), time.Now() })
 	}
 }
 
@@ -315,9 +318,12 @@ func (r *Relay) watch(ctx context.Context) {
 		default:
 			debt = max(debt-step, 0)
 		}
+		wentBack := r.rollback != nil
 		r.mu.Unlock()
 		var failure error
-		if debt > limit {
+		if wentBack {
+			failure = ErrWentBack
+		} else if debt > limit {
 			failure = reason
 		} else if stuck {
 			failure = errFailing

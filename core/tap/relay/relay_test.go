@@ -56,7 +56,7 @@ func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply,
 	defer f.mu.Unlock()
 	f.calls++
 	_ = wire.Unmarshal(req.Data, &f.standby)
-	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name], Frozen: f.frozen}
+	progress := &pb.Progress{Published: 1 + f.withheld, Drawn: 1 + f.withheld, Settled: f.settled[f.name], Frozen: f.frozen}
 	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
 }
 

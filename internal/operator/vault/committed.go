@@ -31,6 +31,8 @@ const (
 	committedFile = "committed"
 	// A file is named settledPrefix and the last settled epoch that the vault has applied. It holds the [wire.PrunePermit], or nothing.
 	settledPrefix = "settled-"
+	// sealFile has that epoch's [wire.Published], which proves to replicas on old copies that they are. It is not synced, as every vault has one.
+	sealFile = "seal"
 )
 
 // committed holds the extents of unsettled data. The zero value is ready to use, and it is safe for concurrent use.
@@ -139,6 +141,9 @@ func (v *Vault) followTaps(ctx context.Context) {
 				if v.self.Admits(tap) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.permit.Load())
 				}
+				if answer.GetWantsSeal() {
+					_, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.seal.Load()) // The tap will ask again.
+				}
 				v.committed.hear(tap, answer)
 				v.earlier.hear(tap, answer)
 			})
@@ -183,9 +188,10 @@ func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
 	}
 }
 
-// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it, apart from permit.
+// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it, apart from permit and seal.
 type committedSaver struct {
 	permit atomic.Pointer[replicapb.Data] // the latest [wire.PrunePermit], which the vault shows to the taps
+	seal   atomic.Pointer[replicapb.Data] // the seal that came with it
 	folder disk.Disk
 	last   []byte
 	epoch  uint64
@@ -199,6 +205,7 @@ func (s *committedSaver) save(epoch uint64, c *committed) {
 		if s.folder.Sync(name) == nil && s.folder.SyncNames() == nil {
 			_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
 		}
+		_ = disk.WriteUnsynced(s.folder, sealFile, s.seal.Load().GetData())
 		s.epoch = epoch
 	}
 	if time.Since(s.at) < askTapsEvery {
@@ -222,6 +229,8 @@ func (s *committedSaver) load(c *committed) {
 	}
 	permit, _ := disk.ReadFile(s.folder, fmt.Sprint(settledPrefix, s.epoch))
 	s.permit.Store(&replicapb.Data{Data: permit})
+	seal, _ := disk.ReadFile(s.folder, sealFile)
+	s.seal.Store(&replicapb.Data{Data: seal})
 	s.last, _ = disk.ReadFile(s.folder, committedFile)
 	c.recall(s.last, new(watermarks))
 }
