@@ -18,8 +18,8 @@ const maxStream = 256 << 20;
  */
 const restFactor = 4;
 
-/** See Verifier.wrapFetch in index.d.ts. isOnRecord asks the office about a release, and never rejects. */
-export function wrapFetch(verifier, isOnRecord, { fetch = globalThis.fetch, onVerified } = {}) {
+/** See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need be. */
+export function wrapFetch(verifier, mayBeStolen, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
     const body = new Uint8Array(await original.arrayBuffer());
@@ -30,7 +30,7 @@ export function wrapFetch(verifier, isOnRecord, { fetch = globalThis.fetch, onVe
     const signal = init?.signal ?? input.signal;
     const sent = new Date().toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
-    const isStolen = async (release) => (await known.keyWasReplaced(release)) && !(await isOnRecord(release));
+    const isStolen = (release) => mayBeStolen(known, release);
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -61,7 +61,7 @@ function checkerFor(verifier, isStolen, requestBody, sent, onVerified) {
       return checkBodies(verifier.accord, request, body, receipt);
     });
     if (await isStolen(release)) {
-      throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced, and the office does not say that the answer is on record");
+      throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced or retired, and the office does not say that the answer is on record");
     }
     if (!last) return;
     if (!ended) throw new ReceiptError("truncated", "the stream stopped before its last event");

@@ -24,6 +24,7 @@ export class Verifier {
   #id;
   #accord;
   #earlier; // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
+  #retired = []; // taps, by the console's word; it only ever has their new answers looked up
   #fetch;
 
   static async create({ console: address, accordId, fetch = globalThis.fetch }) {
@@ -53,7 +54,8 @@ export class Verifier {
   /** Resolves to true if the office cannot tell whether it has every amendment. */
   async #refresh() {
     if (!this.#console) return false;
-    const { accord, predecessor, stale } = await this.#call("accord");
+    const { accord, predecessor, stale, retired } = await this.#call("accord");
+    this.#retired = Array.isArray(retired) ? retired : [];
     this.#earlier = predecessor;
     await this.#learn(accord);
     return stale === true;
@@ -78,12 +80,13 @@ export class Verifier {
 
   wrapFetch(options) {
     expect(this.#accord, "wrapping fetch needs the accord, and so a console");
-    return wrapFetch(this, (release) => this.#isOnRecord(release).catch(() => false), options);
+    return wrapFetch(this, (known, release) => this.#mayBeStolen(known, release), options);
   }
 
-  async #isOnRecord(release) {
-    const { receipts } = await this.#call("receipts", { releases: [encodeRelease(release)] });
-    return ["committed", "sealed"].includes(receipts[0].status);
+  async #mayBeStolen(known, release) {
+    if (!this.#retired.includes(release.signer) && !(await known.keyWasReplaced(release))) return false;
+    const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
+    return !["committed", "sealed"].includes(answer?.receipts?.[0]?.status);
   }
 
   async check(exchange) {

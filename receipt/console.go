@@ -73,6 +73,7 @@ type servedAccord struct {
 	Accord      []byte
 	Predecessor wire.Hash // the accord that it succeeded, if there is one
 	Stale       bool      // the office cannot tell whether there are more amendments
+	Retired     []string  // the taps whose retirement has begun
 }
 
 // LookUp returns the status of each release, in order. These are the office's word: [Verifier.ProveReleases] gets proofs.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,8 +116,9 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if known != nil && keyWasReplaced(known, &r.Release) && !t.Verifier.isOnRecord(ctx, &r.Release) {
-		return fmt.Errorf("%w: its key has been replaced, and the office does not say that the answer is on record", ErrInvalid)
+	ended := known != nil && keyWasReplaced(known, &r.Release) || t.Verifier.hasRetired(r.Release.Lane.Tap)
+	if ended && !t.Verifier.isOnRecord(ctx, &r.Release) {
+		return fmt.Errorf("%w: its key has been replaced or retired, and the office does not say that the answer is on record", ErrInvalid)
 	}
 	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
 		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
@@ -144,6 +146,12 @@ func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 		}
 	}
 	return false
+}
+
+func (v *Verifier) hasRetired(tap string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Contains(v.retired, tap)
 }
 
 // isOnRecord reports whether the office says that a release's record is in its lane.

@@ -115,6 +115,7 @@ type Verifier struct {
 	bodies  *openaiclient.Verifier
 	learned []byte    // the last encoded accord that was accepted
 	earlier wire.Hash // the accord that this one succeeded, by its file or the console's word; it only ever changes why a check fails
+	retired []string  // taps, by the console's word; it only ever has their new answers looked up
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
@@ -176,7 +177,7 @@ func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
 		return false, err
 	}
 	v.mu.Lock()
-	v.earlier = cmp.Or(served.Predecessor, v.earlier)
+	v.earlier, v.retired = cmp.Or(served.Predecessor, v.earlier), served.Retired
 	v.mu.Unlock()
 	return served.Stale, v.learn(served.Accord)
 }

@@ -63,6 +63,7 @@ type Call struct {
 	// could tell that text from output that went around the tap.
 	ReceiptSoFar func() []byte
 
+	socket *socket // never changes
 	stream bool
 	begun  bool   // some of a stream has been encoded, so it is too late for an error status
 	output output // what the connection has not yet taken
@@ -165,6 +166,9 @@ func (c *Call) Backlogged() bool {
 	defer c.mu.Unlock()
 	return len(c.output.body)-c.output.largest > 4<<10
 }
+
+// Behind reports whether the client reads more slowly than its answer comes. Unlike Backlogged, it also asks the kernel.
+func (c *Call) Behind() bool { return c.Backlogged() || c.socket != nil && c.socket.isBehind() }
 
 // cut ends the call with an error, and cancels it in the backend. The caller holds c.mu.
 func (c *Call) cut(e *openai.Error, why wire.FinishReason) {

@@ -291,7 +291,7 @@ func (c *conn) startInTurn(h *head, body []byte, wake func()) (*Call, *openai.Er
 	} else if len(body) > smallStep {
 		s.turns.wait(costlyStep)
 	}
-	return s.start(h, body, wake)
+	return s.start(c.socket, h, body, wake)
 }
 
 // watch returns a channel that is closed if the client leaves before it sends anything more. The caller must not read until

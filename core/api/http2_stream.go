@@ -143,7 +143,7 @@ func (st *stream) startInTurn() {
 			return
 		}
 		c.mu.Unlock()
-		call, e := s.start(&st.head, body, st.wake)
+		call, e := s.start(c.socket, &st.head, body, st.wake)
 		c.mu.Lock()
 		st.call = call
 		switch {

@@ -237,7 +237,7 @@ func (t *reservation) release() {
 
 // start parses a request's body, which it does not keep, and hands the call to the backend. The call invokes wake
 // whenever it has output, possibly before start returns.
-func (s *server) start(h *head, body []byte, wake func()) (*Call, *openai.Error) {
+func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call, *openai.Error) {
 	if s.stopping.Load() {
 		return nil, openai.ErrUnavailable
 	}
@@ -272,6 +272,7 @@ func (s *server) start(h *head, body []byte, wake func()) (*Call, *openai.Error)
 		wake:         wake,
 		encoder:      d.NewEncoder(request, salt),
 		server:       s,
+		socket:       socket,
 	}
 	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)
 	cancel, err := s.backend.Start(call)

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
@@ -300,6 +302,35 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 			s.Error(why)
 		}
 	})
+}
+
+// The kernel takes far more than the server would keep, and only it knows that the client is not reading.
+func TestAClientIsBehindBeforeTheKernelsBufferIsFull(t *testing.T) {
+	s := newStage(t, api.Options{})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	raw, _ := conn.(*net.TCPConn).SyscallConn()
+	raw.Control(func(fd uintptr) { _, err = unix.IoctlGetInt(int(fd), 0x894B) })
+	if err != nil {
+		t.Skip("this kernel does not say what it has yet to send")
+	}
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: tap\r\nContent-Length: %d\r\n\r\n%s", path, len(streamed), streamed)
+	call, text := await(t, s.calls), []byte(strings.Repeat("x", 2<<10))
+	if call.Behind() {
+		t.Error("it is behind from the start")
+	}
+	for call.Release(&link.Piece{Text: text}, nil) {
+		for call.Backlogged() { // until the connection has taken it, or is closed
+			time.Sleep(time.Millisecond)
+		}
+		if call.Behind() {
+			return
+		}
+	}
+	t.Fatal("it was cut off, and never found to be behind")
 }
 
 // A deafConn stops reading once deaf is set, as a client does when its machine hangs.

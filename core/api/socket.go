@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tapseal/tapseal/core/nonblock"
 )
 
@@ -96,6 +98,15 @@ func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, net.ErrClosed
 	}
 	return nil, nil
+}
+
+// isBehind reports whether the kernel holds much that the client has no room for. It would take a megabyte or so before a write had to wait.
+func (s *socket) isBehind() bool {
+	const unsentBytes = 0x894B // Linux's SIOCOUTQNSD
+	return s.ask(func(fd int) bool {
+		n, err := unix.IoctlGetInt(fd, unsentBytes)
+		return err == nil && n > 16<<10
+	})
 }
 
 func (s *socket) ask(question func(fd int) bool) (yes bool) {

@@ -105,7 +105,7 @@ func (x *exchange) wantsReceipt(p *link.Piece, now time.Time) bool {
 // isOld reports whether all the text that the client has got should have a receipt by now. A client that has fallen behind is
 // spared those, since they would have it cut off as a slow reader. Probes read at once.
 func (x *exchange) isOld(now time.Time) bool {
-	return now.Sub(x.admitted) > oldAfter && !x.call.Backlogged()
+	return now.Sub(x.admitted) > oldAfter && !x.call.Behind()
 }
 
 // receiptStalled gives a receipt to each old stream whose latest release had none, since no other release may come.

@@ -118,6 +118,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
 - [A tap that hung during streamed probes left coverage unconfirmed](hung-tap-breaks-young-probes.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
@@ -195,6 +196,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
+- [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
 - [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)

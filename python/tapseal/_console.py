@@ -26,6 +26,7 @@ class Console:
         self._url, self._http_options = url.rstrip("/") + "/api/v1", http_options
         self._id = bytes.fromhex(accord_id or "")
         self._refreshing = threading.Lock()
+        self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._accord = self._fetch()
 
     @property
@@ -71,4 +72,5 @@ class Console:
         accord = Accord(base64.b64decode(response.json().get("accord", "")))
         self._id = self._id or accord.id
         expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")
+        self.retired = response.json().get("retired") or []
         return accord

@@ -353,7 +353,7 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		s.Sign(m, "office-0")
 		return must(a.Amend(m))
 	}
-	replaced := amend(s.Accord, "tap-0", "tap-0")
+	replaced, gone := amend(s.Accord, "tap-0", "tap-0"), amend(s.Accord, "tap-0", "tap-9")
 	for name, c := range map[string]struct {
 		accord *wire.Accord
 		state  receipt.State // that the office gives the true release
@@ -364,6 +364,8 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		"the office does not say":             {replaced, "", "invalid"},
 		"it has yet to be cut off":            {replaced, receipt.Committed, ""},
 		"its key is replaced, and it retires": {amend(replaced, "tap-0", "tap-9"), receipt.Missing, "invalid"},
+		"it has retired":                      {gone, receipt.Missing, "invalid"},
+		"it has retired, and still drains":    {gone, receipt.Committed, ""},
 		"it retires":                          {amend(s.Accord, "tap-0", "tap-9"), "", ""},
 		"another's key is replaced":           {amend(s.Accord, "gateway-0", "gateway-0"), "", ""},
 	} {
@@ -374,6 +376,8 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 				var release wire.Release
 				json.NewDecoder(r.Body).Decode(&asked)
 				switch {
+				case r.Method == http.MethodGet && c.accord == gone:
+					json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(gone), "retired": []string{"tap-0"}})
 				case r.Method == http.MethodGet:
 					json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(c.accord)})
 				case c.state == "" || len(asked.Releases) != 1 || wire.Unmarshal(asked.Releases[0], &release) != nil || release.Verify(s.Accord) != nil:

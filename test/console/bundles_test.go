@@ -183,3 +183,21 @@ func TestAnOfficeThatIsCutOffCallsNoNewKeyForged(t *testing.T) {
 		}
 	})
 }
+
+func TestTheConsoleNamesATapOnceItsRetirementHasBegun(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--taps=2")
+		from := c.Amend(c.Retire("tap-1"))
+		var page string
+		bubble.Eventually(t, "the amended accord", func() bool {
+			page = c.Page("/api/v1/accord")
+			return strings.Contains(page, "amendments")
+		})
+		if strings.Contains(page, "retired") && c.Progress().Sealed+1 < from {
+			t.Error("its answers would be looked up while it still serves")
+		}
+		bubble.Eventually(t, "tap-1 to be named", func() bool {
+			return strings.Contains(strings.Join(strings.Fields(c.Page("/api/v1/accord")), ""), `"retired":["tap-1"]`)
+		})
+	})
+}

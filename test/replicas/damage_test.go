@@ -172,6 +172,25 @@ func TestASpareOpeningOutlivesItsTapsRestartAndNotItsVerdict(t *testing.T) {
 	}
 }
 
+func TestATapWhoseDiskHangsStillPostsItsSpares(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+		c.AllowHalt()
+		c.Chat(3)
+		c.Kill("checker-1", "checker-2")
+		bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+		c.HangDisk("tap")
+		time.Sleep(20 * time.Second)
+		c.Kill("replica")
+		c.removePacks("0000000001.")
+		c.Restart("replica", "checker")
+		if !bubble.Within(40*time.Second, func() bool { return c.Progress().Frozen >= 1 }) {
+			t.Error("its epoch is never archived")
+		}
+	})
+}
+
 func TestOneRestartedReplicaGivesTheEvidenceOfAnEpochUnderReview(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=grace=10m")

@@ -94,7 +94,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.postSpares, r.remindOfSeal, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.saveSpares, r.postSpares, r.remindOfSeal, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())

@@ -52,12 +52,12 @@ func (r *Relay) neededSpares() map[uint64]spares {
 	return maps.Clone(r.spares)
 }
 
-// postSpares keeps the file of spares up to date, and posts those of an epoch of which a majority says that an opening is lost.
-func (r *Relay) postSpares(ctx context.Context) {
+// saveSpares keeps the file of spares up to date. Nothing waits for it, since the disk may hang.
+func (r *Relay) saveSpares(ctx context.Context) {
 	file := r.loadSpares()
 	defer file.close(r.neededSpares)
 	before := r.neededSpares()
-	for client := quorum.New(r.self); sleep.For(ctx, spareRounds); {
+	for sleep.For(ctx, spareRounds) {
 		now := r.neededSpares()
 		waiting := maps.Clone(now)
 		maps.DeleteFunc(waiting, func(epoch uint64, _ spares) bool { return before[epoch].bytes == 0 })
@@ -65,7 +65,13 @@ func (r *Relay) postSpares(ctx context.Context) {
 			_ = file.Sync() // The spares are still in memory.
 		}
 		before = now
+	}
+}
 
+// postSpares posts the spares of an epoch of which a majority says that an opening is lost.
+func (r *Relay) postSpares(ctx context.Context) {
+	for client := quorum.New(r.self); sleep.For(ctx, spareRounds); {
+		r.neededSpares() // which drops the others
 		r.mu.Lock()
 		var lost uint64
 		for epoch := range r.spares {

@@ -129,6 +129,7 @@ type publicAccord struct {
 
 	Predecessor wire.Hash `json:"predecessor,omitzero"` // the accord that a loss ended, so that its receipts are not taken for forgeries
 	Stale       bool      `json:"stale,omitzero"`       // no majority of the replicas answers, so there may be amendments that it lacks
+	Retired     []string  `json:"retired,omitzero"`     // the taps whose retirement has begun, so that their keys should sign no new answers
 }
 
 func (q *query) publicAccord() (any, error) {
@@ -143,6 +144,11 @@ func (q *query) publicAccord() (any, error) {
 	public := publicAccord{ID: a.ID(), Name: a.Name, Amendments: len(a.Amendments()), Accord: evidence.MarshalAccord(a), Stale: !current}
 	if loss := a.Loss(); loss != nil {
 		public.Predecessor = loss.Predecessor
+	}
+	for _, r := range a.Retirements() {
+		if r.Role == wire.Tap && r.From <= q.console.self.Epoch() {
+			public.Retired = append(public.Retired, r.Name)
+		}
 	}
 	return public, nil
 }

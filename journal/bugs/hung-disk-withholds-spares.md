@@ -1,0 +1,13 @@
+# A tap whose disk hung did not post its spare openings
+
+**Found by** an independent test of the fix that keeps spares through a restart.
+
+**How it showed.** Every replica had lost an opening, and the tap's disk hung. The tap had the spare in memory, but no epoch was archived until the disk answered.
+
+**Cause.** One goroutine wrote the file of spares, and then posted them.
+
+**Fix.** Each has its own.
+
+**Cost.** None.
+
+**Test.** `TestATapWhoseDiskHangsStillPostsItsSpares`, in `test/replicas`.
