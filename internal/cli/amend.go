@@ -189,7 +189,10 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wir
 	return health.CheckVaultsToSpare(ctx, inside, t)
 }
 
-// review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
+// longestNotice guards against a mistyped epoch. Amendments apply in order, and none can be taken back.
+const longestNotice = 90 * 24 * time.Hour
+
+// review checks that the epoch from which m is to apply is not too early or late, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies. status may be nil.
 func review(a *wire.Accord, m *wire.Amendment, status *quorum.Status) error {
 	if err := engine.CheckProfilesDiffer(a, m.Terms.Models); err != nil {
@@ -204,6 +207,9 @@ func review(a *wire.Accord, m *wire.Amendment, status *quorum.Status) error {
 	}
 	if m.From < earliest {
 		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", sealed, earliest, m.From)
+	}
+	if latest := earliest + uint64(longestNotice/a.Policy.Epoch.Duration); status != nil && m.From > latest {
+		return fmt.Errorf("epoch %d is over 90 days away, and no later amendment could apply before it, even to replace a stolen key: choose one from %d to %d", m.From, earliest, latest)
 	}
 	if status == nil {
 		fmt.Printf("Amendment %d applies from epoch %d.\n", m.Number, m.From)

@@ -26,3 +26,14 @@ func TestAnOutsideEngineGetsTimeForItsKnownAnswersBeforeItsModelApplies(t *testi
 		t.Errorf("with 30 s of notice: %v", err)
 	}
 }
+
+// A mistyped epoch would hold up every later amendment.
+func TestAnAmendmentCannotBePutOffForAges(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	days := uint64(24 * time.Hour / a.Policy.Epoch.Duration)
+	for from, refused := range map[uint64]bool{30 * days: false, 100 * days: true, 1 << 63: true} {
+		if err := review(a, &wire.Amendment{Number: 1, From: from, Terms: a.Terms}, new(quorum.Status)); (err != nil) != refused {
+			t.Errorf("from epoch %d, got %v", from, err)
+		}
+	}
+}
