@@ -29,6 +29,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
+- [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
 - [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
@@ -257,9 +258,11 @@ These are among [the known issues](../../README.md#known-issues).
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
 - [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
+- [One slow disk under Raft's leader halved the audit's pace](slow-leader-slows-the-audit.md)
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
 - [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
+- [On slow disks, split votes could keep Raft without a leader for half a minute](split-votes-on-slow-disks.md)
 - [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
 - [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)

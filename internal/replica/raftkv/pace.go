@@ -18,12 +18,17 @@ const (
 	paceLasts         = 20 * time.Second // for how long a peer that has gone silent still counts
 	slowAfter         = 2 * heartbeat    // a write that has taken so long is reported while it goes on
 	hungAfter         = 2 * time.Second  // and one that has taken so long is not, so that a leader whose disk hangs is replaced
+
+	// A leader hands over after so many slow writes in a row, if a majority without it is fasterBy times as fast.
+	slowWritesLed = 3
+	fasterBy      = 4
 )
 
 // A pace is safe for concurrent use.
 type pace struct {
 	mu    sync.Mutex
 	own   time.Duration
+	slow  int       // how many of the last writes in a row took twice slowAfter
 	began time.Time // the write that is going on, or zero
 	peers map[uint64]peerPace
 }
@@ -42,6 +47,10 @@ func (p *pace) begin() (end func()) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.own, p.began = time.Since(p.began), time.Time{}
+		p.slow++
+		if p.own < 2*slowAfter {
+			p.slow = 0
+		}
 	}
 }
 
@@ -94,6 +103,29 @@ func (p *pace) slowest(withPeers bool) time.Duration {
 		}
 	}
 	return slowest
+}
+
+// betterLeader returns the fastest peer if this store's disk alone is holding up a majority, and otherwise 0. The count of slow
+// writes then starts again.
+func (p *pace) betterLeader(majority int) (fastest uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.slow < slowWritesLed {
+		return 0
+	}
+	for id, peer := range p.peers {
+		if time.Since(peer.heard) < hungAfter && peer.write < p.own/fasterBy {
+			majority--
+			if fastest == 0 || peer.write < p.peers[fastest].write {
+				fastest = id
+			}
+		}
+	}
+	if majority > 0 {
+		return 0
+	}
+	p.slow = 0
+	return fastest
 }
 
 // tick returns the pause between two of Raft's ticks.

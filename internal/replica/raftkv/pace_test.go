@@ -2,6 +2,7 @@ package raftkv
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,4 +59,51 @@ func TestALeaderWhoseDiskHangsIsSoonReplaced(t *testing.T) {
 			t.Errorf("a write took %v", took)
 		}
 	})
+}
+
+// Every decision waits for the leader's disk, so one that is slow and not hung would slow the audit for as long as that lasted.
+func TestALeaderWithTheOnlySlowDiskHandsOver(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4)
+		leader, followers := c.roles()
+		leader.slow.Store(int64(900 * time.Millisecond))
+		for i := range 6 {
+			c.create(followers[0], fmt.Sprint("early", i), "value")
+			time.Sleep(time.Second)
+		}
+		began := time.Now()
+		for i := range 10 {
+			c.create(followers[0], fmt.Sprint(i), "value")
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("ten writes took %v", took)
+		}
+	})
+}
+
+// Without a rule against it, about one such election in six is split, which costs a timeout of five seconds or more.
+func TestRivalsDoNotSplitTheVotesOnSlowDisks(t *testing.T) {
+	const elections = 40
+	var repeated atomic.Int32
+	elect := func(t *testing.T) {
+		c := startCluster(t, 4)
+		leader, followers := c.roles()
+		c.kill(leader)
+		for _, h := range followers {
+			h.slow.Store(int64(1200 * time.Millisecond))
+		}
+		began := time.Now()
+		c.create(followers[1], "k", "value")
+		if time.Since(began) > 11*time.Second {
+			repeated.Add(1)
+		}
+	}
+	t.Run("elections", func(t *testing.T) {
+		for i := range elections {
+			t.Run(fmt.Sprint(i), func(t *testing.T) { sim.Test(t, elect) })
+		}
+	})
+	if n := repeated.Load(); n > 2 {
+		t.Errorf("%d elections of %d were repeated", n, elections)
+	}
 }

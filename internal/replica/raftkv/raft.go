@@ -40,6 +40,11 @@ type loop struct {
 	pending []*proposal
 	leader  uint64 // or raft.None
 
+	// yielding is for how many more ticks this store will not stand for election, since it has just backed another. That one must
+	// write before it asks for votes, and on slow disks a rival would often begin meanwhile and split them.
+	yielding int
+	sounded  time.Time // when it last asked whether the others would back it
+
 	candidateRuns map[uint64]uint64 // for each peer, the run that last asked for a vote
 }
 
@@ -136,7 +141,15 @@ func (s *Store) runLoop(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-tick.C:
-			l.node.Tick()
+			l.yielding = max(l.yielding-1, 0)
+			if l.yielding == 0 || l.leader == l.id {
+				l.node.Tick()
+			}
+			if l.leader == l.id {
+				if better := s.pace.betterLeader(len(s.names)/2 + 1); better != 0 {
+					l.node.TransferLeader(better)
+				}
+			}
 			tick.Reset(s.pace.tick())
 		case msg := <-s.inbox:
 			l.step(msg)
@@ -241,6 +254,10 @@ func (l *loop) step(msg *raftpb.Message) {
 		msg = &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: msg.From, To: msg.To, Term: &most}
 	}
 	switch msg.GetType() {
+	case raftpb.MsgPreVote: // Of two equals that ask at once, only the first in order is backed by the other.
+		if time.Since(l.sounded) < heartbeat && msg.GetFrom() > l.id && l.state.Load().last() == (position{msg.GetLogTerm(), msg.GetIndex()}) {
+			return
+		}
 	case raftpb.MsgVote:
 		l.candidateRuns[msg.GetFrom()] = msg.GetVote()
 	case raftpb.MsgVoteResp:
@@ -257,6 +274,12 @@ func (l *loop) send(msgs []*raftpb.Message) {
 		switch msg.GetType() {
 		case raftpb.MsgVote:
 			msg.Vote = new(l.runID)
+		case raftpb.MsgPreVote:
+			l.sounded = time.Now()
+		case raftpb.MsgPreVoteResp:
+			if !msg.GetReject() {
+				l.yielding = electionTicks / 2
+			}
 		case raftpb.MsgVoteResp:
 			msg.Vote = new(l.candidateRuns[msg.GetTo()])
 		}
