@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -140,6 +141,35 @@ func TestWithOneOfFourDeadAnotherComesBackFromACrashOrAnOldCopy(t *testing.T) {
 		c.WantClean()
 		c.WantSealed(answers...)
 	})
+}
+
+// Half are too few for a disk that shows a loss, and a second start must not make it pass for a sound one.
+func TestWithOneOfFourDeadAnEmptyOrDamagedDiskWaitsThroughRestarts(t *testing.T) {
+	longUnderRace(t)
+	const name = "replica-0"
+	for what, spoil := range map[string]func(*testCluster){
+		"empty":   func(c *testCluster) { c.Wipe(name) },
+		"damaged": func(c *testCluster) { c.flipBits(name) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, shape{replicas: 4, taps: 1}, "--vaults=3", "--samples=4", "--epoch=2s")
+				answers := c.Chat(3)
+				c.Kill("replica-3", name)
+				spoil(c)
+				for run := range 2 {
+					c.Restart(name)
+					if bubble.Within(6*time.Second, func() bool { return c.Ready(name) == nil }) {
+						t.Fatalf("it has caught up from two replicas, after %d earlier starts", run)
+					}
+				}
+				c.Restart("replica-3")
+				c.WaitReady("replica")
+				c.wantServing()
+				c.WantSealed(answers...)
+			})
+		})
+	}
 }
 
 // Each of two clean stops needs two witnesses that keep running, and with a third replica dead there is only one.

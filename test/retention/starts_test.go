@@ -15,6 +15,8 @@ func TestVaultsThatStartBeforeTheirDisksAfterAQuietSpellLoseNoAnswer(t *testing.
 	c := startProcesses(t, "--gateways=1", "--vaults=3", "--epoch=1s", "--samples=4", "--deadline=2s", "--policy=probe=1000h")
 	all := c.Names("vault")
 	mount := c.FitDisks("shards", all...)
+	harness.WaitAnswer(t, c.Links[0], greeting)
+	c.WantClean()
 	c.Stop("office-0") // With no office, nothing is drawn before the disks are back.
 	c.Stop(all...)
 	c.Restart(all...)
