@@ -85,7 +85,7 @@ func (c fsckCmd) checkVault() ([]fsckRow, error) {
 	r, inShards := store.Check(vault.Folder(c.Data))
 	cases, damage, inCases := drawn.Check(vault.DrawnFolder(c.Data))
 	checked := fmt.Sprintf("%d samples", cases)
-	if cases > 0 && !process.IsCurrentFormat(c.Data) {
+	if cases > 0 && !vault.CasesHaveChecksums(c.Data) {
 		checked, damage = fmt.Sprintf("none of %d samples, which get their checksums at the vault's next start", cases), nil
 	}
 	return []fsckRow{

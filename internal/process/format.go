@@ -27,12 +27,6 @@ const formatMark = "format-"
 // CheckFormat fails if a data folder is of a later format than this build knows. The folder may be missing.
 func CheckFormat(dir string) error { return checkFormat(dir, dataFormat) }
 
-// IsCurrentFormat reports whether a data folder is marked as being of this build's format.
-func IsCurrentFormat(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, fmt.Sprint(formatMark, dataFormat)))
-	return err == nil
-}
-
 func checkFormat(dir string, known int) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -21,8 +21,8 @@ import (
 // difference. So the node keeps a note, off that disk, of the mount points at which it has found its data, one to a line.
 // Any disk that is mounted there will do, so a replacement needs no person.
 //
-// A container sees its disk through a bind mount, which is made even if the host's mount point is bare. So after a tab, each line
-// has the folder of the file system that was mounted. With the disk that is, say, "/" or "/data", and without it "/srv/disk/data".
+// A container sees its disk through a bind mount, which is made even if the host's mount point is bare. So each line also has
+// the mount's [origin]. With the disk its root is, say, "/" or "/data", and without it "/srv/disk/data".
 
 const mountsSuffix = ".mounts"
 
@@ -40,32 +40,36 @@ func checkMounts(table mountTable, note string, log *slog.Logger, folders ...str
 	if disk.Classify(err) == disk.Absent {
 		err = nil
 	}
-	roots := map[string]string{} // by mount point
+	origins := map[string]origin{} // by mount point
 	for _, line := range strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }) {
-		point, root, _ := strings.Cut(line, "\t")
-		roots[point] = root
+		fields := append(strings.Split(line, "\t"), "", "")
+		origins[fields[0]] = origin{fields[1], fields[2]}
 	}
-	known := maps.Clone(roots)
+	known, notesDevice := maps.Clone(origins), table.diskOf(resolve(note)).device
 	for _, folder := range folders {
 		folder = resolve(folder)
 		mounted := table.diskOf(folder)
-		for point := range roots {
+		for point := range origins {
 			if inside(folder, point) && !inside(mounted.point, point) {
 				return fmt.Errorf("no disk is mounted at %s, where this node's data was: mount it, or a new one; if the data no longer has a disk of its own there, delete %s", point, note)
 			}
 		}
-		// A root that has lost a prefix is that of a disk which has come.
-		if was := roots[mounted.point]; was != "" && mounted.root != "/" && !strings.HasSuffix(was, mounted.root) {
-			return fmt.Errorf("no disk is mounted behind %s, it seems: that shows the folder %s of a file system, and this node's data was in %s; mount the host's disk, or a new one; if the folder is right, delete %s", mounted.point, mounted.root, was, note)
+		now := origin{mounted.root, anotherDisk}
+		if mounted.device == notesDevice {
+			now.disk = notesDisk
+		}
+		if was := origins[mounted.point]; !now.mayFollow(was) {
+			return fmt.Errorf("no disk is mounted behind %s, it seems: that shows %s of %s, and this node's data was in %s of %s; mount the host's disk, or a new one; if the folder is right, delete %s",
+				mounted.point, now.root, now.disk, was.root, cmp.Or(was.disk, "a disk"), note)
 		}
 		if !inside(resolve(note), mounted.point) {
-			roots[mounted.point] = mounted.root
+			origins[mounted.point] = now
 		}
 	}
-	if err == nil && !maps.Equal(roots, known) {
+	if err == nil && !maps.Equal(origins, known) {
 		text = nil
-		for _, point := range slices.Sorted(maps.Keys(roots)) {
-			text = fmt.Appendf(text, "%s\t%s\n", point, roots[point])
+		for _, point := range slices.Sorted(maps.Keys(origins)) {
+			text = fmt.Appendf(text, "%s\t%s\t%s\n", point, origins[point].root, origins[point].disk)
 		}
 		err = disk.Replace(noteDir, name, text)
 	}
@@ -73,6 +77,24 @@ func checkMounts(table mountTable, note string, log *slog.Logger, folders ...str
 		log.Warn("cannot note where its disk is mounted, so see to it that this node never starts before that disk", "err", err)
 	}
 	return nil
+}
+
+// An origin is the folder that a mount shows. Devices' numbers change, so of its disk it says only whether that also holds the note,
+// as the host's own disk usually does. A field is empty if the note lacks it.
+type origin struct{ root, disk string }
+
+const (
+	notesDisk   = "the note's disk"
+	anotherDisk = "another disk"
+)
+
+// mayFollow reports whether a mount may be of the disk that was there, of a replacement, or of the first disk. Otherwise it looks
+// like a bare mount point of the host's.
+func (o origin) mayFollow(was origin) bool {
+	if was.disk != "" && was.disk != o.disk {
+		return o.disk == anotherDisk
+	}
+	return was.root == "" || o.root == was.root || o.root == "/"
 }
 
 // resolve follows the symbolic links in as much of an absolute path as exists.

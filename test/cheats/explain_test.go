@@ -114,6 +114,9 @@ func TestADamagedCopyOfAFailedSampleIsReplaced(t *testing.T) {
 		time.Sleep(12 * time.Second)
 		damaged := 0
 		for i, vault := range c.Names("vault") {
+			if _, marked := c.Files(vault)["drawn-has-checksums"]; !marked {
+				t.Errorf("fsck would not check the samples of %s", vault)
+			}
 			var names []string
 			for name, content := range c.Files(vault) {
 				if strings.HasPrefix(name, "drawn/") {

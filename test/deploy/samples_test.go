@@ -112,12 +112,25 @@ func TestFsckReportsFilesThatReadAsZeros(t *testing.T) {
 		node, _, _ := strings.Cut(files[0], "/")
 		data := filepath.Join(string(dir), "data", node)
 		must(0, os.MkdirAll(filepath.Dir(filepath.Join(string(dir), "data", files[0])), 0o700))
-		must(0, process.MarkFormat(data))
+		write(filepath.Join(data, "drawn-has-checksums"), "")
 		harness.Must(t, "fsck", "--accord", dir.Accord(), data)
 		for _, file := range files {
 			write(filepath.Join(string(dir), "data", file), string(make([]byte, 500)))
 		}
 		wantFailure(t, 1, "damaged", "fsck", "--accord", dir.Accord(), data)
+	}
+}
+
+// The vault has crashed in its first start, before it had written its samples again.
+func TestFsckDoesNotCallASampleOfAnEarlierFormatDamaged(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, "8404ab6a")
+	data := filepath.Join(string(dir), "data/vault-0")
+	must(0, os.MkdirAll(filepath.Join(data, "drawn"), 0o700))
+	write(filepath.Join(data, "drawn/0000000001-0000000"), "it has no checksum")
+	must(0, process.MarkFormat(data))
+	if got := harness.Run(t, "fsck", "--accord", dir.Accord(), data); got.Exit != 0 || !strings.Contains(got.Stdout, "none of 1 samples") {
+		t.Errorf("it gives %+v", got)
 	}
 }
 

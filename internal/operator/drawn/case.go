@@ -86,6 +86,8 @@ func hasChecksum(file []byte) bool {
 	return end > 0 && disk.Checksum(0, file[:end]) == binary.BigEndian.Uint32(file[end:])
 }
 
+var errUndecryptable = errors.New("it is damaged, or under a retention key that this key file lacks")
+
 // Decrypt returns the case in a file, and which of the retention keys it is under.
 func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
 	for _, key := range accord.RetentionKeys(s) {
@@ -96,5 +98,5 @@ func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
 			}
 		}
 	}
-	return nil, wire.Key{}, errors.New("it is damaged, or under a retention key that this key file lacks")
+	return nil, wire.Key{}, errUndecryptable
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -26,6 +27,8 @@ type Store struct {
 	folder  disk.Disk
 	secrets config.Secrets
 	limit   int64
+
+	upgraded atomic.Bool
 
 	writing sleep.Mutex // held while files change; it also keeps these syncs from crowding out those of the shards
 	made    bool        // whether the folder is known to be durable; guarded by writing
@@ -59,14 +62,18 @@ func NewStore(folder disk.Disk, secrets config.Secrets, limit int64) *Store {
 func (s *Store) Load() error {
 	names, err := s.folder.List()
 	if disk.Classify(err) == disk.Absent {
-		return nil
+		err = nil
 	}
 	errs := []error{err}
 	for _, name := range names {
 		errs = append(errs, s.load(name))
 	}
+	s.upgraded.Store(!slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errUndecryptable) }))
 	return errors.Join(errs...)
 }
+
+// Upgraded reports whether Load has given its checksum to every case that can be decrypted.
+func (s *Store) Upgraded() bool { return s.upgraded.Load() }
 
 func (s *Store) load(name string) error {
 	s.writing.Lock()

@@ -124,7 +124,7 @@ func TestACaseOfAnEarlierFormatIsReadAndGetsItsChecksum(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := NewStore(disk.Folder(dir), secrets, 1<<20)
-	if err := s.Load(); err != nil || find(t, s, 1, 0) == nil {
+	if err := s.Load(); err != nil || find(t, s, 1, 0) == nil || !s.Upgraded() {
 		t.Fatal("it is not read:", err)
 	}
 	if cases, damage, err := Check(dir); cases != 1 || len(damage) > 0 || err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
@@ -18,6 +19,8 @@ import (
 
 const (
 	drawnFolder = "drawn"
+	// checksumsMarker is an empty file in the data folder, made once the cases of earlier formats have all been written again.
+	checksumsMarker = "drawn-has-checksums"
 	// The cases get a fiftieth of the vault's space, which is less than it keeps free, and at most mostDrawn bytes.
 	drawnShare = 50
 	mostDrawn  = 1 << 30
@@ -29,6 +32,12 @@ var errSlowDisk = errors.New("too many are waiting for the disk")
 
 // DrawnFolder returns where in a node's data folder a vault keeps its cases.
 func DrawnFolder(dataDir string) string { return filepath.Join(dataDir, drawnFolder) }
+
+// CasesHaveChecksums reports whether a case in a data folder that lacks its checksum must be damaged.
+func CasesHaveChecksums(dataDir string) bool {
+	_, err := disk.Folder(dataDir).Size(checksumsMarker)
+	return err == nil
+}
 
 // openDrawn gives the vault its store of cases.
 func (v *Vault) openDrawn() {
@@ -83,6 +92,9 @@ func (w *epochWork) keep(opened map[*task]*link.Opening) {
 func (v *Vault) followVerdicts(ctx context.Context) {
 	if err := v.drawn.Load(); err != nil {
 		v.self.Log.Warn("cannot read some samples that were kept", "err", err)
+	}
+	if v.drawn.Upgraded() {
+		_ = disk.WriteUnsynced(nodedisk.Of(v.self), checksumsMarker, nil) // The next start tries again.
 	}
 	for client, failing := ledger.New(v.self), false; sleep.For(ctx, time.Second); client.AskAnother() { // One tap may lag another.
 		epochs := v.drawn.Unjudged()
