@@ -288,7 +288,7 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the last %d openings of epoch %d were still coming after at least %v in which a tap stood by to take them", f.Count, f.Epoch, length)
 	case VerdictOverdue:
 		if f.Subject == Inspection {
-			return fmt.Sprintf("%d challenges of epoch %d had no verdict at least %v after their deadline, but the time in which the replicas could save no votes explains that", f.Count, f.Epoch, length)
+			return fmt.Sprintf("%d challenges of epoch %d had no verdict at least %v after their deadline, but the time in which the replicas could save no votes, or lacked the openings, explains that", f.Count, f.Epoch, length)
 		}
 		return fmt.Sprintf("%d challenges of epoch %d had no verdict at least %v after their deadline", f.Count, f.Epoch, length)
 	case CheckerAbsent:

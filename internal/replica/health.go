@@ -54,6 +54,12 @@ func (r *replica) watchVitals() task {
 
 // checkWorking returns an error unless the replica has lately done its work.
 func (r *replica) checkWorking() error {
+	state := r.local()
+	if seal := state.Seal(state.LastSealed()); seal != nil {
+		if err := state.Accord.CheckVersion(seal); err != nil { // It can then endorse nothing.
+			return err
+		}
+	}
 	if r.since(&r.vitals.copied) > lately {
 		return errors.New("it cannot copy and save the facts of a majority of the replicas: check that they run, that it can dial them, and that its disk answers")
 	}

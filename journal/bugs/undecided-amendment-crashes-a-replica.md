@@ -6,8 +6,8 @@
 
 **Cause.** A seal is checked against the accord when it is saved, and its samples were counted later, by whatever accord the replica had then.
 
-**Fix.** They are counted by the latest accord that the seal bears out.
+**Fix.** They are counted by the latest accord that the seal bears out. A second check found that such a replica then said that it was ready, though it could endorse nothing. It is now unready, and says why.
 
 **Cost.** None.
 
-**Test.** `TestAnAmendmentThatTheLedgerNeverTookChangesNoSealedEpochsChallenges`, in `internal/replica/rules`.
+**Test.** `TestAnAmendmentThatTheLedgerNeverTookChangesNoSealedEpochsChallenges`, in `internal/replica/rules`, and `TestAReplicaWithAnAmendmentThatWasNeverTakenIsNotWell`, in `test/restarts`.
