@@ -13,6 +13,6 @@ What is left is the time until a vault reaches a tap, about a second if both run
 The replicas cannot wait for the vaults, as they do for the office. The operator could then stop all sealing, and with it every finding, by keeping its vaults away after a restart.
 Nor can a tap pass on every seal that it is shown. The operator would choose among them, and so signal to the replicas.
 
-**Cost.** A vault writes one more file in each epoch, `seal`. The protocol has a new field, and the tap about 80 more lines.
+**Cost.** A vault syncs one more file in each epoch, `seal`. The protocol has a new field, and the tap about 80 more lines.
 
 **Test.** `TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies`, in `test/replicas`. `TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway` is expected to fail.

@@ -31,7 +31,7 @@ const (
 	committedFile = "committed"
 	// A file is named settledPrefix and the last settled epoch that the vault has applied. It holds the [wire.PrunePermit], or nothing.
 	settledPrefix = "settled-"
-	// sealFile has that epoch's [wire.Published], which proves to replicas on old copies that they are. It is not synced, as every vault has one.
+	// sealFile has that epoch's [wire.Published], which proves to replicas on old copies that they are.
 	sealFile = "seal"
 )
 
@@ -205,7 +205,7 @@ func (s *committedSaver) save(epoch uint64, c *committed) {
 		if s.folder.Sync(name) == nil && s.folder.SyncNames() == nil {
 			_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
 		}
-		_ = disk.WriteUnsynced(s.folder, sealFile, s.seal.Load().GetData())
+		_ = disk.Replace(s.folder, sealFile, s.seal.Load().GetData()) // An older seal only proves less.
 		s.epoch = epoch
 	}
 	if time.Since(s.at) < askTapsEvery {
