@@ -119,6 +119,12 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
+func TestPromisesHoldWhileManyVaultsCannotDeliver(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantKept(t, "--seed=15", "--duration=4m", "--deadline=5s", "--faults=staggered-vaults,unreadable-vaults,merged-frames")
+}
+
 // Between them, the tests below play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
 const mostScenarios = "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority"
 

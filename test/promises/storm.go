@@ -70,7 +70,7 @@ var needsBuild = []string{"clock", "clock-leap", "io-errors", "slow-disk", "aim"
 
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
-	for _, k := range slices.Concat(kinds, relayKinds) {
+	for _, k := range slices.Concat(kinds, relayKinds, vaultKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -80,8 +80,8 @@ func Kinds() (names []string) {
 func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
-	for i, k := range slices.Concat(kinds, relayKinds) {
-		if r.Faults == nil && (i < len(kinds) || r.Relays) || slices.Contains(r.Faults, k.name) {
+	for i, k := range slices.Concat(kinds, relayKinds, vaultKinds) {
+		if r.Faults == nil && (i < len(kinds) || r.Relays && i < len(kinds)+len(relayKinds)) || slices.Contains(r.Faults, k.name) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}
