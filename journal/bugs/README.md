@@ -34,6 +34,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
+- [The test of a backlog could hang a replay that nothing ended](backlog-test-hung-its-own-replay.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
 - [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
 - [Behind a bind mount, vaults ran without their disk and lost what they confirmed](bind-mount-hides-a-missing-disk.md)

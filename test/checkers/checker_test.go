@@ -112,14 +112,17 @@ func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 				return false
 			})
 		}
-		if !c.drainBacklog(c, 200, func() func() *load.Result { return c.load("nano", 50) }) {
+		// If the restart came first, nothing would ever end that replay.
+		begun := func() bool { return replays.Load() >= 10 }
+		if !c.drainBacklog(c, 200, func() func() *load.Result { return c.load("nano", 50) }, begun) {
 			t.Error("the backlog had drained before the restart")
 		}
 	})
 }
 
 // drainBacklog builds a backlog of challenges and drains it. It reports whether its restarts came before the end.
-func (c *observer) drainBacklog(cluster nodes, backlog int, startLoad func() (stop func() *load.Result)) (interrupted bool) {
+// They wait for checker-2's first vote, and for begun.
+func (c *observer) drainBacklog(cluster nodes, backlog int, startLoad func() (stop func() *load.Result), begun func() bool) (interrupted bool) {
 	cluster.Kill("checker-1", "checker-2")
 	from := c.status().Drawn + 1
 	stopLoad := startLoad()
@@ -136,7 +139,7 @@ func (c *observer) drainBacklog(cluster nodes, backlog int, startLoad func() (st
 
 	began := time.Now()
 	cluster.Restart("checker-1", "checker-2")
-	harness.Eventually(c.t, "the drain to begin", func() bool { return c.countVotes(from, to).votes[2] > 0 })
+	harness.Eventually(c.t, "the drain to begin", func() bool { return c.countVotes(from, to).votes[2] > 0 && begun() })
 	interrupted = c.countVotes(from, to).votes[2] < waiting.challenges
 	cluster.Restart("checker-2", "replayer-1") // in the middle of it
 	sum := c.waitVotes(to, 0, 1, 2)

@@ -123,7 +123,7 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 
 func TestALongBacklogDrainsInBoundedMemory(t *testing.T) {
 	c := startReal(t, "--samples=3000", "--epoch=3s", "--deadline=1m")
-	c.drainBacklog(c, 30_000, func() func() *load.Result { return c.StartLoad("--rate=50") })
+	c.drainBacklog(c, 30_000, func() func() *load.Result { return c.StartLoad("--rate=50") }, func() bool { return true })
 	if memory := c.peakMemory("checker-1"); memory > 400 {
 		t.Errorf("the checker took %d MiB", memory)
 	}
@@ -131,7 +131,7 @@ func TestALongBacklogDrainsInBoundedMemory(t *testing.T) {
 
 func TestAHundredThousandChallengesDrain(t *testing.T) {
 	c := startReal(t, "--samples=3000", "--epoch=3s", "--deadline=1m")
-	c.drainBacklog(c, 100_000, func() func() *load.Result { return c.StartLoad("--rate=50") })
+	c.drainBacklog(c, 100_000, func() func() *load.Result { return c.StartLoad("--rate=50") }, func() bool { return true })
 	t.Logf("replica-0 took %d MiB, and checker-1 %d", c.peakMemory("replica-0"), c.peakMemory("checker-1"))
 }
 
