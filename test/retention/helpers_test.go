@@ -2,6 +2,7 @@ package retention
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/lab/load"
@@ -43,6 +44,25 @@ func disk(c *bubble.Cluster) (bytes float64) {
 		}
 	}
 	return bytes
+}
+
+// onlyNotes reports whether every byte on the vaults' disks is in the three notes that each always keeps.
+func onlyNotes(c *bubble.Cluster) bool {
+	for _, vault := range c.Names("vault") {
+		names, _ := c.Disk(vault).List()
+		notes := 0
+		for _, name := range names {
+			if name == vault+".owner" || name == "seal" || strings.HasPrefix(name, "settled-") {
+				notes++
+			} else if size, _ := c.Disk(vault).Size(name); size > 0 {
+				return false
+			}
+		}
+		if notes > 3 {
+			return false
+		}
+	}
+	return true
 }
 
 // reference returns the reference load at a rate.

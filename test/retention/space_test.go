@@ -70,12 +70,12 @@ func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
 			check(t, err)
 			defer endless.Body.Close()
 			awaitEpochs(t, c, 1)
-			if disk(c) == 0 {
+			if onlyNotes(c) {
 				t.Fatal("an open stream is not on disk")
 			}
 			step()
 			c.WantClean()
-			bubble.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+			bubble.Eventually(t, "empty disks", func() bool { return onlyNotes(c) && total(c, "vault", "vault_repair_backlog") == 0 })
 		}
 	})
 }

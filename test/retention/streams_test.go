@@ -68,6 +68,6 @@ func TestLongAnswersOfAKilledGatewayAreRevealedAndThenFreed(t *testing.T) {
 		}
 		c.Restart("gateway-0", "office-0")
 		c.WantClean()
-		bubble.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+		bubble.Eventually(t, "empty disks", func() bool { return onlyNotes(c) && total(c, "vault", "vault_repair_backlog") == 0 })
 	})
 }
