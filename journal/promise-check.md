@@ -597,7 +597,7 @@ This check had no liar, no cheat, no wrong clock, no firewall and no release sch
 - Ten [soaks](promise-check.md#the-check-of-hedging-https-and-guarded-fences), four of them with a lying replica, saw no wrong answer, but some wrong findings. Findings have since been redesigned.
   A vault can still raise a brief false alarm of lost data after every node has lost power.
 - After 52 minutes and over 1,200 epochs, `tapseal standing` once [stopped answering](promise-check.md#the-check-of-format-version-1) within 30 s.
-  It now [reads only its period](reading-a-period.md), but **the hour has not been repeated**.
+  It now [reads only its period](reading-a-period.md), and [an hour has since passed](long-runs.md).
 
 ## The check of facts and certificates
 
