@@ -200,28 +200,46 @@ func review(a *wire.Accord, m *wire.Amendment, status *quorum.Status) error {
 	}
 	sealed := cmp.Or(status, new(quorum.Status)).Sealed
 	earliest := max(accord.Earliest(a, &m.Terms, sealed), accord.EpochAfter(a, sealed, engine.CheckingTime(a, m.Terms.Models)))
-	if earlier := a.Amendments(); len(earlier) > 0 {
-		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
+	if last := a.LastAmendment(); last != nil && last.From >= earliest {
+		if m.From <= last.From {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
 		}
+		earliest = last.From + 1
 	}
 	if m.From < earliest {
 		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", sealed, earliest, m.From)
 	}
-	if latest := earliest + uint64(longestNotice/a.Policy.Epoch.Duration); status != nil && m.From > latest {
+	// The earliest is allowed however far away it is, since a new key counts at once.
+	if latest := max(earliest, accord.EpochAfter(a, sealed, longestNotice)); status != nil && m.From > latest {
 		return fmt.Errorf("epoch %d is over 90 days away, and no later amendment could apply before it, even to replace a stolen key: choose one from %d to %d", m.From, earliest, latest)
 	}
 	if status == nil {
 		fmt.Printf("Amendment %d applies from epoch %d.\n", m.Number, m.From)
 	} else {
-		epochs := time.Duration(m.From-sealed-1) * a.Policy.Epoch.Duration
-		fmt.Printf("Amendment %d applies from epoch %d, which begins in about %v at most.\n", m.Number, m.From, epochs)
+		fmt.Printf("Amendment %d applies from epoch %d, which begins in %s.\n", m.Number, m.From, timeUntil(a, sealed, m.From))
 	}
 	for _, change := range accord.Describe(a, m) {
 		fmt.Println("\n" + change)
 	}
 	fmt.Println()
 	return nil
+}
+
+// timeUntil says how long it is until an epoch begins, if the open one has only just begun.
+func timeUntil(a *wire.Accord, sealed, epoch uint64) string {
+	var left float64 // in nanoseconds; a Duration could overflow
+	for terms := range a.At(epoch - 1).Since(sealed + 1) {
+		first := sealed + 1
+		if m := terms.LastAmendment(); m != nil {
+			first = max(first, m.From)
+		}
+		left += float64(epoch-first) * float64(terms.Policy.Epoch.Duration)
+		epoch = first
+	}
+	if days := left / float64(24*time.Hour); days > 10 {
+		return fmt.Sprintf("about %.0f days", days)
+	}
+	return fmt.Sprintf("about %v at most", time.Duration(left))
 }
 
 type accordEnactCmd struct {

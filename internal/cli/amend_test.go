@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,41 @@ func TestAnAmendmentCannotBePutOffForAges(t *testing.T) {
 	for from, refused := range map[uint64]bool{30 * days: false, 100 * days: true, 1 << 63: true} {
 		if err := review(a, &wire.Amendment{Number: 1, From: from, Terms: a.Terms}, new(quorum.Status)); (err != nil) != refused {
 			t.Errorf("from epoch %d, got %v", from, err)
+		}
+	}
+}
+
+// withEpochsOf returns an accord with epochs of the first length, and of the second from the given epoch.
+func withEpochsOf(t *testing.T, first, second time.Duration, from uint64) *wire.Accord {
+	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Epoch.Duration = first })
+	m := &wire.Amendment{Number: 1, From: from, Terms: c.Accord.Terms}
+	m.Terms.Policy.Epoch.Duration = second
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	a, err := c.Accord.Amend(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func TestTheNoticeCountsEachEpochAtItsOwnLengthAndLeavesAChoice(t *testing.T) {
+	for name, c := range map[string]struct {
+		a                 *wire.Accord
+		accepted, refused []uint64
+		firstBegins       string
+	}{
+		"longer epochs to come":   {withEpochsOf(t, 2*time.Second, time.Hour, 43200), []uint64{43201, 45000}, []uint64{43200, 46000}, "about 24h59m58s at most"},
+		"shorter epochs to come":  {withEpochsOf(t, time.Hour, 10*time.Second, 2000), []uint64{50000, 2001}, []uint64{2000, 500000}, "about 89 days"},
+		"an epoch that was wrong": {withEpochsOf(t, time.Hour, time.Hour, 2_400_000_000), []uint64{2_400_000_001}, []uint64{100, 2_400_000_002}, "about 100000000 days"},
+	} {
+		for _, from := range slices.Concat(c.accepted, c.refused) {
+			if err := review(c.a, &wire.Amendment{Number: 2, From: from, Terms: c.a.Terms}, new(quorum.Status)); (err == nil) != slices.Contains(c.accepted, from) {
+				t.Errorf("with %s, from epoch %d: got %v", name, from, err)
+			}
+		}
+		if got := timeUntil(c.a, 0, c.accepted[0]); got != c.firstBegins {
+			t.Errorf("with %s, epoch %d begins in %s", name, c.accepted[0], got)
 		}
 	}
 }

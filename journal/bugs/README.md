@@ -163,6 +163,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [With every tap gone, no amendment could bring one back](no-amendment-without-a-tap.md)
 - [Gateways did no idle work after an amendment declared a capacity](no-idle-work-after-amendment.md)
+- [The limit of 90 days could refuse every amendment](notice-limit-refused-every-amendment.md)
 - [A bypass whose answers ended oddly was called an outage](odd-ending-hides-bypass.md)
 - [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
 - [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)

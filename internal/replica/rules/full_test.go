@@ -15,7 +15,7 @@ import (
 
 // passFull moves ledger time on while there is no room for the epochs from the given one.
 func passFull(w *rulestest.World, from uint64, d time.Duration) {
-	const step = 10 * time.Second
+	const step = 2 * time.Second // An observer takes a longer one for a pause, and charges nobody for it.
 	for ; d > 0; d -= step {
 		w.Time += step
 		w.Commit(w.State().NoteNoRoom(from))
