@@ -63,7 +63,7 @@ groups:
         expr: tapseal_replica_epochs_with_lost_evidence > 0
         labels: {severity: page}
         annotations:
-          summary: "Evidence of {{ $value }} epochs is gone from every replica"
+          summary: "Evidence of {{ $value }} epochs is gone from every replica, or unreadable"
           runbook: docs/operate/replicas.md#evidence-is-lost
       - alert: TapsealLinkInGap
         expr: tapseal_replica_links_in_gap > 0

@@ -19,8 +19,8 @@ func surveyEvidence(ctx context.Context, self *node.Self) (lines []Line) {
 	asking.Go(func() { _, stalled = pollWithin(ctx, timeout, self, wire.Replica, ledger.AskArchiving) })
 	asking.Wait()
 	if len(lost) >= 2 {
-		lines = append(lines, Line{"evidence", Lost, "a bundle or an opening is gone from every replica; the logs of " + strings.Join(lost, ", ") + " name the epochs",
-			"put the missing .pack files back into one stopped replica's folder lanes, from a copy if there is one; the office's archive may also have the bundles"})
+		lines = append(lines, Line{"evidence", Lost, "a bundle or an opening is gone from every replica, or has long been unreadable; the logs of " + strings.Join(lost, ", ") + " name the epochs",
+			"mend any disk that gives errors, or put the missing .pack files back into one stopped replica's folder lanes, from a copy if there is one; the office's archive may also have the bundles"})
 	}
 	if len(stalled) >= 2 {
 		lines = append(lines, Line{"archiving", Behind, "an epoch has had its verdicts for over a minute, and has no bundle, so the replicas' disks are filling",

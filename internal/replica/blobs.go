@@ -69,10 +69,11 @@ func (c *blobCheck) checkBundles(ctx context.Context, state rules.State) {
 			c.lostBlobs.Delete(c.next)
 			continue
 		}
-		if !c.isGone(ctx, lanes.Permanent, hashes[0]) {
+		absence := c.absence(ctx, lanes.Permanent, hashes[0])
+		if absence == nil {
 			return // It has been fetched, or a replica is silent. Either is too costly to repeat in this round.
 		}
-		c.noteLoss(c.next, "its bundle")
+		c.noteLoss(c.next, "its bundle", absence)
 	}
 }
 
@@ -85,12 +86,13 @@ func (c *blobCheck) checkOpenings(ctx context.Context, state rules.State, epoch 
 		if !waits(ch) || c.lanes.BlobSize(epoch, ch.Reveal.Blob) > 0 {
 			continue
 		}
-		if !c.isGone(ctx, epoch, ch.Reveal.Blob) {
+		absence := c.absence(ctx, epoch, ch.Reveal.Blob)
+		if absence == nil {
 			return nil // It is about to be copied, or a replica is silent.
 		}
 		state, err := c.fresh(ctx) // The others may have deleted it because of votes that this replica lacked.
 		if err == nil && epoch > state.LastArchived() && waits(state.Challenges(epoch)[i]) {
-			c.noteLoss(epoch, "an opening")
+			c.noteLoss(epoch, "an opening", absence)
 		}
 		return err
 	}
@@ -98,18 +100,37 @@ func (c *blobCheck) checkOpenings(ctx context.Context, state rules.State, epoch 
 	return nil
 }
 
-// isGone reports whether every replica says that it lacks a blob.
-func (c *blobCheck) isGone(ctx context.Context, epoch uint64, hash wire.Hash) bool {
-	_, err := c.lanes.Blob(ctx, epoch, hash)
-	return errors.Is(err, lanes.ErrNoBlob)
-}
-
-func (c *blobCheck) noteLoss(epoch uint64, what string) {
-	if _, known := c.lostBlobs.LoadOrStore(epoch, nil); !known {
-		c.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
+// absence returns ErrNoBlob or ErrUnreadable if every replica says that it cannot give a blob, and otherwise nil.
+func (c *blobCheck) absence(ctx context.Context, epoch uint64, hash wire.Hash) error {
+	if _, err := c.lanes.Blob(ctx, epoch, hash); errors.Is(err, lanes.ErrNoBlob) || errors.Is(err, lanes.ErrUnreadable) {
+		return err
 	}
+	return nil
 }
 
+// A lostBlob is a value of r.lostBlobs.
+type lostBlob struct {
+	since    time.Time
+	reported bool
+}
+
+// noteLoss has the taps asked for their spares at once. But read errors may pass, so it reports them only once they have lasted.
+func (c *blobCheck) noteLoss(epoch uint64, what string, absence error) {
+	noted, _ := c.lostBlobs.LoadOrStore(epoch, lostBlob{since: time.Now()})
+	switch lost := noted.(lostBlob); {
+	case lost.reported:
+		return
+	case errors.Is(absence, lanes.ErrNoBlob):
+		c.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
+	case time.Since(lost.since) >= unreadableFor:
+		c.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what, "epoch", epoch)
+	default:
+		return
+	}
+	c.lostBlobs.Store(epoch, lostBlob{reported: true})
+}
+
+// hasLostBlob reports whether no replica could give one of an epoch's blobs, even if that has not been reported yet.
 func (r *replica) hasLostBlob(epoch uint64) bool {
 	_, lost := r.lostBlobs.Load(epoch)
 	return lost
@@ -130,10 +151,12 @@ func (r *replica) restoreOpenings(ctx context.Context, epoch uint64, reveals []w
 	return err
 }
 
-// epochsWithLostBlobs counts the epochs of which a bundle, or an opening that has no verdict, is gone from every replica.
+// epochsWithLostBlobs counts the epochs of which a bundle, or an opening that has no verdict, is gone from every replica or stays unreadable.
 func (r *replica) epochsWithLostBlobs() (n int) {
-	for range r.lostBlobs.Range {
-		n++
+	for _, lost := range r.lostBlobs.Range {
+		if lost.(lostBlob).reported {
+			n++
+		}
 	}
 	return n
 }

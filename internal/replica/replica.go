@@ -90,7 +90,7 @@ type replica struct {
 	shown              atomic.Pointer[quorum.Status] // likewise, of the status alone
 
 	repairs   atomic.Int64 // of the file of facts
-	lostBlobs sync.Map     // its keys are epochs; see blobs.go
+	lostBlobs sync.Map     // from an epoch to a lostBlob; see blobs.go
 
 	endorsed  sync.Map // see endorse
 	refusals  rate.Sometimes

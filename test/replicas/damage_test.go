@@ -92,6 +92,37 @@ func TestABlobThatIsGoneFromEveryReplicaIsReported(t *testing.T) {
 	}
 }
 
+func TestReadErrorsOnEveryReplicaAreNoLossAndAreReportedOnlyIfTheyLast(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+		c.Chat(3)
+		bubble.Eventually(t, "the bundle", func() bool { return c.Progress().Frozen >= 1 })
+		time.Sleep(2 * time.Second)
+		c.Kill("office") // so that no more epochs are archived
+		for _, name := range c.Names("replica") {
+			c.Disk(name).FailReads("lanes/0000000000.", syscall.EIO)
+		}
+		if _, err := c.Ledger().Bundle(t.Context(), 1); err == nil || strings.Contains(err.Error(), "is gone") {
+			t.Errorf("an export gives %v", err)
+		}
+		if bubble.Within(30*time.Second, c.reportsLostEvidence) {
+			t.Error("errors that may pass are reported at once")
+		}
+		if !bubble.Within(time.Minute, c.reportsLostEvidence) || !strings.Contains(c.Log("replica"), "evidence cannot be read") {
+			t.Error("errors that last are not reported")
+		}
+		for _, name := range c.Names("replica") {
+			c.Disk(name).FailReads("", nil)
+		}
+		bubble.Eventually(t, "the alarm to end", func() bool { return !c.reportsLostEvidence() })
+		c.Bundle(1)
+		if strings.Contains(c.Log("replica"), "evidence is lost") {
+			t.Error("a replica has logged a loss")
+		}
+	})
+}
+
 func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {

@@ -945,7 +945,7 @@ func (x *PutBlobs) GetBlobs() [][]byte {
 	return nil
 }
 
-// GetBlobs is answered with pruned, and with blobs: those that the replica has, as far as they fit in one message.
+// GetBlobs is answered with pruned, unreadable and blobs: those that the replica has, as far as they fit in one message.
 type GetBlobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1126,8 +1126,9 @@ type Answer struct {
 	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
 	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
 	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
-	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"` // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
-	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`      // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
+	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"`         // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
+	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`              // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
+	Unreadable    bool           `protobuf:"varint,34,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // a blob that is left out may be in a file that the replica cannot read now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1301,13 @@ func (x *Answer) GetStop() *Stop {
 		return x.Stop
 	}
 	return nil
+}
+
+func (x *Answer) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 // A Stop describes the clean stop that left a replica's disk.
@@ -1878,7 +1886,7 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\x9e\x05\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\xbe\x05\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1900,7 +1908,10 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
 	"\bredeemed\x18\x1f \x01(\bR\bredeemed\x12\x16\n" +
 	"\x06halted\x18  \x01(\bR\x06halted\x12&\n" +
-	"\x04stop\x18! \x01(\v2\x12.tapseal.lane.StopR\x04stopJ\x04\b\x10\x10\x11\"B\n" +
+	"\x04stop\x18! \x01(\v2\x12.tapseal.lane.StopR\x04stop\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\" \x01(\bR\n" +
+	"unreadableJ\x04\b\x10\x10\x11\"B\n" +
 	"\x04Stop\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"2\n" +

@@ -163,6 +163,7 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash wire.Has
 	}
 	q := &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hash[:]}}}
 	lacking := 1 // the replicas that are known not to have the blob, starting with this one
+	unreadable := inc.blobs.MayHave(epoch, hash)
 	for r := range inc.ask(ctx, inc.others(), q, transferTimeout) {
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
@@ -171,11 +172,15 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash wire.Has
 			return nil, ErrDropped
 		}
 		lacking++
+		unreadable = unreadable || r.Unreadable
 	}
 	// It takes all replicas to show that a blob does not exist. In a mere majority,
 	// the only replica that had a copy may have just lost it to damage.
 	if lacking < inc.replicas {
 		return nil, ErrNoMajority
+	}
+	if unreadable {
+		return nil, ErrUnreadable
 	}
 	return nil, ErrNoBlob
 }
@@ -189,6 +194,8 @@ func (inc *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
 				break
 			}
 			a.Blobs, room = append(a.Blobs, data), room-len(data)
+		} else if inc.blobs.MayHave(q.Epoch, hash) {
+			a.Unreadable = true
 		}
 	}
 	a.Pruned = inc.dropped(q.Epoch)

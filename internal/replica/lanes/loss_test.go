@@ -3,6 +3,7 @@ package lanes
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -90,4 +91,31 @@ func joinAgain(inc *incarnation) (err error) {
 		}
 	}
 	return err
+}
+
+// With one of four dead, the two that run are enough only for a disk that shows no loss.
+func TestHalfOfTheReplicasAreTooFewForADamagedTile(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged=", damaged), func(t *testing.T) {
+			s := newScript(t, 4)
+			s.append(tile.Records+10, A, B, C)
+			s.simLane.kill()
+			b := s.replica(B)
+			must(t, b.inc.logStore.Snapshot())
+			s.crash(s.replica(A))
+			s.crash(b)
+			if files, _ := b.disk.List(); damaged {
+				b.disk.Flip(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, tile.Suffix) })], 0)
+			}
+			s.start(b)
+			s.wait()
+			s.want(b.ready() != damaged, "B should catch up from two replicas only if its disk is whole")
+
+			s.start(s.replica(A))
+			s.wait()
+			s.want(b.ready(), "B should catch up from all the others")
+			must(t, s.sealAt(D, true))
+			s.readAll(B)
+		})
+	}
 }

@@ -35,6 +35,8 @@ var (
 	ErrDropped = blob.ErrDropped
 	// ErrNoBlob means that every replica answered, and none has the blob.
 	ErrNoBlob = errors.New("there is no such blob")
+	// ErrUnreadable is like ErrNoBlob, but the blob may be in a file that gives errors, which may pass.
+	ErrUnreadable = errors.New("no replica can read the blob now, because of disk errors")
 	// ErrCatchingUp means that this replica cannot answer yet. Another one may.
 	ErrCatchingUp = errors.New("this replica is catching up with the others")
 
@@ -323,7 +325,7 @@ func (s *Store) Writable(ctx context.Context, epoch uint64) error {
 }
 
 // Blob returns a blob from any replica that has it. It fails with ErrDropped if the epoch's blobs have been
-// deleted, with ErrNoBlob if no replica has the blob, and with ErrNoMajority if one that might have it is silent.
+// deleted, with ErrNoBlob or ErrUnreadable if no replica gives it, and with ErrNoMajority if one that might have it is silent.
 func (s *Store) Blob(ctx context.Context, epoch uint64, hash wire.Hash) ([]byte, error) {
 	inc, err := s.ready()
 	if err != nil {

@@ -208,6 +208,18 @@ func (s *Store) Get(epoch uint64, hash wire.Hash) ([]byte, bool) {
 	return nil, false
 }
 
+// MayHave reports whether a blob that Get did not return may yet be here, in a file that cannot be read now.
+func (s *Store) MayHave(epoch uint64, hash wire.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.epochs[epoch]
+	if e == nil {
+		return false
+	}
+	_, listed := e.byHash[hash]
+	return listed || len(e.unreadable) > 0
+}
+
 // unreadablePacks lists an epoch's packs that gave an I/O error, and are kept in case they can be read again.
 func (s *Store) unreadablePacks(epoch uint64) []string {
 	s.mu.Lock()
