@@ -106,15 +106,15 @@ func (p *pace) slowest(withPeers bool) time.Duration {
 }
 
 // betterLeader returns the fastest peer if this store's disk alone is holding up a majority, and otherwise 0. The count of slow
-// writes then starts again.
-func (p *pace) betterLeader(majority int) (fastest uint64) {
+// writes then starts again. Only the peers that answer this store count: one that is merely heard could not take over.
+func (p *pace) betterLeader(majority int, answers func(peer uint64) bool) (fastest uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.slow < slowWritesLed {
 		return 0
 	}
 	for id, peer := range p.peers {
-		if time.Since(peer.heard) < hungAfter && peer.write < p.own/fasterBy {
+		if time.Since(peer.heard) < hungAfter && peer.write < p.own/fasterBy && answers(id) {
 			majority--
 			if fastest == 0 || peer.write < p.peers[fastest].write {
 				fastest = id

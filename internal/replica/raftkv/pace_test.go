@@ -107,3 +107,25 @@ func TestRivalsDoNotSplitTheVotesOnSlowDisks(t *testing.T) {
 		t.Errorf("%d elections of %d were repeated", n, elections)
 	}
 }
+
+// A leader takes no proposals while it tries to hand over, and a peer that cannot hear it never takes over.
+func TestASlowLeaderDoesNotHandOverToADeafPeer(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4)
+		leader, followers := c.roles()
+		for _, other := range c.hosts {
+			followers[2].partitionedFrom.Store(other.name, true)
+		}
+		followers[0].slow.Store(int64(5 * time.Millisecond))
+		followers[1].slow.Store(int64(5 * time.Millisecond))
+		time.Sleep(2 * time.Second)
+		leader.slow.Store(int64(900 * time.Millisecond))
+		for i := range 30 {
+			began := time.Now()
+			c.create(followers[0], fmt.Sprint(i), "value")
+			if took := time.Since(began); took > 2*time.Second {
+				t.Fatalf("write %d took %v", i, took)
+			}
+		}
+	})
+}

@@ -146,7 +146,8 @@ func (s *Store) runLoop(ctx context.Context) (err error) {
 				l.node.Tick()
 			}
 			if l.leader == l.id {
-				if better := s.pace.betterLeader(len(s.names)/2 + 1); better != 0 {
+				answers := func(peer uint64) bool { return l.node.Status().Progress[peer].RecentActive }
+				if better := s.pace.betterLeader(len(s.names)/2+1, answers); better != 0 {
 					l.node.TransferLeader(better)
 				}
 			}
