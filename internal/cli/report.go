@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/office/console"
 )
 
@@ -26,7 +27,12 @@ func (c reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page, err := console.ReportFile(j.accord, j.reading, j.standing, j.from, j.to)
+	var cautions []string
+	if health.WitnessInConflict(ctx, j.self) {
+		cautions = append(cautions, "A witness "+console.OtherHistory)
+		fmt.Println(cautions[0])
+	}
+	page, err := console.ReportFile(j.accord, j.reading, j.standing, j.from, j.to, cautions...)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -70,6 +71,7 @@ type judgement struct {
 	from, to time.Time
 	accord   *wire.Accord
 	reading  *recount.Reading
+	self     *node.Self // that read it
 }
 
 // judge reads the ledger and judges the period.
@@ -92,7 +94,7 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 	if c.Last > 0 {
 		s = reading.Standing(self.Accord(), from, reading.Doubt(time.Now()))
 	}
-	return &judgement{s, from, to, self.Accord(), reading}, nil
+	return &judgement{s, from, to, self.Accord(), reading, self}, nil
 }
 
 // capitals turns a code such as "not-checked" into "NOT CHECKED".

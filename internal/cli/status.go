@@ -41,7 +41,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case unwell > 0:
-		return Failed(fmt.Errorf("down, not ready, behind, incompatible, degraded or lost: %d; see docs/operate/runbook.md", unwell))
+		return Failed(fmt.Errorf("down, not ready, behind, incompatible, degraded, lost or in conflict: %d; see docs/operate/runbook.md", unwell))
 	case c.JSON:
 	case unchecked == 0:
 		fmt.Printf("All %d nodes are well.\n", nodes)

@@ -27,6 +27,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 )
 
 // timeout is how long a node has to answer before it counts as down.
@@ -46,6 +47,7 @@ const (
 	Lost       State = "lost"           // some confirmed data is gone
 
 	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does, or works under another accord
+	Conflict     State = "conflict"     // an outside witness has seen another history
 )
 
 // A Line is the health of one node, of the ledger, or of the stored data.
@@ -103,6 +105,8 @@ func incompatibleAdvice(refusal error) string {
 	return versionAdvice
 }
 
+const witnessAdvice = "save the console's /checkpoint, and compare roots with the witness's keeper; do not have it reset"
+
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
 // Survey returns a line for the ledger, one for each node of the accord, one for the data that the vaults store, and those of
@@ -134,6 +138,14 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	var models, kept []Line
 	if outside != nil {
 		wg.Go(func() { kept = surveyEvidence(ctx, outside) })
+	}
+	var witnesses []Line
+	if outside != nil {
+		wg.Go(func() {
+			if WitnessInConflict(ctx, outside) {
+				witnesses = []Line{{"witness", Conflict, "it has seen another history of the epochs; the console names it", witnessAdvice}}
+			}
+		})
 	}
 	var stoppedByCheckers bool
 	if inside != nil && err == nil {
@@ -195,7 +207,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if err == nil {
 		models = append(models, surveyOldProfiles(self.Accord(), s)...)
 	}
-	return slices.Concat([]Line{first}, lines, []Line{data}, kept, models)
+	return slices.Concat([]Line{first}, lines, []Line{data}, kept, witnesses, models)
 }
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.
@@ -272,19 +284,10 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 	if n.Public == "" {
 		return NotChecked
 	}
-	client := http.Transport{
-		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+"/readyz", nil)
+	response, err := askConsole(ctx, self, n)
 	if err != nil {
 		return Down
 	}
-	response, err := client.RoundTrip(request)
-	if err != nil {
-		return Down
-	}
-	response.Body.Close()
 	switch status := response.StatusCode; {
 	case status == http.StatusNoContent:
 		return OK
@@ -294,6 +297,32 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 		return Down
 	}
 	return NotChecked // A proxy has answered in its place, perhaps with a page for signing in.
+}
+
+// WitnessInConflict reports whether the office's console answers, and says that a witness has seen another history.
+func WitnessInConflict(ctx context.Context, self *node.Self) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	office, _ := self.Accord().Node(self.Accord().Names(wire.Office)[0])
+	response, err := askConsole(ctx, self, office)
+	return err == nil && response.Header.Get(epochlog.ConflictHeader) != ""
+}
+
+// askConsole returns the answer of the office's console to /readyz, without its body.
+func askConsole(ctx context.Context, self *node.Self, n wire.Node) (*http.Response, error) {
+	client := http.Transport{
+		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+"/readyz", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.RoundTrip(request)
+	if err == nil {
+		response.Body.Close()
+	}
+	return response, err
 }
 
 // askReady asks a node whether it is ready.

@@ -197,6 +197,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
+- [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
@@ -260,6 +261,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
 - [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
+- [A slow leader kept trying to hand over to a replica that could not hear it](slow-leader-hands-over-to-a-deaf-peer.md)
 - [One slow disk under Raft's leader halved the audit's pace](slow-leader-slows-the-audit.md)
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
 - [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"filippo.io/torchwood"
@@ -200,4 +201,43 @@ func TestAStockWitnessCosignsTheLogAndRefusesAFork(t *testing.T) {
 	if page := string(get(t, c.Console+"/technical", token)); !strings.Contains(page, "witness.example") || !strings.Contains(page, "Cosigning") {
 		t.Error("the console does not show the witness")
 	}
+}
+
+func TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory(t *testing.T) {
+	t.Parallel()
+	var refuses atomic.Bool
+	var posts atomic.Int32
+	outside := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var post struct{ Kind, Text string }
+		json.NewDecoder(r.Body).Decode(&post)
+		switch {
+		case post.Kind == "witness" && strings.Contains(post.Text, "witness.example"):
+			posts.Add(1)
+		case r.URL.Path == "/hook":
+		case refuses.Load():
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		default:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(outside.Close)
+	c := harness.Start(t, "--taps=1", "--vaults=3", "--node-flag=office=--webhook="+outside.URL+"/hook",
+		"--node-flag=office=--witness=witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@"+outside.URL)
+	const words = "has seen another history"
+	inStatus := func() bool {
+		return strings.Contains(c.Run("status").Stdout, words)
+	}
+	inReport := func() bool {
+		file := filepath.Join(t.TempDir(), "report.html")
+		c.Run("report", "--out", file)
+		return strings.Contains(string(must(os.ReadFile(file))), words)
+	}
+	if inStatus() || inReport() || posts.Load() > 0 {
+		t.Error("a witness that is only down is said to have seen another history")
+	}
+	refuses.Store(true)
+	c.Restart("office-0") // which otherwise waits ever longer between attempts
+	harness.Eventually(t, "the webhook to tell", func() bool { return posts.Load() > 0 })
+	harness.Eventually(t, "status to tell", inStatus)
+	harness.Eventually(t, "the report to tell", inReport)
 }

@@ -26,9 +26,9 @@ const (
 	standingPrefix = "standing/"
 )
 
-// A change is a standing that differs from the one before.
+// A change is a standing that differs from the one before, or a witness's new conflict.
 type change struct {
-	Line string          // the states of the standing and its claims
+	Line string          // the states of the standing and its claims; empty for a witness
 	Post json.RawMessage // always sent as it is, so that its id shows a repeat
 }
 
@@ -37,6 +37,8 @@ type changeQueue struct {
 	mu      sleep.Mutex
 	waiting []change
 	latest  string // the Line of the last change that was noticed
+
+	conflicts []string // the witnesses whose conflicts have been queued, and have not ended
 }
 
 // loadChanges reads the queue. A file that cannot be read must not keep the office from starting.
@@ -63,7 +65,7 @@ func (h *webhook) saveChanges() error {
 // watchStanding looks for a change every second, until ctx ends.
 func (h *webhook) watchStanding(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
-		if err := h.noticeChange(); err != nil {
+		if err := errors.Join(h.noticeChange(), h.noticeConflicts()); err != nil {
 			h.self.Log.Warn("a change of the standing was not saved, so the webhook will miss it if the office stops first", "error", err)
 		}
 	}
@@ -101,6 +103,32 @@ func (h *webhook) noticeChange() error {
 		return err
 	}
 	h.changes.waiting, h.changes.latest = append(h.changes.waiting, change{line, post}), line
+	return h.saveChanges()
+}
+
+// noticeConflicts queues a post for each witness that has begun to say that it has seen another history. That is no finding, and
+// leaves the standing as it is, since a witness is no party to the accord.
+func (h *webhook) noticeConflicts() error {
+	h.changes.mu.Lock()
+	defer h.changes.mu.Unlock()
+	names, page, before := h.conflictingWitnesses(), h.url("/technical#witnesses"), len(h.changes.waiting)
+	for _, name := range names {
+		if slices.Contains(h.changes.conflicts, name) {
+			continue
+		}
+		post, err := json.Marshal(map[string]string{
+			"id": fmt.Sprint("witness/", name, "/", time.Now().UnixMilli()), "kind": "witness", "url": page,
+			"text": "The witness " + name + " says that it has seen another history of the epochs. " + page,
+		})
+		if err != nil {
+			return err
+		}
+		h.changes.waiting = append(h.changes.waiting, change{Post: post})
+	}
+	h.changes.conflicts = names
+	if len(h.changes.waiting) == before {
+		return nil
+	}
 	return h.saveChanges()
 }
 

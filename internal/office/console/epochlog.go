@@ -51,6 +51,16 @@ func (c *console) addWitness(keyAtURL string) (*epochlog.Witness, error) {
 	return w, nil
 }
 
+// conflictingWitnesses returns the names of the witnesses that have seen another history.
+func (c *console) conflictingWitnesses() (names []string) {
+	for _, w := range c.witnesses {
+		if status := w.Status(); status.Conflict {
+			names = append(names, status.Name)
+		}
+	}
+	return names
+}
+
 // runWitness runs a witness's client, from when the log is whole until ctx ends.
 func (c *console) runWitness(ctx context.Context, w *epochlog.Witness) {
 	for !c.logIsWhole.Load() && ctx.Err() == nil {

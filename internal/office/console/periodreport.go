@@ -21,6 +21,9 @@ import (
 // A printed report lists at most this many epochs. The API has them all.
 const listedEpochs = 12
 
+// OtherHistory is the caution about a witness that has refused the log, after the words that name it.
+const OtherHistory = "says that it has seen another history of the epochs. This report may rest on a record that was replaced."
+
 // A PeriodReport is the inspection's account of one period.
 type PeriodReport struct {
 	Accord wire.Hash `json:"accord"`
@@ -93,9 +96,11 @@ func within(t time.Time) time.Time {
 }
 
 // ReportFile returns the report of the period between from and to, as one HTML file. The standing must be the
-// reading's, for the same period.
-func ReportFile(a *wire.Accord, r *recount.Reading, s standing.Standing, from, to time.Time) ([]byte, error) {
-	return newSnapshot(a, r).periodReport(a, s, from, to, time.Now()).file(parsePages())
+// reading's, for the same period. The cautions are added to its own.
+func ReportFile(a *wire.Accord, r *recount.Reading, s standing.Standing, from, to time.Time, cautions ...string) ([]byte, error) {
+	report := newSnapshot(a, r).periodReport(a, s, from, to, time.Now())
+	report.Cautions = append(report.Cautions, cautions...)
+	return report.file(parsePages())
 }
 
 func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from, to, now time.Time) *PeriodReport {
@@ -239,10 +244,8 @@ func (q *query) newPeriodReport() (*PeriodReport, error) {
 		return nil, err
 	}
 	r := q.snapshot.periodReport(q.accord, q.assessBetween(from, to), from, to, q.now)
-	for _, w := range q.console.witnesses {
-		if status := w.Status(); status.Conflict {
-			r.Cautions = append(r.Cautions, "The witness "+status.Name+" says that it has seen another history of the epochs. This report may rest on a record that was replaced.")
-		}
+	for _, name := range q.console.conflictingWitnesses() {
+		r.Cautions = append(r.Cautions, "The witness "+name+" "+OtherHistory)
 	}
 	return r, nil
 }

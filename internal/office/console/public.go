@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/js"
 )
 
@@ -173,6 +174,9 @@ func (q *query) decodeBody(v any) bool {
 
 // ready tells "tapseal status" whether the office is ready. The reason is only on the node's monitoring port, since anybody may ask here.
 func (c *console) ready(w http.ResponseWriter, _ *http.Request) {
+	if len(c.conflictingWitnesses()) > 0 {
+		w.Header().Set(epochlog.ConflictHeader, "1")
+	}
 	if c.self.Ready() != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return

@@ -36,6 +36,10 @@ const (
 // rewritten, or somebody else has used the office's key.
 var ErrConflict = errors.New("the witness has seen another history")
 
+// ConflictHeader is in the console's answer to /readyz while any witness reports an [ErrConflict]. Only the running office hears
+// from witnesses, so this is how commands learn of it.
+const ConflictHeader = "Tapseal-Witness-Conflict"
+
 // A Witness is the office's client of one outside witness.
 type Witness struct {
 	log      *Log
