@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -22,9 +24,14 @@ func (c *Client) RemindOfAudit(ctx context.Context, accepted *wire.Published, se
 	if accepted != nil {
 		req.Data = wire.Marshal(accepted)
 	}
-	_, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
+	remind := func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
 		return r.Remind(ctx, req)
-	})
+	}
+	_, err := call(ctx, c, remind)
+	if a := c.Self.Accord(); errors.Is(err, quorum.ErrRejected) && accepted != nil && a.AmendmentCount() > 0 { // Old copies may lack those too.
+		req.Data = wire.Marshal(&wire.AmendedSeal{Amendments: a.Amendments(), Published: *accepted})
+		_, err = call(ctx, c, remind)
+	}
 	return err
 }
 

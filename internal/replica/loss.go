@@ -155,13 +155,17 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 		s.observer.Called(caller.Name, time.Since(s.started))
 	}
 	err, memory := cmp.Or(s.lost(), s.lanes.Err()), rules.Memory{Heard: true, Remembers: len(req.Data) > 0 || req.SawNoSeal}
+	accepted := new(wire.AmendedSeal)
+	var seal wire.Statement = &accepted.Published
+	if wire.KindOf(req.Data) == accepted.Kind() {
+		seal = accepted
+	}
 	switch {
 	case err != nil || len(req.Data) == 0:
-	case caller.Role == wire.Tap && wire.KindOf(req.Data) != new(wire.Published).Kind(): // It may pass on a seal that a vault has kept.
+	case caller.Role == wire.Tap && wire.KindOf(req.Data) != seal.Kind(): // It may pass on a seal that a vault has kept.
 		err = s.checkLane(ctx, caller.Name, req.Data)
 	default:
-		accepted := new(wire.Published)
-		if err := wire.Unmarshal(req.Data, accepted); err != nil {
+		if err := wire.Unmarshal(req.Data, seal); err != nil {
 			return nil, toStatus(rejected(err))
 		}
 		memory.Epoch, err = accepted.Seal.Epoch, s.checkAccepted(ctx, accepted)
@@ -184,7 +188,7 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Empty, error
 
 // checkAccepted compares the store with a seal. If they differ, it marks the store as rolled back, and returns an error
 // that says so. Nobody can stop the replicas on its own word in this way: the seal must bear a majority's cosignatures.
-func (r *replica) checkAccepted(ctx context.Context, accepted *wire.Published) error {
+func (r *replica) checkAccepted(ctx context.Context, accepted *wire.AmendedSeal) error {
 	if state := r.local(); accepted.Seal.Epoch <= state.LastSealed() && state.Contradiction(&accepted.Seal) == "" {
 		return nil
 	}
@@ -196,11 +200,13 @@ func (r *replica) checkAccepted(ctx context.Context, accepted *wire.Published) e
 		return rejected(err)
 	}
 	why := state.Contradiction(&accepted.Seal)
-	if why == "" {
-		r.save(accepted)
-		return nil
+	if why != "" {
+		return r.recordRollback(why)
 	}
-	return r.recordRollback(why)
+	if state.Accord.Includes(accepted.Seal.Version) {
+		r.save(&accepted.Published)
+	}
+	return nil
 }
 
 // checkSettled is like checkAccepted, for the last epoch that a checker knows to be settled. The vaults have pruned that, so they would

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -145,4 +147,40 @@ func TestAnotherReplicasFolderIsRefused(t *testing.T) {
 	if err := Run(ctx, self); err == nil || !strings.Contains(err.Error(), "is the data folder of replica-1") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Keys count only if both parties have signed for them, and the seal itself names that amendment.
+func TestAmendmentsThatComeWithASealGiveAForgerNoKey(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{}, nil)
+		c.await(func(s quorum.Status) bool { return s.Published >= 1 })
+		published, err := c.office.Seal(c.ctx, 1)
+		must(t, err)
+		tap, a, forgers := c.client("tap-0"), c.Accord, config.Secrets{Signing: wire.Key{1}}
+		undecided := *c.Amend(func(terms *wire.Terms) {
+			terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "replica-1" })].Key = forgers.Public()
+		}).LastAmendment()
+		unsigned := undecided
+		wire.Sign(a, &unsigned, "office-0", forgers.SigningKey())
+
+		for what, forgery := range map[string]struct {
+			under *wire.Accord
+			with  wire.Amendment
+		}{"the office did not sign": {c.Accord, unsigned}, "the seal does not name it": {a, undecided}} {
+			seal := published.Seal
+			seal.UnixMilli++
+			nodetest.Justify(forgery.under, &seal, nil, c.Sign)
+			c.Sign(&seal, "replica-0")
+			p, second := c.cosigned(seal, "replica-0"), seal.Cosignature()
+			wire.Sign(a, second, "replica-1", forgers.SigningKey())
+			p.Cosignatures = append(p.Cosignatures, *second)
+			data := wire.Marshal(&wire.AmendedSeal{Amendments: []wire.Amendment{forgery.with}, Published: *p})
+			_, err := pb.NewReplicaClient(tap.Self.RPC.Dial("replica-2")).Remind(c.ctx, &pb.Reminder{Data: data})
+			if err == nil || !strings.Contains(err.Error(), "lacks a valid signature") {
+				t.Errorf("%s: got %v", what, err)
+			}
+		}
+		_, err = c.office.Pinned("replica-2").Status(c.ctx)
+		must(t, err)
+	})
 }

@@ -29,6 +29,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
+- [An amendment that old copies lacked kept a later seal from stopping them](amendment-hides-old-copies.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
 - [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)

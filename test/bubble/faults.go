@@ -146,6 +146,16 @@ func (c *Cluster) Backup(name string) (restore func()) {
 	}
 }
 
+// BackupAccord copies the accord as it is now. The result gives that to nodes which are down, with the keys that they then had,
+// and the cluster's methods go by it again.
+func (c *Cluster) BackupAccord() (restore func(who ...string)) {
+	old := c.Accord()
+	return func(who ...string) {
+		c.t.Helper()
+		c.each("restore the old accord of", who, func(h *host) { c.accord, h.accord = old, old })
+	}
+}
+
 func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][]byte) {
 	c.kill(h, false)
 	h.Drive.Restore(files)

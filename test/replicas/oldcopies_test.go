@@ -293,6 +293,56 @@ func TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies(t *testing.T) {
 	}
 }
 
+// The restored accord knows neither the seal's version nor, perhaps, those who cosigned it.
+func TestAnAmendmentThatOldCopiesLackDoesNotHideThem(t *testing.T) {
+	longUnderRace(t)
+	inspection := []string{"replica", "tap", "office", "checker"}
+	policy := func(c *testCluster) { c.Amend(c.SetPolicy("samples=5")) }
+	keys := func(c *testCluster) { // Every majority has one of them.
+		for _, name := range []string{"replica-0", "replica-1"} {
+			c.WaitClosed(c.Amend(c.NewKey(name)))
+			c.WaitReady("replica")
+		}
+	}
+	for name, test := range map[string]struct {
+		amend    func(*testCluster)
+		restored []string
+		away     time.Duration // how long the vaults stay down
+	}{
+		"a policy":                    {policy, inspection, 0},
+		"two replicas' keys":          {keys, inspection, 0},
+		"the vaults come back late":   {policy, inspection, 40 * time.Second},
+		"only the replicas went back": {keys, []string{"replica"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
+				c.AllowHalt()
+				c.WaitClosed(1)
+				restoreDisks, restoreAccord := c.backUpAll(test.restored...), c.BackupAccord()
+				test.amend(c)
+				c.WaitClosed(c.Accord().LastAmendment().From + 1)
+				time.Sleep(2 * time.Second)
+				c.Kill("tap") // which would know better by its lane
+				restoreDisks()
+				restoreAccord(test.restored...)
+				if test.away > 0 {
+					c.Kill("vault")
+				}
+				c.Restart(test.restored...)
+				if test.away > 0 {
+					time.Sleep(test.away)
+					c.Restart("vault")
+				}
+				time.Sleep(10 * time.Second)
+				if _, err := ledger.New(c.As("office-0")).Pinned("replica-3").Status(t.Context()); !errors.Is(err, quorum.ErrHistoryLost) {
+					t.Errorf("the replicas say %v, so no loss can be declared", err)
+				}
+			})
+		})
+	}
+}
+
 // rollBackTheInspection kills it, and puts back its disks of three epochs ago. It returns an epoch that was published since.
 func rollBackTheInspection(t *testing.T) (*testCluster, uint64) {
 	c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")

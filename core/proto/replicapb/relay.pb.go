@@ -26,7 +26,8 @@ type StoredLanes struct {
 	Lanes         []*StoredLane          `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Earlier       []*LastFrame           `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`                                // of the unsettled lanes of the tap's earlier runs, whose notes it has lost
 	EarlierKnown  bool                   `protobuf:"varint,3,opt,name=earlier_known,json=earlierKnown,proto3" json:"earlier_known,omitempty"` // the replicas have answered, so that list is complete
-	WantsSeal     bool                   `protobuf:"varint,4,opt,name=wants_seal,json=wantsSeal,proto3" json:"wants_seal,omitempty"`          // the replicas are behind a permit, so the vault should call again with the last wire.Published that it has
+	WantsSeal     bool                   `protobuf:"varint,4,opt,name=wants_seal,json=wantsSeal,proto3" json:"wants_seal,omitempty"`          // the replicas are behind a permit, so the vault should call again with its last seal, as a wire.AmendedSeal
+	Amendments    uint64                 `protobuf:"varint,5,opt,name=amendments,proto3" json:"amendments,omitempty"`                         // how many the tap has; a vault that has more should do the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +88,13 @@ func (x *StoredLanes) GetWantsSeal() bool {
 		return x.WantsSeal
 	}
 	return false
+}
+
+func (x *StoredLanes) GetAmendments() uint64 {
+	if x != nil {
+		return x.Amendments
+	}
+	return 0
 }
 
 type StoredLane struct {
@@ -460,13 +468,16 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xba\x01\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xda\x01\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
 	"\rearlier_known\x18\x03 \x01(\bR\fearlierKnown\x12\x1d\n" +
 	"\n" +
-	"wants_seal\x18\x04 \x01(\bR\twantsSeal\"V\n" +
+	"wants_seal\x18\x04 \x01(\bR\twantsSeal\x12\x1e\n" +
+	"\n" +
+	"amendments\x18\x05 \x01(\x04R\n" +
+	"amendments\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

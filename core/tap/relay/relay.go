@@ -8,7 +8,7 @@
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go), and again if the replicas lose them (spare.go).
 //
-// Only rebuild.go, outward.go, notePermit and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
+// Only rebuild.go, outward.go, notePermit, noteSeal and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
 // review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
 // because a tap's log and metrics may be read outside the site.
 package relay
@@ -47,7 +47,8 @@ type Relay struct {
 	prunable *pb.SettledSeal     // nil until an epoch is settled
 	pruned   uint64              // the epoch of the latest permit that a vault has shown
 	shown    time.Time           // when it did
-	rollback *rollback           // nil unless the replicas have been found behind a permit; see rollback.go
+	rollback *rollback           // nil unless the replicas have been found to have gone back; see rollback.go
+	strange  *strangeSeal        // nil unless a vault has just shown one
 	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
 	followed uint64              // the last settled epoch that has been put there
 	recorded time.Time           // when a majority last confirmed an opening that the tap held
@@ -189,7 +190,6 @@ func (r *Relay) majority(holds func(reply) bool) bool {
 // recorded. The caller holds r.mu.
 func (r *Relay) learn(replica string, latest reply) {
 	r.replies[replica] = latest
-	r.noteRollback()
 	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
 		for _, candidate := range r.replies {
 			value := field(candidate.Progress)
@@ -204,6 +204,7 @@ func (r *Relay) learn(replica string, latest reply) {
 	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
 	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
 	s.Frozen, s.Released = agreed(s.Frozen, (*pb.Progress).GetFrozen), agreed(s.Released, (*pb.Progress).GetReleased)
+	r.noteRollback()
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
 	for epoch, d := range r.draws {

@@ -10,36 +10,67 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// If every disk of the inspection goes back to an old copy, only the vaults know better. Their permit tells the tap so. It then stops
-// serving, and passes one of their seals to the replicas. A majority has cosigned that, so it is proof, and they stop for good.
+// If every disk of the inspection goes back to an old copy, only the vaults know better. Their permit tells the tap so, and so does a
+// seal under an amendment that the replicas lack. The tap then stops serving, and passes one of their seals to the replicas.
+// A majority has cosigned that, so it is proof, and they stop for good.
 //
 // The operator chooses the seal, but can have one sent only once the replicas have lost it.
+
+// maxShown is the most bytes of a seal and its amendments that the tap decodes.
+const maxShown = 4 * wire.MaxSeal
 
 // A rollback is what the tap knows of replicas that have gone back.
 type rollback struct {
 	published uint64 // the last epoch that they then had
-	seal      []byte // the [wire.Published] of a later one, once a vault has shown it
+	seal      []byte // a [wire.AmendedSeal] that they had lost, once a vault has shown it
 }
 
-// noteRollback notes if a majority lacks the seal of a permit that the tap had seen before it asked. The caller holds r.mu.
+// A strangeSeal is a sound one under amendments that the tap lacked when a vault showed it. Usually the tap is just about to hear of them.
+type strangeSeal struct {
+	version wire.Hash
+	seal    []byte
+	shown   time.Time
+}
+
+// noteRollback notes if a majority lacks something that the tap had seen before it asked: a strange seal's amendments, or a
+// permit's seal. The caller holds r.mu.
 func (r *Relay) noteRollback() {
-	if r.rollback == nil && r.majority(func(a reply) bool { return a.asked.After(r.shown) && a.Progress.GetPublished() < r.pruned }) {
+	if r.strange != nil && r.self.Accord().Includes(r.strange.version) {
+		r.strange = nil
+	}
+	switch {
+	case r.strange != nil && r.majority(func(a reply) bool { return a.asked.After(r.strange.shown) }): // None has more amendments than the tap.
+		r.rollback, r.strange = &rollback{seal: r.strange.seal}, nil
+	case r.rollback == nil && r.majority(func(a reply) bool { return a.asked.After(r.shown) && a.Progress.GetPublished() < r.pruned }):
 		r.rollback = &rollback{published: r.status.Published}
 	}
 }
 
-// noteSeal keeps what a vault shows, if it is a seal that the replicas had lost. It reports whether the tap still wants one.
+// noteSeal keeps what a vault shows, if it is a seal that the replicas had lost, or a strange one. It reports whether the tap still wants one.
 func (r *Relay) noteSeal(data []byte) (wanted bool) {
+	var p wire.AmendedSeal
+	a := r.self.Accord()
+	if len(data) > maxShown || wire.Unmarshal(data, &p) != nil || !r.wantsSeal() && a.Includes(p.Seal.Version) {
+		return r.wantsSeal()
+	}
+	if terms, err := p.Terms(a); err == nil {
+		p.Amendments = terms.Amendments() // The operator may have added others.
+		seal := wire.Marshal(&p)
+		r.mu.Lock()
+		if r.rollback != nil && r.rollback.seal == nil && p.Seal.Epoch > r.rollback.published {
+			r.rollback.seal = seal
+		} else if r.strange == nil && terms != a {
+			r.strange = &strangeSeal{p.Seal.Version, seal, time.Now()}
+		}
+		r.mu.Unlock()
+	}
+	return r.wantsSeal()
+}
+
+func (r *Relay) wantsSeal() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.rollback == nil || r.rollback.seal != nil {
-		return false
-	}
-	var p wire.Published
-	if wire.Unmarshal(data, &p) == nil && p.Seal.Epoch > r.rollback.published && p.Verify(r.self.Accord()) == nil {
-		r.rollback.seal = wire.Marshal(&p)
-	}
-	return r.rollback.seal == nil
+	return r.rollback != nil && r.rollback.seal == nil
 }
 
 // remindOfSeal keeps sending that seal to every replica, until ctx ends. If a majority finds nothing wrong, the tap was mistaken.

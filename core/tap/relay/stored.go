@@ -155,7 +155,7 @@ func (n *notes) hearEarlier(tap string, replies []*pb.LastFramesReply) (unsettle
 
 func (s service) Stored(_ context.Context, permit *pb.Data) (*pb.StoredLanes, error) {
 	s.notePermit(permit.GetData())
-	n, reply := &s.notes, &pb.StoredLanes{WantsSeal: s.noteSeal(permit.GetData())}
+	n, reply := &s.notes, &pb.StoredLanes{WantsSeal: s.noteSeal(permit.GetData()), Amendments: s.self.Accord().AmendmentCount()}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	reply.Earlier, reply.EarlierKnown = n.earlier, n.known

@@ -6,10 +6,11 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestATapKeepsFewNotesAndSaysWhenOneThatCountsIsGone(t *testing.T) {
-	r, lane := new(Relay), wire.LaneID{Tap: "tap-0", Number: 1}
+	r, lane := New(nodetest.New(t, nil).Self("tap-0")), wire.LaneID{Tap: "tap-0", Number: 1}
 	want := func(when string, notes int, complete bool) {
 		t.Helper()
 		reply, _ := service{Relay: r}.Stored(t.Context(), nil)

@@ -141,8 +141,8 @@ func (v *Vault) followTaps(ctx context.Context) {
 				if v.self.Admits(tap) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.permit.Load())
 				}
-				if answer.GetWantsSeal() {
-					_, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.seal.Load()) // The tap will ask again.
+				if answer != nil && (answer.WantsSeal || answer.Amendments < v.self.Accord().AmendmentCount()) {
+					v.showSeal(call, tap, answer.Amendments)
 				}
 				v.committed.hear(tap, answer)
 				v.earlier.hear(tap, answer)
@@ -151,6 +151,15 @@ func (v *Vault) followTaps(ctx context.Context) {
 		asking.Wait()
 		cancel()
 		asked()
+	}
+}
+
+// showSeal sends the last settled seal to a tap that has so many amendments, in case the inspection has gone back to old disks.
+func (v *Vault) showSeal(ctx context.Context, tap string, has uint64) {
+	all := v.self.Accord().Amendments()
+	kept := wire.AmendedSeal{Amendments: all[min(has, uint64(len(all))):]}
+	if wire.Unmarshal(v.saver.seal.Load().GetData(), &kept.Published) == nil {
+		_, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(ctx, &replicapb.Data{Data: wire.Marshal(&kept)}) // The next round tries again.
 	}
 }
 
