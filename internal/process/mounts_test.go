@@ -14,6 +14,7 @@ func TestANodeRunsOnlyWhileSomeDiskIsMountedWhereItsDataWas(t *testing.T) {
 	const above, own, store = `8:1 / ~/my\040disk`, `8:1 / ~/my\040disk/data`, `8:1 / ~/my\040disk/data/store`
 	const sandboxOnDisk, sandboxOnRoot = `8:1 /data ~/my\040disk/data`, `8:0 ~/my\040disk/data ~/my\040disk/data`
 	const bound, boundBare = `8:1 /vault ~/my\040disk`, `8:0 /srv/disk/vault ~/my\040disk`
+	const thirdBare = `8:9 /srv/disk/vault ~/my\040disk` // The note is on 8:0, and so not on the host's own disk.
 	for name, c := range map[string]struct {
 		before, after []string
 		refused       bool
@@ -33,6 +34,10 @@ func TestANodeRunsOnlyWhileSomeDiskIsMountedWhereItsDataWas(t *testing.T) {
 		"the host's disk is missing":                   {[]string{bound}, []string{boundBare}, true},
 		"the host's whole disk is missing":             {[]string{above}, []string{boundBare}, true},
 		"the host's subvolume is missing":              {[]string{`8:1 /@data ~/my\040disk`}, []string{boundBare}, true},
+		"a whole disk is missing from a third":         {[]string{above}, []string{thirdBare}, true},
+		"a subvolume is missing from a third":          {[]string{`8:1 /@data ~/my\040disk`}, []string{thirdBare}, true},
+		"a third gets a whole disk":                    {[]string{thirdBare}, []string{above}, false},
+		"a third gets a disk, which looks like a loss": {[]string{thirdBare}, []string{bound}, true},
 		"a new disk, further in":                       {[]string{above}, []string{own}, false},
 		"a neighbour's disk is missing":                {[]string{`8:1 / ~/my\040disk/dat`}, nil, false},
 		"it leaves a sandbox":                          {[]string{sandboxOnRoot}, nil, false},

@@ -11,5 +11,6 @@ A third test had the same path on the disk as on the host. It also showed that t
 So they also note whether the mount is on the disk that holds the note, which is the host's own as a rule. A move onto that disk is refused, and a move off it is a disk that has come.
 
 **Cost.** A replacement disk that is laid out differently, say as a subvolume, needs somebody to delete the note. Where the paths are the same, the note must be on the disk that has the bare mount point, or nothing tells that from a new disk.
+If the note is on another disk than the host's own, a host that gets its first data disk is refused until somebody deletes the note, unless the mount shows that whole disk. Its path gets shorter, just as when a subvolume goes missing.
 
 **Test.** `TestANodeRunsOnlyWhileSomeDiskIsMountedWhereItsDataWas`. Its new disk now has the old one's layout, since any other looks like a bare mount point.
