@@ -46,20 +46,17 @@ func disk(c *bubble.Cluster) (bytes float64) {
 	return bytes
 }
 
-// onlyNotes reports whether every byte on the vaults' disks is in the three notes that each always keeps.
+// onlyNotes reports whether every byte on the vaults' disks is in the three small notes that each always keeps.
 func onlyNotes(c *bubble.Cluster) bool {
 	for _, vault := range c.Names("vault") {
+		room := map[string]int64{vault + ".owner": 64, "settled-": 128, "seal": 4 << 10} // for one file of each kind
 		names, _ := c.Disk(vault).List()
-		notes := 0
 		for _, name := range names {
-			if name == vault+".owner" || name == "seal" || strings.HasPrefix(name, "settled-") {
-				notes++
-			} else if size, _ := c.Disk(vault).Size(name); size > 0 {
+			kind := strings.TrimRight(name, "0123456789")
+			if size, _ := c.Disk(vault).Size(name); size > room[kind] {
 				return false
 			}
-		}
-		if notes > 3 {
-			return false
+			delete(room, kind)
 		}
 	}
 	return true
