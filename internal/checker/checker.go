@@ -19,7 +19,7 @@
 //   - When a step fails through the checker's own fault, the checker retries and does not vote. When
 //     the operator could have caused the failure, the checker votes and does not retry.
 //   - It uses the checkers' draw key only on a seal that a majority of the replicas has cosigned.
-//   - A replay that keeps failing holds up no other.
+//   - A replay that keeps failing holds up no other, and nor does an opening that is lost.
 //   - It votes that a replay differs only if a second replay gives the same, on an engine that gives the
 //     known answers just before and just after. It votes for a match only if the engine gives one just after.
 //   - A blob is fetched and judged once, however many reveals name it.
@@ -31,8 +31,8 @@
 //     was one (see [evidence.LazyVoters]).
 //
 // Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
-// replayer.go are the two ends of a replay, and aside.go retries those that fail. attest.go tells the
-// taps which models can be replayed. probe.go sends the probes, and report.go counts them. draw.go
+// replayer.go are the two ends of a replay, and aside.go retries those that fail. missing.go waits for
+// openings that no replica gives. attest.go tells the taps which models can be replayed. probe.go sends the probes, and report.go counts them. draw.go
 // makes the checkers' half of each draw.
 package checker
 
@@ -97,6 +97,7 @@ type checker struct {
 	pool   *pool
 
 	aside    asideList
+	missing  missingList
 	fetching *semaphore.Weighted // limited to fetchers
 	openings *semaphore.Weighted // limited to openingBytes
 	votes    chan *evidence.Vote // signed votes that wait for submit
@@ -115,6 +116,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	c := &checker{
 		Options: o, self: self, ledger: ledger.NewWary(self), pool: newPool(self),
 		aside:    asideList{blobs: map[blobID]*failedBlob{}},
+		missing:  missingList{blobs: map[blobID][]wire.Reveal{}},
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *evidence.Vote, quorum.MaxBatch),
@@ -160,7 +162,7 @@ func (c *checker) serve(ctx context.Context) error {
 }
 
 func (c *checker) registerMetrics() {
-	c.self.Gauge("checker_challenges", "Challenges taken from the ledger and not yet decided.", load(&c.taken))
+	c.self.Gauge("checker_challenges", "Challenges taken from the ledger and not yet decided.", func() float64 { return float64(c.taken.Load() + c.missing.challenges()) })
 	c.self.Gauge("checker_opening_bytes", "Size of the openings being judged.", load(&c.heldBytes))
 	c.self.Gauge("checker_replays_pending", "Replays that are running or waiting for a slot.", load(&c.waiting))
 	c.self.Gauge("checker_challenges_set_aside", "Challenges whose replay failed, and that wait for a retry.", func() float64 { return float64(c.aside.challenges()) })
@@ -178,9 +180,8 @@ func (c *checker) registerMetrics() {
 func (c *checker) take(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	room, epochs := semaphore.NewWeighted(window), new(epochCache)
-	for queue := c.ledger.Unvoted(); ctx.Err() == nil; {
-		reveals, _ := retry(ctx, c, func() ([]wire.Reveal, error) { return queue.Next(ctx) })
+	room := semaphore.NewWeighted(window)
+	start := func(epochs *epochCache, reveals []wire.Reveal) {
 		for _, reveal := range reveals {
 			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, epochs, &reveal) })
 			if !ok || room.Acquire(ctx, 1) != nil {
@@ -193,6 +194,17 @@ func (c *checker) take(ctx context.Context) {
 				room.Release(1)
 			})
 		}
+	}
+	wg.Go(func() {
+		for epochs := new(epochCache); sleep.For(ctx, lookAgainAfter); {
+			for reveals := range c.foundAgain(ctx) {
+				start(epochs, reveals)
+			}
+		}
+	})
+	for queue, epochs := c.ledger.Unvoted(), new(epochCache); ctx.Err() == nil; {
+		reveals, _ := retry(ctx, c, func() ([]wire.Reveal, error) { return queue.Next(ctx) })
+		start(epochs, reveals)
 	}
 }
 
@@ -246,7 +258,7 @@ func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *wir
 	return challenge{e.drawn, *reveal, e.blobs[reveal.Blob]}, nil
 }
 
-// vote decides a challenge and casts its vote, or sets it aside if its replay failed.
+// vote decides a challenge and casts its vote, or sets it aside if its replay failed or its opening is missing.
 func (c *checker) vote(ctx context.Context, ch challenge) {
 	if ch.reveal.Missed() {
 		c.cast(ctx, ch.reveal, decision{reason: evidence.DeadlinePassed})
@@ -257,9 +269,13 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 		return
 	}
 	j, ok := retry(ctx, c, func() (*judgment, error) { return c.decide(ctx, ch) })
-	if ok && j.failure != nil {
+	switch {
+	case !ok:
+	case j == nil:
+		c.missing.add(ch.reveal)
+	case j.failure != nil:
 		c.aside.add(ch.reveal, j.failure.profile)
-	} else if ok {
+	default:
 		c.cast(ctx, ch.reveal, j.rulings.on(ch.drawn.Samples[ch.reveal.Index]))
 	}
 }
@@ -281,7 +297,7 @@ func (c *checker) cast(ctx context.Context, reveal wire.Reveal, d decision) {
 }
 
 // decide completes the judgment of a challenge's blob, unless another challenge has, and returns it. It
-// does not change afterwards. An error is never the operator's fault, and the caller retries.
+// does not change afterwards. It returns nil if no replica gives the blob. An error is never the operator's fault, and the caller retries.
 func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 	j := ch.judgment
 	j.mu.Lock()
@@ -289,10 +305,15 @@ func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 	if j.done {
 		return j, nil
 	}
+	if c.missing.has(ch.reveal) {
+		return nil, nil
+	}
 	rs, err := c.judgeBlob(ctx, ch, false)
 	failure, replayFailed := errors.AsType[*replayError](err)
 	if replayFailed {
 		c.fault(err)
+	} else if errors.Is(err, quorum.ErrUnavailable) {
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
@@ -35,10 +37,24 @@ func (c *Client) Opening(ctx context.Context, reveal *wire.Reveal) ([]byte, erro
 
 // OpeningUpTo is like [Client.Opening], for a caller that must reserve memory before it fetches a large
 // blob. If the blob is larger than limit, it returns only the blob's size. A limit of 0 means no limit.
+//
+// The blob may be lost. So the call ends with [quorum.ErrUnavailable] as soon as a majority has failed to give it, and every
+// replica has been asked.
 func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uint32) (blob []byte, size int, _ error) {
 	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var failed sync.Map // the names of replicas
+	var failures atomic.Int32
 	reply, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.OpeningReply, error) {
 		reply, err := r.Opening(ctx, request)
+		if err != nil && quorum.PermanentError(err) == nil {
+			if _, again := failed.LoadOrStore(r.(quorum.Server).Name, nil); !again {
+				failures.Add(1)
+			} else if int(failures.Load()) > len(c.Replicas)/2 {
+				giveUp()
+			}
+		}
 		switch {
 		case err != nil:
 			return nil, err

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -141,6 +142,41 @@ func TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds(t *testing.T) {
 		c.WantClean()
 		bubble.Eventually(t, "the alarm to end", func() bool { return !c.reportsLostEvidence() })
 	})
+}
+
+// A checker works on 2,048 challenges at once, and fetches 32 openings at once.
+func TestOpeningsThatAreLostForGoodHoldUpNoLaterVerdict(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct{ answers, samples int }{"many challenges": {1, 2100}, "many openings": {100, 200}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", fmt.Sprint("--samples=", test.samples), "--epoch=10s", "--policy=probe=1000h", "--policy=overdue=10m")
+				c.AllowHalt()
+				c.Kill("checker-1", "checker-2", "replayer")
+				c.Chat(test.answers)
+				bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+				c.Kill("tap", "replica")
+				c.removePacks("0000000001.")
+				c.Restart("replica", "checker", "replayer", "tap")
+				c.WaitAnswer("tap-0", bubble.Request("Hello", 20, false))
+				later := c.Progress().Sealed + 1
+				bubble.Eventually(t, "later openings", func() bool { return c.Progress().Settled >= later })
+				time.Sleep(5 * time.Second)
+				epochs, err := c.Ledger().Epochs(t.Context(), 1, int(later))
+				c.must(err)
+				var matches uint32
+				for _, e := range epochs[1:] {
+					matches += e.Verdicts().Match
+					if v := e.Verdicts(); v.Match < v.Challenges {
+						t.Errorf("epoch %d has the verdicts %+v", e.Epoch, v)
+					}
+				}
+				if lost := epochs[0].Verdicts(); matches == 0 || int(lost.Pending()) < test.samples {
+					t.Errorf("the first epoch has the verdicts %+v, and the others have %d matches", lost, matches)
+				}
+			})
+		})
+	}
 }
 
 // The checkers run, and have nothing to replay. If the openings are there and the checkers are not, the wait is theirs.
