@@ -35,7 +35,7 @@ type Files struct {
 // Flags are the command-line flags that every node takes. The tags are for package process: the tap has its own, simpler, parser.
 type Flags struct {
 	Files
-	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
+	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, or the office for its console, if the address in the accord is forwarded to it."`
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Threads  int           `help:"The most threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`

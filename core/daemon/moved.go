@@ -26,15 +26,15 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 		host, _, _ := net.SplitHostPort(n.Addr)
 		return host
 	}
-	if n, _ := a.LastListed(name); n.Role == wire.Office {
-		forwarded = true // Its only address is the console's, which is often a proxy's.
-	}
 	host := hostIn(a)
 	var left []string
 	for terms := a; terms != nil; terms = terms.Previous() {
 		if old := hostIn(terms); old != host && old != "" {
 			left = append(left, old)
 		}
+	}
+	if n, _ := a.LastListed(name); n.Role == wire.Office && !slices.ContainsFunc(left, namesOneHost) {
+		forwarded = true // A console that served only its own machine is often put behind a proxy next.
 	}
 	// Behind a forwarder neither address is this host's. Then only the new host is given the amended accord.
 	stale := slices.Contains(left, hostIn(given))
@@ -54,6 +54,8 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 	}
 	return fmt.Errorf("%s has been moved to %s, which is not this host's address at present: %s", name, host, remedy)
 }
+
+func namesOneHost(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
 
 // isLocal reports whether a name or an address is one of this machine's.
 func isLocal(host string) (bool, error) {

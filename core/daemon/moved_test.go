@@ -60,16 +60,22 @@ func TestAMovedOfficeDoesNotStartOnItsOldHost(t *testing.T) {
 			t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == "office-0" })].Public = "https://" + host + ":7000"
 		})
 	}
+	at("localhost")
+	if proxied := at("proxy"); checkHost(proxied, proxied, "office-0", false, func(host string) (bool, error) { return host != "proxy", nil }) != nil {
+		t.Error("a console that was on loopback cannot be put behind a proxy")
+	}
 	before := at("old")
 	moved := at("new")
 	on := func(local string) func(string) (bool, error) {
 		return func(host string) (bool, error) { return host == local, nil }
 	}
-	if err := checkHost(before, moved, "office-0", false, on("old")); !errors.Is(err, ErrMoved) {
-		t.Errorf("on the old host, got %v", err)
+	for name, given := range map[string]*wire.Accord{"old": before, "amended": moved} {
+		if err := checkHost(given, moved, "office-0", false, on("old")); !errors.Is(err, ErrMoved) {
+			t.Errorf("on the old host, with the %s accord, got %v", name, err)
+		}
 	}
-	for _, local := range []string{"new", "old", "one behind a proxy"} {
-		if err := checkHost(moved, moved, "office-0", false, on(local)); err != nil {
+	for local, listen := range map[string]bool{"new": false, "old": true, "one behind a proxy": false} {
+		if err := checkHost(moved, moved, "office-0", listen, on(local)); err != nil {
 			t.Errorf("with the amended accord, on the host %s, got %v", local, err)
 		}
 	}

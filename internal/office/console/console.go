@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -107,7 +108,11 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	if o.Token != "" && len(o.Token) < shortestToken {
 		return fmt.Errorf("the console's token could be guessed: use at least %d random characters", shortestToken)
 	}
-	l, err := self.ListenPublic()
+	listen := self.ListenPublic
+	if bind := self.RPC.Bind; bind != "" {
+		listen = func() (net.Listener, error) { return self.Machine.Listen(bind) }
+	}
+	l, err := listen()
 	if err != nil {
 		return fmt.Errorf("the console: %w", err)
 	}
