@@ -82,7 +82,7 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 	if h.awaitsEarlier(s) {
 		return nil
 	}
-	for _, f := range slices.Backward(waiting) {
+	for _, f := range inOrder(waiting) {
 		status, err := h.postFinding(ctx, f)
 		if err != nil {
 			return err
@@ -97,6 +97,26 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 		}
 	}
 	return failure
+}
+
+// inOrder returns a list of findings oldest first, but with each gap before the finding that settles it. Both are dated by the
+// gap's start, which replicas measure a little differently.
+func inOrder(newestFirst []*Finding) (ordered []*Finding) {
+	gaps := map[string]*Finding{} // by the finding that settles each
+	for _, f := range newestFirst {
+		if f.SettledBy != "" {
+			gaps[f.SettledBy] = f
+		}
+	}
+	placed := map[*Finding]bool{nil: true}
+	for _, f := range slices.Backward(newestFirst) {
+		for _, next := range []*Finding{gaps[f.ID], f} {
+			if !placed[next] {
+				ordered, placed[next] = append(ordered, next), true
+			}
+		}
+	}
+	return ordered
 }
 
 // awaitsEarlier reports whether the office is still working back to the first epoch, and so may yet meet older findings.
@@ -127,12 +147,16 @@ func (h *webhook) postFinding(ctx context.Context, f *Finding) (status int, err 
 	if a := h.self.Accord(); a.Loss() != nil { // A successor counts its epochs and lanes from 1 again.
 		id += "?accord=" + a.ID().String()[:16]
 	}
+	detail := f.Detail
+	if f.SettledBy != "" { // The receiver may have had that one first, if it refused this one or the replicas agreed on it later.
+		detail = fmt.Sprintf("This has since been settled by %s.", f.SettledBy)
+	}
 	return h.post(ctx, struct {
 		*Finding
 		ID   string `json:"id"`
 		URL  string `json:"url"`
 		Text string `json:"text"`
-	}{f, id, page, fmt.Sprintf("%s: %s. %s %s", labels[string(f.Severity)].Text, f.Title, f.Detail, page)})
+	}{f, id, page, fmt.Sprintf("%s: %s. %s %s", labels[string(f.Severity)].Text, f.Title, detail, page)})
 }
 
 func (h *webhook) post(ctx context.Context, value any) (status int, err error) {

@@ -64,3 +64,32 @@ func TestFindingsArePostedOldestFirstWhileTheOfficeWorksBack(t *testing.T) {
 		})
 	}
 }
+
+// Both findings are dated by the start of the gap.
+func TestAGapIsPostedBeforeTheFindingThatSettlesIt(t *testing.T) {
+	for _, earlier := range []time.Duration{0, time.Millisecond} {
+		texts := make(chan string, 10)
+		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			var post struct{ ID, Text string }
+			json.NewDecoder(r.Body).Decode(&post)
+			texts <- post.ID + " " + post.Text
+		}))
+		defer receiver.Close()
+		w := newWorld(4)
+		w.find(evidence.TapReturned, "tap-0", 1, time.Hour+earlier)
+		w.find(evidence.TapSilent, "tap-0", 1, time.Hour)
+		w.find(evidence.TapSilent, "tap-0", 2, time.Minute)
+		hook, err := newWebhook(w.console(t, Options{Webhook: receiver.URL}))
+		if err == nil {
+			err = hook.deliver(t.Context())
+		}
+		if err != nil || len(texts) != 3 {
+			t.Fatalf("%d findings were posted: %v", len(texts), err)
+		}
+		for i, want := range []string{"tap-silent/tap-0/1", "tap-returned/tap-0/1", "tap-silent/tap-0/2"} {
+			if got := <-texts; !strings.HasPrefix(got, want) || strings.Contains(got, "settled by tap-returned/tap-0/1") != (i == 0) {
+				t.Errorf("in place of %s came %s", want, got)
+			}
+		}
+	}
+}
