@@ -126,6 +126,36 @@ func TestACheckThatOutlastsTheTimeoutCountsNothingAgainstTheOperator(t *testing.
 	}
 }
 
+// Clients keep the check that follows a failed exchange waiting for longer than the restart time, and then kill the server.
+func TestAServerThatDiesDuringALongCheckGetsItsWholeRestartTime(t *testing.T) {
+	_, m := knowing(t, LlamaCpp, 1)
+	synctest.Test(t, func(t *testing.T) {
+		const restartTime, wait = 10 * time.Second, 30 * time.Second
+		var dies atomic.Pointer[time.Time]
+		pool := newPool(t, m, restartTime, inMemory(t, func(w http.ResponseWriter, r *http.Request) {
+			switch at := dies.Load(); {
+			case r.Method == http.MethodGet && (at == nil || time.Now().Before(*at)):
+				reporting(w, r)
+			case at == nil:
+				answering(w, r)
+			default:
+				sleep.For(r.Context(), time.Until(*at))
+				hangingUp(w, r)
+			}
+		}))
+		time.Sleep(time.Second)
+		dies.Store(new(time.Now().Add(wait)))
+		pool.members[0].suspect()
+		time.Sleep(wait)
+		for _, want := range []wire.FinishReason{wire.Overloaded, wire.Unavailable} {
+			time.Sleep(restartTime * 2 / 3)
+			if got := serveOn(t, pool, exchange(true), nil).Finish; got != want {
+				t.Errorf("%v after it died, got %v", time.Since(*dies.Load()), got)
+			}
+		}
+	})
+}
+
 func TestARouterIsStartingUntilTheFirstCheckOfASlowServerEnds(t *testing.T) {
 	_, m := knowing(t, LlamaCpp, 1)
 	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }).Accord

@@ -150,7 +150,7 @@ var busy = []wire.FinishReason{wire.Overloaded, wire.OverQuota1s, wire.OverQuota
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
 	lastWorked := m.server.created // It may have crashed just before the gateway started.
-	for logged := "nothing"; ; {
+	for logged, worked := "nothing", false; ; {
 		rechecked := m.takeSuspicion()
 		err := p.poll(ctx, m, rechecked != nil)
 		if ctx.Err() != nil {
@@ -158,9 +158,10 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		}
 		// A server that reports its status but gives no token may be full, or busy with one heavy request.
 		works := err == nil || errors.Is(err, errTimeout) || slices.Contains(busy, refusalIn(err))
-		if works {
+		if works || worked { // A poll can last for minutes, and the server may have failed only at its end.
 			lastWorked = time.Now()
 		}
+		worked = works
 		misconfigured := errors.Is(err, inference.ErrWrongAnswer)
 		// Each restart gets the whole time. Another gateway's client can kill the server again before it has passed this pool's check.
 		down := min(time.Since(lastWorked), time.Since(m.sight.lastCameBack()))

@@ -150,6 +150,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [`loss resume` with a wrong `--data` claimed success, and could not be run again](loss-resume-in-a-wrong-folder.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [Two checkers' lost key files ended all verdicts, although the third had the key](lost-checker-keys-end-verdicts.md)
+- [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
 - [After a declared loss, the lost period was called compliant](lost-period-compliant.md)
 - [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
@@ -223,6 +224,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
 - [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
+- [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
@@ -315,6 +317,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [Three waits in tests hid no wrong answer, and one skip was too wide](waits-that-hid-nothing.md)
 - [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
+- [The webhook said that a tap had returned, and then that it was silent](webhook-ends-on-a-settled-gap.md)
 - [A restarted office posted findings newest first](webhook-out-of-order.md)
 - [Under a successor accord, new violations were posted under the ids of old ones](webhook-reuses-ids.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
