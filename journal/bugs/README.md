@@ -82,6 +82,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [`enact` took out a replica that the others needed, and then hid that it had](enact-lost-the-majority.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
 - [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
+- [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [After an amendment shortened `probe`, checkers slept on](faster-probes-begin-late.md)
 - [An amendment to faster probes left an honest operator unconfirmed](faster-probes-blame-an-old-wait.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)

@@ -67,6 +67,19 @@ func (o *Observed) upToDate(a *wire.Accord) bool {
 	return wall.IsZero() || o.At.Sub(wall.Add(o.Skew)).Abs() <= standing.CoverageLag
 }
 
+// usualLag is the age that the newest watches seldom pass, if the clocks agree.
+const usualLag = 2 * time.Second
+
+// UnmeasuredSkew returns how fast this machine's clock seems to be, if that is too little for a first reading to have waited
+// and measured it. A period that is counted back from now must begin that much earlier, or it may lose its first seconds.
+func (o *Observed) UnmeasuredSkew(a *wire.Accord) time.Duration {
+	_, wall := standing.LastWatched(a, o.Watches)
+	if lag := o.At.Sub(wall.Add(o.Skew)); usualLag < lag && lag <= standing.CoverageLag {
+		return lag
+	}
+	return 0
+}
+
 // observeOnce lists the new observations at a majority of replicas, merges them, and updates the skew.
 func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, error) {
 	fresh := clockMark{at: time.Now()}

@@ -54,3 +54,17 @@ func TestASkewedClockIsToldFromAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatIsAFewSecondsFastDoesNotShortenAPeriod(t *testing.T) {
+	a, start := nodetest.New(t, nil).Accord, time.Unix(1e9, 0)
+	for lag, want := range map[time.Duration]time.Duration{
+		-3 * time.Second: 0, time.Second: 0, 4 * time.Second: 4 * time.Second,
+		time.Minute: 0, // which has been measured, and is an outage
+	} {
+		o := Observed{At: start.Add(time.Hour + lag)}
+		o.merge(watched(start, time.Hour))
+		if got := o.UnmeasuredSkew(a); got != want {
+			t.Errorf("with watches that seem %v old, a period begins %v earlier", lag, got)
+		}
+	}
+}
