@@ -4,6 +4,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -24,7 +25,8 @@ import (
 // Flags are the command-line flags that every node takes.
 type Flags struct {
 	daemon.Flags
-	Profile bool `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof at --monitor too."`
+	Profile       bool `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof at --monitor too."`
+	IdleIfRetired bool `help:"Once retired, answer at --monitor until the accord file changes, instead of exiting. For Kubernetes."`
 }
 
 // Stores names, for each role that tells others that data is safely on disk, the folder in its data folder that holds most of it.
@@ -32,7 +34,13 @@ var Stores = map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"}
 
 // Run runs a role as the node that the flags name, and follows amendments meanwhile: see [daemon.Following].
 func (f Flags) Run(ctx context.Context, role daemon.Role) error {
-	return f.RunAlone(ctx, daemon.Tuned(daemon.Following(role)))
+	given, _ := os.ReadFile(f.Accord) // RunAlone reports an error.
+	err := f.RunAlone(ctx, daemon.Tuned(daemon.Following(role)))
+	if !f.IdleIfRetired || !errors.Is(err, node.ErrRetired) {
+		return err
+	}
+	slog.New(slog.NewJSONHandler(os.Stderr, nil)).Info("retired, and idle from now on")
+	return f.idleRetired(ctx, given)
 }
 
 // RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and

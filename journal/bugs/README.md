@@ -234,6 +234,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [`keys retention add` from an old copy of the key folder destroyed the key in use](retention-add-from-old-key-files.md)
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)
+- [Under Helm, a retired vault blocked its role's upgrades and drains](retired-pod-blocks-upgrades.md)
 - [A dead vault that had been replaced kept lost samples from being given up](retired-vault-holds-up-a-miss.md)
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)

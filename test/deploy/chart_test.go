@@ -61,6 +61,10 @@ func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 		if lasts := len(objects["StatefulSet/"+role].Spec.Claims) > 0; !lasts && role != "gateway" && role != "replayer" {
 			t.Errorf("%s loses its data folder with its pod", role)
 		}
+		args := objects["StatefulSet/"+role].Spec.Template.Spec.Containers[0].Args
+		if (role == "vault" || role == "gateway") && !slices.Contains(args, "--idle-if-retired") {
+			t.Errorf("a retired %s would block its role's upgrades and drains", role)
+		}
 		if got, ok := objects["PodDisruptionBudget/"+role]; !ok || got.Spec.MaxUnavailable != budget {
 			t.Errorf("a drain should take at most %d of the role %s: %+v", budget, role, got)
 		}

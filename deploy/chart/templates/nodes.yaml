@@ -56,6 +56,9 @@ spec:
             {{- if eq $name "tap" }}
             - --linger=10s # longer than the readiness probe takes to fail
             {{- end }}
+            {{- if has $name (list "vault" "gateway") }}
+            - --idle-if-retired
+            {{- end }}
             {{- if eq $name "replayer" }}
             - --replayer
             {{- end }}
