@@ -67,7 +67,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 			continue
 		}
 		self := c.Self(c.Accord.Names(wire.Replica)[i])
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles, pb.Replica_Unvoted_FullMethodName: wire.Roles})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles, pb.Replica_Unvoted_FullMethodName: wire.Roles, pb.Replica_Opening_FullMethodName: wire.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := self.Machine.Listen(self.Node().Addr)
 		if err != nil {

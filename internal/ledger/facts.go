@@ -38,8 +38,8 @@ func (c *Client) Opening(ctx context.Context, reveal *wire.Reveal) ([]byte, erro
 // OpeningUpTo is like [Client.Opening], for a caller that must reserve memory before it fetches a large
 // blob. If the blob is larger than limit, it returns only the blob's size. A limit of 0 means no limit.
 //
-// The blob may be lost. So the call ends with [quorum.ErrUnavailable] as soon as a majority has failed to give it, and every
-// replica has been asked.
+// The blob may be lost. So the call ends with [quorum.ErrUnavailable] once every replica has failed to give it, and one of
+// them twice. It waits for one that is only slow, which may be the only one in reach.
 func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uint32) (blob []byte, size int, _ error) {
 	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
 	ctx, giveUp := context.WithCancel(ctx)
@@ -51,7 +51,7 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uin
 		if err != nil && quorum.PermanentError(err) == nil {
 			if _, again := failed.LoadOrStore(r.(quorum.Server).Name, nil); !again {
 				failures.Add(1)
-			} else if int(failures.Load()) > len(c.Replicas)/2 {
+			} else if int(failures.Load()) == len(c.Replicas) {
 				giveUp()
 			}
 		}
