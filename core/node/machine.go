@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,6 +18,8 @@ type Machine interface {
 	Now() time.Time
 	// OpenFile opens a file for reading and writing, and creates it and its folder if need be. It is for the tap, which links no file layer.
 	OpenFile(path string) (File, error)
+	// ReplaceFile durably gives a file new content, also for the tap. A failure or a crash leaves the old content or the new.
+	ReplaceFile(path string, data []byte) error
 }
 
 // A File is an open file.
@@ -39,4 +42,24 @@ func (System) OpenFile(path string) (File, error) {
 		return nil, err
 	}
 	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+}
+
+// ReplaceFile implements [Machine].
+func (System) ReplaceFile(path string, data []byte) error {
+	draft, err := os.OpenFile(path+".draft", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name())) // A full disk needs the space back.
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }

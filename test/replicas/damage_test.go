@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -237,6 +238,26 @@ func TestASpareOpeningOutlivesItsTapsRestartAndNotItsVerdict(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPowerCutWhileATapSavesSparesLosesNoneThatItHadSaved(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s")
+		c.Chat(3)
+		c.Kill("checker-1", "checker-2")
+		files := func() map[string][]byte { return c.Files("tap-0") }
+		bubble.Eventually(t, "the tap to save its spares", func() bool { return len(files()["spares"]) > 0 })
+		time.Sleep(time.Second)
+		c.HangDisk("tap")
+		saved := files()["spares"]
+		c.Chat(3)
+		bubble.Eventually(t, "the tap to write more", func() bool { return len(files()["spares"])+len(files()["spares"+disk.Draft]) > len(saved) })
+		c.Crash("tap")
+		if !bytes.Equal(files()["spares"], saved) {
+			t.Error("the spares were overwritten before the new ones were on disk")
+		}
+	})
 }
 
 func TestATapWhoseDiskHangsStillPostsItsSpares(t *testing.T) {

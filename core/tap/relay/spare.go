@@ -55,17 +55,15 @@ func (r *Relay) neededSpares() map[uint64]spares {
 // saveSpares keeps the file of spares up to date. Nothing waits for it, since the disk may hang.
 func (r *Relay) saveSpares(ctx context.Context) {
 	file := r.loadSpares()
-	defer file.close(r.neededSpares)
 	before := r.neededSpares()
 	for sleep.For(ctx, spareRounds) {
 		now := r.neededSpares()
 		waiting := maps.Clone(now)
 		maps.DeleteFunc(waiting, func(epoch uint64, _ spares) bool { return before[epoch].bytes == 0 })
-		if file.write(waiting) {
-			_ = file.Sync() // The spares are still in memory.
-		}
+		file.write(waiting)
 		before = now
 	}
+	file.write(r.neededSpares()) // however new
 }
 
 // postSpares posts the spares of an epoch of which a majority says that an opening is lost.
@@ -86,12 +84,13 @@ func (r *Relay) postSpares(ctx context.Context) {
 	}
 }
 
-// A spareFile holds a checksum, a length, so many bytes of spares, and then zeros. A crash during a write leaves it with no spares.
+// A spareFile is empty, or holds a checksum, a length, and so many bytes of spares. It is replaced whole, so a crash or a full disk
+// leaves the earlier spares.
 type spareFile struct {
-	node.File                // nil if it could not be opened
-	domain    []byte         // ties the checksum to the accord
-	used      int            // how many of its bytes may not be zeros
-	holds     map[uint64]int // how many bytes of each epoch's spares it has; nil if that is not known
+	machine node.Machine
+	path    string
+	domain  []byte         // ties the checksum to the accord
+	holds   map[uint64]int // how many bytes of each epoch's spares it has; nil if that is not known
 }
 
 type savedSpare struct {
@@ -114,17 +113,18 @@ func (f *spareFile) header(body []byte) []byte {
 
 // loadSpares opens the file, and keeps the spares that are in it.
 func (r *Relay) loadSpares() *spareFile {
-	f := &spareFile{domain: r.self.Accord().Domain("tap-spares")}
-	file, err := r.self.Machine.OpenFile(filepath.Join(r.self.Dir, sparesFile))
+	f := &spareFile{r.self.Machine, filepath.Join(r.self.Dir, sparesFile), r.self.Accord().Domain("tap-spares"), map[uint64]int{}}
+	file, err := f.machine.OpenFile(f.path)
 	if err != nil {
 		r.self.Log.Warn("cannot open the file in which the tap keeps spare openings", "err", err)
 		return f
 	}
+	defer file.Close()
 	data, _ := io.ReadAll(io.NewSectionReader(file, 0, 2*maxSpares)) // The checksum shows whether it has read enough.
-	f.File, f.used = file, len(bytes.TrimRight(data, "\x00"))
 	if len(data) < spareHeader {
 		return f
 	}
+	f.holds = nil
 	var list []savedSpare
 	body := data[spareHeader:min(spareHeader+int(binary.BigEndian.Uint32(data[sha256.Size:])), len(data))]
 	if bytes.Equal(data[:spareHeader], f.header(body)) && canon.Decode(body, codeSpares(&list)) == nil {
@@ -137,8 +137,8 @@ func (r *Relay) loadSpares() *spareFile {
 	return f
 }
 
-// write replaces what the file holds, unless that would change nothing. It reports whether it did.
-func (f *spareFile) write(all map[uint64]spares) bool {
+// write replaces what the file holds, unless that would change nothing.
+func (f *spareFile) write(all map[uint64]spares) {
 	var list []savedSpare
 	holds := map[uint64]int{}
 	for epoch, s := range all {
@@ -147,26 +147,16 @@ func (f *spareFile) write(all map[uint64]spares) bool {
 			list = append(list, savedSpare{epoch, o})
 		}
 	}
-	if f.File == nil || len(list) == 0 && f.used == 0 || f.holds != nil && maps.Equal(holds, f.holds) {
-		return false
+	if f.holds != nil && maps.Equal(holds, f.holds) {
+		return
 	}
 	var data []byte
 	if len(list) > 0 {
 		body := canon.Encode(codeSpares(&list))
 		data = append(f.header(body), body...)
 	}
-	f.used, f.holds = max(f.used, len(data)), nil
-	if _, err := f.WriteAt(append(data, make([]byte, f.used-len(data))...), 0); err != nil {
-		return false
-	}
-	f.used, f.holds = len(data), holds
-	return true
-}
-
-// close writes all the spares that are still needed, however new.
-func (f *spareFile) close(needed func() map[uint64]spares) {
-	if f.File != nil {
-		f.write(needed())
-		f.Close()
+	f.holds = holds
+	if f.machine.ReplaceFile(f.path, data) != nil {
+		f.holds = nil // The spares are still in memory, and the next round tries again.
 	}
 }

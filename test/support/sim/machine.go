@@ -127,6 +127,11 @@ func (p *Process) OpenFile(path string) (node.File, error) {
 	return namedFile{f, d}, err
 }
 
+// ReplaceFile implements node.Machine.
+func (p *Process) ReplaceFile(path string, data []byte) error {
+	return disk.Replace(p.Folder(filepath.Dir(path)), filepath.Base(path), data)
+}
+
 // A namedFile's sync also makes its name durable, as on common file systems.
 type namedFile struct {
 	disk.File
