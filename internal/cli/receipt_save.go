@@ -141,6 +141,9 @@ func takeIn(path, kept string, offset int64, leased *os.File) error {
 		})
 	}
 	if err == nil && len(rest) > 0 {
+		if endsLine(old, offset) {
+			rest = append([]byte("\n"), rest...)
+		}
 		err = appendRest(path, leased, rest)
 		if errors.Is(err, errKeptOpen) { // A mere reader, such as tail, does that too. The next replacement takes the lines in.
 			return nil
@@ -152,9 +155,20 @@ func takeIn(path, kept string, offset int64, leased *os.File) error {
 	return os.Remove(kept)
 }
 
-// appendRest adds to a file only under a lease, since a program may write one line in several parts.
+// endsLine reports whether a file has only whole lines before an offset.
+func endsLine(file *os.File, offset int64) bool {
+	last := []byte("\n")
+	_, _ = file.ReadAt(last, offset-1) // which fails at the start of the file
+	return last[0] == '\n'
+}
+
+// appendRest adds to a file only under a lease, since a program may write one line in several parts. If rest starts with a
+// newline, that is written only after an unfinished line.
 func appendRest(path string, leased *os.File, rest []byte) error {
 	if leased != nil {
+		if info, err := leased.Stat(); err == nil && endsLine(leased, info.Size()) {
+			rest = bytes.TrimPrefix(rest, []byte("\n"))
+		}
 		_, err := leased.Write(rest)
 		return errors.Join(err, leased.Sync())
 	}
@@ -221,7 +235,8 @@ func (h *history) replace(path string, old, file *os.File, accord []byte) error 
 	if err != nil {
 		return fmt.Errorf("%s cannot be replaced without the risk of losing lines (%w), %s", path, err, saveAdvice)
 	}
-	if info.Size() > h.size && h.unfinished > 0 { // the last line was read while it was being written
+	// A last line that was read while it was being written is copied as it is now. Its writer may still come back with the rest.
+	if h.unfinished > 0 && (info.Size() > h.size || !json.Valid(h.lines[len(h.lines)-1])) {
 		h.lines, h.size = h.lines[:len(h.lines)-1], h.size-h.unfinished
 	}
 	if err := h.write(file, accord); err != nil {

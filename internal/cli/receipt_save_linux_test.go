@@ -81,6 +81,28 @@ func TestSavingProofsKeepsTheLinesThatAreAddedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestSavingProofsLeavesAnUnfinishedLineForItsWriterToFinish(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "answers")
+	appendText(t, path, "first\nhalf a ")
+	err := readToSave(t, path)()
+	appendText(t, path, "line\n{}")
+	wantText(t, path, "first\nhalf a line\n{}\n", errors.Join(err, readToSave(t, path)())) // The last lacked only its newline.
+}
+
+func TestAStragglerContinuesOnlyTheLineThatItIsTheRestOf(t *testing.T) {
+	t.Parallel()
+	for old, want := range map[string]string{
+		"first\nhalf a line\n": "first\nhalf a line\n",
+		"earlier line\nlate\n": "first\nhalf a \nlate\n",
+	} {
+		path := filepath.Join(t.TempDir(), "answers")
+		appendText(t, path, "first\nhalf a ")
+		appendText(t, path+".13"+oldSuffix, old)
+		wantText(t, path, want, takeInStragglers(path, nil))
+	}
+}
+
 func TestSavingProofsLeavesAloneAFileThatAnotherProgramIsUsing(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "answers")
 	appendText(t, path, "first\n")
