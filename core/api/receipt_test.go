@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
@@ -133,20 +135,26 @@ func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
 // tapsResponse returns the body and the last receipt that the tap's own server gives for a request. The answer has
 // every kind of event, and ends for the given reason.
 func tapsResponse(t *testing.T, c *nodetest.Cluster, request string, finish wire.FinishReason) (body []byte, receipt string) {
-	last := make(chan string, 1)
-	address := openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
+	return responseOf(t, request, func(call *api.Call) (receipt []byte) {
 		pieces := []link.Piece{{Text: []byte("\xf9hm\xf8so")}, {Text: []byte("\xfaf\xfb{}\xfag\xfb")}, {Finish: finish}}
 		if !call.Request.Stream {
 			pieces = []link.Piece{{Text: slices.Concat(pieces[0].Text, pieces[1].Text), Finish: finish}}
 		}
 		var answer link.Piece
-		var receipt []byte
 		for i := range pieces {
 			answer.Extend(&pieces[i])
 			receipt = openaitest.Receipt(c, "tap-0", call.Salt, &call.Request, &answer)
 			call.Release(&pieces[i], receipt)
 		}
-		last <- string(receipt)
+		return receipt
+	})
+}
+
+// responseOf is like tapsResponse for any answer. The function answer releases it, and returns its last receipt.
+func responseOf(t *testing.T, request string, answer func(*api.Call) []byte) (body []byte, receipt string) {
+	last := make(chan string, 1)
+	address := openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
+		go func() { last <- string(answer(call)) }()
 		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 	post, _ := http.NewRequest(http.MethodPost, "http://"+address+openaiclient.PathOf([]byte(request)), strings.NewReader(request))
@@ -161,6 +169,50 @@ func tapsResponse(t *testing.T, c *nodetest.Cluster, request string, finish wire
 		t.Fatalf("got %s, %s, %v", response.Status, body, err)
 	}
 	return body, <-last
+}
+
+func TestManyReceiptsInAStreamDoNotEachCostAHashOfTheRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compares times")
+	}
+	const tokens = 2000
+	c := nodetest.New(t, nil)
+	request := `{"model":"nano","stream":true,"messages":[{"role":"user","content":"` + strings.Repeat("x", 4<<20) + `"}]}`
+	body, receipt := responseOf(t, request, func(call *api.Call) (receipt []byte) {
+		transcript := link.NewTranscript(c.Accord, &link.Exchange{Request: call.Request, TextSalt: call.Salt})
+		for i := range tokens + 1 {
+			p := link.Piece{Text: []byte("a")}
+			if i == tokens {
+				p.Finish = wire.Stop
+			}
+			transcript.Add(&p)
+			for call.Backlogged() {
+				time.Sleep(time.Millisecond)
+			}
+			receipt = openaitest.ReceiptFor(c, "tap-0", wire.Receipt{Leaf: 1, Salt: call.Salt, Finish: p.Finish}, transcript.Hashes().Text)
+			call.Release(&p, receipt)
+		}
+		return receipt
+	})
+	timeToCheck := func(body []byte) time.Duration {
+		began := time.Now()
+		if _, err := openaiclient.NewVerifier(c.Accord).CheckBodies([]byte(request), body, receipt); err != nil {
+			t.Fatal(err)
+		}
+		return time.Since(began)
+	}
+	bare := regexp.MustCompile(openai.ReceiptComment+".*\n\n").ReplaceAll(body, nil)
+	asked := []byte(request)
+	for range 10 { // A busy machine can spoil some tries.
+		began := time.Now()
+		for range tokens / 8 {
+			sha256.Sum256(asked)
+		}
+		if allowed := time.Since(began); timeToCheck(body)-timeToCheck(bare) < allowed {
+			return
+		}
+	}
+	t.Error("the receipts take longer to check than hashing the request once for every eight of them")
 }
 
 // A proxy outside a tap must find no place in a response for data of its own (P8).

@@ -62,13 +62,19 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*wire.
 // checkComments checks the receipts in a stream's comments, which would otherwise be room for any data. last has
 // been checked already, and lastLine is its encoding.
 func (v *Verifier) checkComments(q *link.Request, a *Answer, last *wire.Receipt, lastLine string) error {
+	var transcript *link.Transcript // carried on from one comment to the next, since an answer may have a receipt for each token
 	covered := 0
 	for i, comment := range a.receipts {
 		if i == len(a.receipts)-1 && comment.line == lastLine && comment.covered == len(a.Text) {
 			break
 		}
-		r, err := v.Check(q, &Answer{Text: a.Text[:comment.covered]}, comment.line)
-		if err != nil || r.Salt != last.Salt || r.Finish != wire.Open || comment.covered == covered {
+		if transcript == nil {
+			transcript = link.NewTranscript(v.accord, &link.Exchange{Request: *q, TextSalt: last.Salt})
+		}
+		transcript.Add(&link.Piece{Text: a.Text[covered:comment.covered]})
+		r, err := evidence.ParseReceipt(comment.line)
+		if err != nil || r.Salt != last.Salt || r.Finish != wire.Open || comment.covered == covered ||
+			evidence.CheckReceipt(r, transcript.Hashes().Text) != nil || v.verification(&r.Release)() != nil {
 			return errors.New("the stream has a comment that is not the tap's receipt for the text before it")
 		}
 		covered = comment.covered

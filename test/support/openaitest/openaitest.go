@@ -44,7 +44,12 @@ func Serve(t testing.TB, b Backend, o api.Options) string {
 // receipt puts that answer in the second of a frame's three pieces.
 func Receipt(c *nodetest.Cluster, tap string, salt wire.Salt, q *link.Request, answer *link.Piece) []byte {
 	r := wire.Receipt{Leaf: 1, Salt: salt, Metadata: wire.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
-	digest := wire.Digest(link.TextHash(c.Accord, &r, q, answer.Text), r.Metadata)
+	return ReceiptFor(c, tap, r, link.TextHash(c.Accord, &r, q, answer.Text))
+}
+
+// ReceiptFor is like [Receipt], given the text's hash, and all of the receipt but its release and its path.
+func ReceiptFor(c *nodetest.Cluster, tap string, r wire.Receipt, text wire.Hash) []byte {
+	digest := wire.Digest(text, r.Metadata)
 	frame := wire.FrameTree(wire.Nonce{3}, []wire.Leaf{{Size: 7}, {Digest: digest, Size: 1}, {Size: 9}}, wire.Tree{})
 	r.Release = wire.Release{Lane: wire.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}
 	r.Path = frame.AppendPath(nil, int(r.Leaf))
