@@ -118,8 +118,12 @@ func timeEpoch(s, before *evidence.Summary, own, earlier share) (elapsed, excuse
 		}
 	}
 	excused = evidence.SaturatingAdd(evidence.SaturatingAdd(own.down, own.dark), min(late, elapsed-s.Length))
-	if carried := elapsed - own.length; carried > lengthTolerance { // The outage came between the last cut and its publication.
+	carried := elapsed - own.length
+	if carried > lengthTolerance { // The outage came between the last cut and its publication.
 		excused = evidence.SaturatingAdd(excused, min(carried, earlier.down))
+	}
+	if carried > 0 && own.length > 0 && own.length-own.down <= own.dark { // No work could earn at all, however exactly the watches timed that.
+		excused = evidence.SaturatingAdd(excused, min(carried, sealLag))
 	}
 	return elapsed, min(excused, elapsed)
 }
@@ -147,8 +151,44 @@ func startingTime(a *wire.Accord, spans []span, skipped uint64) time.Duration {
 type share struct {
 	length time.Duration // less any time that is doubtful
 	down   time.Duration // the part of length in which the inspection was down, or had only just come back
-	dark   time.Duration // another part, in which no tap was recording, or one had only just come back, so that there were no seeds
+	dark   time.Duration // another part, in which there were no seeds: no tap was recording, or the last was about to show as silent, or one had only just come back
 	late   time.Duration // the part in which the seal was due and not published, unless the inspection was down
+}
+
+// A leadIn is the recorded time just before a gap of every tap. Watches show the start of a gap as recorded, and make up for that
+// at its end. That may be in another epoch, so the start is excused where it fell.
+type leadIn struct {
+	parts []leadPart    // oldest first
+	taken time.Duration // by the gap that follows them
+}
+
+type leadPart struct {
+	of     *share
+	length time.Duration
+}
+
+// add notes recorded time that nothing has excused.
+func (l *leadIn) add(of *share, length time.Duration) {
+	if length <= 0 {
+		return
+	}
+	if l.taken > 0 {
+		*l = leadIn{}
+	}
+	l.parts = append(l.parts, leadPart{of, length})
+}
+
+// darken excuses as much time before a gap as the watches show of that gap, up to sealLag in all.
+func (l *leadIn) darken(gap time.Duration) {
+	for gap = min(gap, sealLag-l.taken); gap > 0 && len(l.parts) > 0; {
+		last := &l.parts[len(l.parts)-1]
+		part := min(gap, last.length)
+		last.of.dark = evidence.SaturatingAdd(last.of.dark, part)
+		last.length, l.taken, gap = last.length-part, l.taken+part, gap-part
+		if last.length == 0 {
+			l.parts = l.parts[:len(l.parts)-1]
+		}
+	}
 }
 
 // shareOut returns the share of each of the epochs, which must be consecutive. If nobody watched a seal, its date says how the
@@ -157,6 +197,7 @@ func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share 
 	shares, skipped := make([]share, len(epochs)), skippedBefore(epochs)
 	var recovering time.Duration // after an outage, taps must open new lanes before any work can earn
 	var reseeding time.Duration  // after a tap's return, it must reach the gateways again
+	var lead leadIn
 	for _, s := range spans {
 		rest := s.length - s.doubtful
 		down := min(rest, recovering)
@@ -171,6 +212,7 @@ func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share 
 		reseeding -= dark
 		if len(s.silent) > 0 && len(s.silent) == len(s.terms.Names(wire.Tap)) {
 			dark, reseeding = rest, sealLag
+			lead.darken(rest)
 		}
 		if s.last <= skipped {
 			continue
@@ -188,6 +230,7 @@ func shareOut(a *wire.Accord, spans []span, epochs []*evidence.Summary) []share 
 			own := &shares[last]
 			own.length, own.down = evidence.SaturatingAdd(own.length, rest), evidence.SaturatingAdd(own.down, min(down, rest))
 			own.dark = evidence.SaturatingAdd(own.dark, max(min(dark, rest)-down, 0))
+			lead.add(own, rest-max(dark, down))
 		}
 	}
 	for i, s := range epochs {

@@ -23,6 +23,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
+- [With short epochs, a brief stall at a seal gives a finding of unexplained compute (open)](stall-at-a-seal-looks-like-training.md)
 
 ## Fixed, or not reproduced
 
@@ -191,6 +192,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
+- [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
 - [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
 - [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
@@ -204,6 +206,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
+- [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
 - [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
@@ -247,6 +250,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Saving to another file failed on a file system with no hard links](save-needs-hard-links.md)
 - [`--save FILE FILE` deleted new lines if the file was rotated while it ran](save-over-a-rotated-file.md)
 - [Beside a reader, `--save` could write into the middle of a line](save-splits-a-line.md)
+- [`receipt verify --save FILE FILE` split a line that was half written](save-splits-unfinished-line.md)
 - [`--save FILE FILE` left lines in a file that nothing read](save-strands-lines.md)
 - [`--save FILE FILE` by root took the file away from the program](save-takes-file-from-its-owner.md)
 - [With no hard links, saving what came through a pipe could lose a line](save-through-a-pipe-without-links.md)
@@ -291,6 +295,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
+- [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)

@@ -15,7 +15,7 @@ Pauses of 1.5 s cost nothing. The soak's 41 findings had [another cause](few-sam
 
 **Cause.** Seeds come from the taps, and expire. With no tap the operator has no idle work to do, and the account excused only outages of the replicas.
 
-**Fix.** Time in which the watches show every tap as silent, and two seconds after it, is excused in the same way. It is still unexplained, so the claim stays unconfirmed, and coverage judges the gap.
+**Fix.** Time in which the watches show every tap as silent, and two seconds after it, is excused in the same way, as is [the time just before](taps-outage-across-a-seal.md). It is still unexplained, so the claim stays unconfirmed, and coverage judges the gap.
 
 A stall of the operator's own gateways or vaults still counts, as does one of the taps that is too short for the watches to show. The accelerators really are unaccounted for then, so on starved cores the finding is true. Its words now name a stall as a cause.
 

@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -228,6 +229,43 @@ func TestVerifyDoesNotTakeAWrongClockForTraining(t *testing.T) {
 }
 
 // Seeds come from the taps, so an operator has no work to do while they are all down. While one runs, nothing is excused.
+// The watches show a gap only once it has lasted a while, and the epoch may have changed by then.
+func TestAnOutageOfEveryTapAcrossSealsGivesNoFindingOfCompute(t *testing.T) {
+	for _, after := range longtest.Pick([]time.Duration{2 * time.Second}, []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second}) {
+		t.Run(after.String(), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--taps=2", "--accelerators=1", "--epoch=4s", "--samples=10")
+				c.WaitSealed(1)
+				time.Sleep(after)
+				c.Kill("tap")
+				time.Sleep(9 * time.Second)
+				c.Restart("tap")
+				c.WaitClosed(5)
+				for _, found := range standing.ComputeFindings(c.Accord(), c.Reading().Epochs) {
+					t.Error(found.Detail())
+				}
+			})
+		})
+	}
+}
+
+func TestAMomentsPauseOfTheTapsAtASealGivesNoFindingOfCompute(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=2", "--accelerators=1", "--epoch=4s", "--samples=10")
+		c.WaitSealed(1)
+		time.Sleep(3200 * time.Millisecond)
+		c.Pause("tap")
+		time.Sleep(time.Second)
+		c.Resume("tap")
+		c.WaitClosed(3)
+		var broken error
+		if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
+			broken = errors.New("there is a finding: " + found[0].Detail())
+		}
+		knownbug.Shows(t, broken, "is unexplained")
+	})
+}
+
 func TestAnOutageOfEveryTapGivesNoFindingOfCompute(t *testing.T) {
 	longtest.Only(t)
 	for name, c := range map[string]struct {

@@ -1,0 +1,14 @@
+# With short epochs, a brief stall at a seal gives a finding of unexplained compute (open)
+
+**Found by** a check of recorded histories. With no fault, on a shared machine, one epoch of twenty had the finding.
+
+**How it showed.** Epochs lasted 4 s, the budget was 5%, and that epoch lacked about 0.2 s of credit. A request that ended at about the time of its seal was among the slowest of the run. On the fake clock, a pause of the taps for 0.3 s does the same if the seal falls within it, and nothing otherwise. The next epoch then has more credit than capacity.
+
+**Cause.** Work earns when it is committed. A stall moves it into the next epoch, and the watches show no stall of under 1.5 s. That exceeds a budget of 5% only if epochs are shorter than about 40 s.
+
+**Fix.** None is possible within the epoch, whose record is that of an operator which trained in its last moments. Allowing for such a stall would hide up to 2 s of training in every epoch, which is much of the very epochs that need it.
+Only the next epoch could tell the two apart, and only if it has more credit than capacity, which real accelerators are too wasteful to give. Every finding would have to wait for that epoch, so we did not build it.
+
+**Cost.** None. The finding is no violation, and names a stall among its causes.
+
+**Test.** `TestAMomentsPauseOfTheTapsAtASealGivesNoFindingOfCompute`, in `test/cheats`, which is expected to fail.
