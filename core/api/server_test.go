@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -302,6 +304,37 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 			s.Error(why)
 		}
 	})
+}
+
+// disconnectedForNotReading returns what a client then reads, and how its reading ends.
+func disconnectedForNotReading(s *stage) (body []byte, _ error) {
+	posted := s.post(streamed)
+	call := await(s.T, s.calls)
+	call.Release(&link.Piece{Text: []byte("a")}, nil)
+	response := await(s.T, posted)
+	defer response.Body.Close()
+	call.Release(&link.Piece{Text: []byte(strings.Repeat("x", 24<<20))}, nil) // more than the kernel takes
+	if why := await(s.T, s.cancels); why != wire.SlowReader {
+		s.Error(why)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func TestAClientThatIsDisconnectedCannotTakeItsStreamForWhole(t *testing.T) {
+	overEachProtocol(t, api.Options{ClientTimeout: time.Second}, func(s *stage) {
+		if _, err := disconnectedForNotReading(s); err == nil {
+			s.Error("its body ends with no error")
+		}
+	})
+}
+
+func TestAClientThatIsDisconnectedGetsAnErrorEvent(t *testing.T) {
+	body, _ := disconnectedForNotReading(newStage(t, api.Options{ClientTimeout: time.Second}))
+	var broken error
+	if !bytes.Contains(body, []byte(openai.ErrSlow.Code)) {
+		broken = errors.New("the stream ends with no error event")
+	}
+	knownbug.Shows(t, broken, "no error event")
 }
 
 // The kernel takes far more than the server would keep, and only it knows that the client is not reading.
