@@ -15,6 +15,7 @@ import { checkShape } from "./shape.js";
 export { ReceiptError };
 
 const statuses = ["committed", "sealed", "expired", "missing"];
+const recheckRetiredEvery = 5000; // milliseconds
 const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
 const dateTime = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/; // RFC 3339
@@ -25,6 +26,7 @@ export class Verifier {
   #accord;
   #earlier; // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
   #retired = []; // taps, by the console's word; it only ever has their new answers looked up
+  #recheckAt = 0; // when a retired tap may next have the accord fetched
   #fetch;
 
   static async create({ console: address, accordId, fetch = globalThis.fetch }) {
@@ -84,9 +86,16 @@ export class Verifier {
   }
 
   async #mayBeStolen(known, release) {
-    if (!this.#retired.includes(release.signer) && !(await known.keyWasReplaced(release))) return false;
+    const retired = this.#retired.includes(release.signer);
+    if (!retired && !(await known.keyWasReplaced(release))) return false;
     const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
-    return !["committed", "sealed"].includes(answer?.receipts?.[0]?.status);
+    if (!["committed", "sealed"].includes(answer?.receipts?.[0]?.status)) return true;
+    if (retired && performance.now() >= this.#recheckAt) {
+      // It still records, so it may have been listed again.
+      this.#recheckAt = performance.now() + recheckRetiredEvery;
+      await this.#refresh().catch(() => {});
+    }
+    return false;
   }
 
   async check(exchange) {

@@ -116,9 +116,13 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	ended := known != nil && keyWasReplaced(known, &r.Release) || t.Verifier.hasRetired(r.Release.Lane.Tap)
+	retired := t.Verifier.hasRetired(r.Release.Lane.Tap)
+	ended := retired || known != nil && keyWasReplaced(known, &r.Release)
 	if ended && !t.Verifier.isOnRecord(ctx, &r.Release) {
 		return fmt.Errorf("%w: its key has been replaced or retired, and the office does not say that the answer is on record", ErrInvalid)
+	}
+	if retired {
+		t.Verifier.recheckRetired(ctx)
 	}
 	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
 		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
@@ -152,6 +156,20 @@ func (v *Verifier) hasRetired(tap string) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.Contains(v.retired, tap)
+}
+
+// recheckRetired is for when a retired tap has recorded an answer. It may have been listed again.
+func (v *Verifier) recheckRetired(ctx context.Context) {
+	const every = 5 * time.Second
+	v.mu.Lock()
+	due := time.Since(v.rechecked) >= every
+	if due {
+		v.rechecked = time.Now()
+	}
+	v.mu.Unlock()
+	if due {
+		_ = v.Refresh(ctx) // If it fails, the tap's answers are still looked up.
+	}
 }
 
 // isOnRecord reports whether the office says that a release's record is in its lane.

@@ -116,6 +116,8 @@ type Verifier struct {
 	learned []byte    // the last encoded accord that was accepted
 	earlier wire.Hash // the accord that this one succeeded, by its file or the console's word; it only ever changes why a check fails
 	retired []string  // taps, by the console's word; it only ever has their new answers looked up
+
+	rechecked time.Time // when a retired tap last had the accord fetched
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.

@@ -23,6 +23,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
+- [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)
 - [With short epochs, a brief stall at a seal gives a finding of unexplained compute (open)](stall-at-a-seal-looks-like-training.md)
 
 ## Fixed, or not reproduced
@@ -200,6 +201,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
 - [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
+- [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
@@ -213,6 +215,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
+- [Running programs took a tap for retired after it had been listed again](relisted-tap-needs-the-console.md)
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)

@@ -4,6 +4,7 @@ import base64
 import re
 import threading
 import time
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,6 +14,7 @@ from ._accord import Accord
 from ._wire import Signature, expect
 
 MAX_TRIES = 30  # a second apart, while the office limits the rate
+RECHECK_RETIRED = 5  # seconds
 
 
 class Console:
@@ -27,6 +29,7 @@ class Console:
         self._id = bytes.fromhex(accord_id or "")
         self._refreshing = threading.Lock()
         self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
+        self._recheck_at = time.monotonic()
         self._accord = self._fetch()
 
     @property
@@ -47,6 +50,13 @@ class Console:
                 problem += f", and any new keys could not be fetched: {error}"
         expect(self._accord.is_release(release), problem)
         return self._accord
+
+    def recheck_retired(self) -> None:
+        """Is for when a retired tap has recorded an answer. It may have been listed again."""
+        with self._refreshing, suppress(ValueError, httpx2.HTTPError):
+            if time.monotonic() >= self._recheck_at:
+                self._recheck_at = time.monotonic() + RECHECK_RETIRED
+                self._accord = max(self._accord, self._fetch(), key=lambda accord: len(accord.versions))
 
     def is_on_record(self, release: Signature) -> bool:
         """Reports whether the office says that a release's record is in its lane. The release says nothing about the text."""

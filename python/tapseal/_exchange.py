@@ -113,9 +113,12 @@ class Exchange:
         """Verifies a receipt's signature, and returns the answer, which is now to be held to that receipt."""
         receipt = Receipt(text)
         accord = self._console.verify(receipt.signature)
-        if self._known.key_was_replaced(receipt.signature) or receipt.signature.signer in self._console.retired:
+        retired = receipt.signature.signer in self._console.retired
+        if retired or self._known.key_was_replaced(receipt.signature):
             on_record = self._console.is_on_record(receipt.signature)
             expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
+        if retired:
+            self._console.recheck_retired()
         if not self._answer:
             request = Request(self._request, accord.max_tokens)
             expect(request.stream == self._streamed, NOT_AN_ANSWER)

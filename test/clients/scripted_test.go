@@ -406,6 +406,32 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 	})
 }
 
+func TestATapThatIsListedAgainNoLongerNeedsTheConsole(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	withEachChecker(t, func(t *testing.T, run checker) {
+		var fetches, lookUps atomic.Int64
+		config := s.config
+		config.Console = serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet && fetches.Add(1) == 1:
+				json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "retired": []string{"tap-0"}})
+			case r.Method == http.MethodGet:
+				json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(s.Accord)})
+			case lookUps.Add(1) == 1:
+				json.NewEncoder(w).Encode(map[string]any{"receipts": []map[string]any{{"status": receipt.Committed}}})
+			default:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+		for _, got := range run(t, config, ask(s.url, "chat", false, 0, ""), ask(s.url, "chat", true, 0, "")) {
+			if got.Failure != "" {
+				t.Errorf("got %+v", got)
+			}
+		}
+	})
+}
+
 func TestAConsoleCannotSwapThePinnedAccord(t *testing.T) {
 	t.Parallel()
 	s, impostor := newScriptedTap(t), newScriptedTap(t)
