@@ -1,6 +1,20 @@
 # The runs on one machine
 
-This is the record of our own measurements on one machine, each with its commit. [docs/performance.md](../docs/internals/performance.md) sums up the first section, which is the latest.
+This is the record of our own measurements on one machine, each with its commit. [docs/performance.md](../docs/internals/performance.md) sums up the first two sections, which are the latest.
+
+## What the fixes since `8404ab6a` cost
+
+The machine was a VM with 32 AMD EPYC cores that ran nothing else. The two builds took turns, three times, and each ran its own `tapseal bench --pace 0`, which searches for the highest rate within 25 ms. Nothing was tuned.
+
+| Build | Highest rates | Median | Cores of the audit's own, in those runs |
+|---|---|---|---|
+| `8404ab6a` | 11,619, 23,018, 19,067 | 19,067 | 5.3, 5.9, 5.9 |
+| `ccd724dc` | 17,732, 16,647, 23,018 | 17,732 | 6.4, 5.6, 6.7 |
+
+The median is 7% lower, which is well within the spread, so **these runs neither show a cost in rate nor rule one out.** One slow trial steers a whole search: the host stole two to four cores early in the first.
+Each build reached 23,018 once. There the audit took 6.7 cores where it had taken 5.9. In every run it kept up, and every verdict was a match.
+
+Neither build reached the 24,000 of the next section, which was one trial of 10 s at a fixed rate.
 
 ## Over HTTPS, against `ef129ae`
 
