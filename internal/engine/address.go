@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -40,14 +39,14 @@ func (all Servers) For(a *wire.Accord, m *wire.Model) Servers {
 
 // Connect returns clients of the servers at some addresses, in the same order. keyFile holds the servers' API key,
 // and is "" if they have none.
-func Connect(addresses []Address, keyFile string, timeout time.Duration) (Servers, error) {
-	key, err := ReadKey(keyFile)
+func Connect(addresses []Address, keyFile string, o Options) (_ Servers, err error) {
+	o.Key, err = ReadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
 	var servers Servers
 	for _, a := range addresses {
-		s, err := NewServer(a.URL, Options{Key: key, Timeout: timeout})
+		s, err := NewServer(a.URL, o)
 		if err != nil {
 			return nil, err
 		}

@@ -86,6 +86,10 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 	differs := func(format string, args ...any) error {
 		return fmt.Errorf("%w: "+format, append([]any{inference.ErrWrongAnswer}, args...)...)
 	}
+	earlier, hint := firstVersions[m.Engine] != nil, ""
+	if earlier {
+		hint = "; if the profile was made from this very server, see --trust-earlier-profile"
+	}
 	switch {
 	case err != nil:
 		return st, err
@@ -93,17 +97,18 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 		return st, errJoins
 	case st.context != m.Context:
 		return st, differs("its context is %d tokens, and that of %s is %d; long answers would end elsewhere", st.context, m.Name, m.Context)
-	case st.build != "" && namesVersion(&m.Profile) && !namesBuild(m.Build, st.build):
-		return st, differs("its build is %q, and that of %s is %q", st.build, m.Name, m.Build)
+	case earlier && s.trustEarlier:
+	case st.build != "" && namesVersion(&m.Profile) && !namesBuild(&m.Profile, st.build):
+		return st, differs("its build is %q, and that of %s is %q%s", st.build, m.Name, m.Build, hint)
 	case st.template != "" && m.Template != wire.Hash{} && !isTemplate(m.Template, st.template):
-		return st, differs("its chat template is not that of %s", m.Name)
+		return st, differs("its chat template is not that of %s%s", m.Name, hint)
 	}
 	return st, nil
 }
 
 // firstVersions matches the start of a build that is a version as each engine reports it.
 var firstVersions = map[string]*regexp.Regexp{
-	firstLlamaCpp: regexp.MustCompile(`^b\d+(-\w+)?(,|$)`),
+	firstLlamaCpp: regexp.MustCompile(`^b\d+-\w+(,|$)`),
 	firstVLLM:     regexp.MustCompile(`^\d+\.\d+\.\d+[\w.+]*(,|$)`),
 	firstSGLang:   regexp.MustCompile(`^\d+\.\d+\.\d+[\w.+]*(,|$)`),
 }
@@ -115,17 +120,24 @@ func namesVersion(p *wire.Profile) bool {
 	return p.Build != "" && (version == nil || version.MatchString(p.Build))
 }
 
-// namesBuild reports whether a profile's build has the words that a server gives as its version.
-func namesBuild(declared, reported string) bool {
+// namesBuild reports whether a profile's build has the words that a server gives as its version. In one of a first dialect
+// a person may have left out a suffix, such as +cpu.
+func namesBuild(p *wire.Profile, reported string) bool {
 	words := func(text string) []string {
 		return strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ,;()", r) })
 	}
-	return !slices.ContainsFunc(words(reported), func(word string) bool { return !slices.Contains(words(declared), word) })
+	return !slices.ContainsFunc(words(reported), func(word string) bool {
+		release, _, _ := strings.Cut(word, "+")
+		return !slices.Contains(words(p.Build), word) && (firstVersions[p.Engine] == nil || !slices.Contains(words(p.Build), release))
+	})
 }
 
-// isTemplate reports whether a profile's hash is that of a template, or of its file. llama.cpp leaves out a file's last line break.
+// isTemplate reports whether a profile's hash is that of a template, or of its file. llama.cpp leaves out a file's last line break,
+// and turns CRLF into LF.
 func isTemplate(declared wire.Hash, reported string) bool {
-	return declared == sha256.Sum256([]byte(reported)) || declared == sha256.Sum256([]byte(reported+"\n"))
+	return slices.ContainsFunc([]string{reported, reported + "\n"}, func(text string) bool {
+		return declared == sha256.Sum256([]byte(text)) || declared == sha256.Sum256([]byte(strings.ReplaceAll(text, "\n", "\r\n")))
+	})
 }
 
 // DescribeBuild returns a profile's build, given the version that its server reports and what a person says about it.
@@ -165,7 +177,7 @@ func confusable(p, q *wire.Profile) bool {
 		}
 	}
 	version := func(build string) string { v, _, _ := strings.Cut(build, ","); return v }
-	builds := namesVersion(p) && namesVersion(q) && !namesBuild(p.Build, version(q.Build)) && !namesBuild(q.Build, version(p.Build))
+	builds := namesVersion(p) && namesVersion(q) && !namesBuild(p, version(q.Build)) && !namesBuild(q, version(p.Build))
 	// A profile of the first dialect may have the hash of the template's file, and so two hashes may stand for one template.
 	unsure := p.Engine == firstLlamaCpp || q.Engine == firstLlamaCpp
 	if builds || p.Engine == LlamaCpp && !unsure && differ(p.Template, q.Template) {

@@ -120,6 +120,8 @@ func TestAnEarlierProfileWhoseBuildIsInAPersonsWordsStillReplays(t *testing.T) {
 		{firstLlamaCpp, "v0.4.0 with AVX2", true},
 		{firstLlamaCpp, "v0.4.0", true},
 		{firstLlamaCpp, "b12-0a1b2c3", true},
+		{firstLlamaCpp, "b12, with AVX2", true},
+		{firstLlamaCpp, "b6500", true}, // a release's tag; a build from its archive reports another number
 		{firstLlamaCpp, "b11-9f8e7d6", false},
 		{firstLlamaCpp, "b11-9f8e7d6, with AVX2", false},
 		{LlamaCpp, "v0.4.0 with AVX2", false},
@@ -132,6 +134,40 @@ func TestAnEarlierProfileWhoseBuildIsInAPersonsWordsStillReplays(t *testing.T) {
 	}
 	old := wire.Profile{Engine: firstLlamaCpp, Build: "v0.4.0 with AVX2"}
 	if !confusable(&old, &wire.Profile{Engine: LlamaCpp, Build: "b13-1b2c3d4"}) {
+		t.Error("nodes would take the new build's server for the old one's")
+	}
+}
+
+// An earlier profile has the version as a person wrote it, and the hash of the template's file.
+func TestAnEarlierProfileIsNotRefusedForHowItsServerWritesTheSameThing(t *testing.T) {
+	for name, c := range map[string]struct {
+		engine, build, template, about string
+		replays, replaysIfTrusted      bool
+	}{
+		"a version without its suffix":  {firstVLLM, "0.32.0, CPU", "", `{"version":"0.32.0+cpu"}`, true, true},
+		"another suffix":                {firstVLLM, "0.32.0+cu129", "", `{"version":"0.32.0+cpu"}`, false, true},
+		"another version":               {firstVLLM, "0.32.0", "", `{"version":"0.32.01+cpu"}`, false, true},
+		"a later profile's version":     {VLLM, "0.32.0", "", `{"version":"0.32.0+cpu"}`, false, false},
+		"CRLF":                          {firstLlamaCpp, "", "a\r\nb\r\n", `{"chat_template":"a\nb"}`, true, true},
+		"CRLF, but not at the end":      {firstLlamaCpp, "", "a\r\nb", `{"chat_template":"a\nb"}`, true, true},
+		"a template that it has edited": {firstLlamaCpp, "", "if a", `{"chat_template":"if false"}`, false, true},
+		"a later profile's template":    {LlamaCpp, "", "if a", `{"chat_template":"if false"}`, false, false},
+	} {
+		mux := http.NewServeMux()
+		mux.Handle("/v1/models", respond(200, `{"data":[{"id":"m","owned_by":"`+dialects[c.engine].owner+`","max_model_len":100}]}`))
+		mux.Handle("/v1/chat/completions", answering)
+		mux.Handle(dialects[c.engine].aboutPath, respond(200, c.about))
+		server := httptest.NewServer(mux)
+		m := declared(c.engine)
+		m.Build, m.Template = c.build, sha256.Sum256([]byte(c.template))
+		for trusted, want := range map[bool]bool{false: c.replays, true: c.replaysIfTrusted} {
+			if err := replayError(t, mustServer(t, server.URL, Options{TrustEarlier: trusted}), m, exchange(true)); (err == nil) != want {
+				t.Errorf("%s, trusted %t: got %v", name, trusted, err)
+			}
+		}
+		server.Close()
+	}
+	if !confusable(&wire.Profile{Engine: firstVLLM, Build: "0.32.0"}, &wire.Profile{Engine: VLLM, Build: "0.32.0+cpu"}) {
 		t.Error("nodes would take the new build's server for the old one's")
 	}
 }

@@ -19,12 +19,17 @@ type EngineFlags struct {
 	ReplayEngineKeyFile string           `type:"path" placeholder:"FILE" help:"Replayer: a file with its servers' API key."`
 	EngineTimeout       time.Duration    `default:"1m" help:"Gateway or replayer: how long a server may take over a token, the first included."`
 	EngineRestartTime   time.Duration    `default:"5m" help:"Gateway: how long a server may be down, perhaps by a client's doing, before refusals count against the operator."`
+	TrustEarlierProfile bool             `help:"Gateway or replayer: do not compare a server's version and template with a profile whose engine has no /2, since that may state them otherwise. Load no other server that gives its known answers."`
+}
+
+func (f EngineFlags) options() engine.Options {
+	return engine.Options{Timeout: f.EngineTimeout, TrustEarlier: f.TrustEarlierProfile}
 }
 
 // Route returns an engine that sends the models of --engine to their servers, and the others to builtIn, which may be nil.
 // It watches the servers until ctx ends.
 func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inference.Engine) (*engine.Router, error) {
-	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.EngineTimeout)
+	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.options())
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +45,7 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 
 // replayers returns the function by which a replayer finds the engines that may replay a declared model.
 func (f EngineFlags) replayers(self *node.Self, builtIn func(*wire.Model) inference.Replayer) (func(*wire.Model) []inference.Replayer, error) {
-	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.EngineTimeout)
+	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.options())
 	if err != nil {
 		return nil, err
 	}

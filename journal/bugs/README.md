@@ -80,6 +80,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
 - [A server that had been replaced was believed if it then stopped listening](drain-excused-a-replaced-server.md)
 - [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
+- [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
 - [An operator could have its budgets afresh every four seconds](early-seals-reset-budgets.md)
 - [`enact` took out a replica that the others needed, and then hid that it had](enact-lost-the-majority.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
