@@ -175,7 +175,7 @@ With `--accelerators`, a drill tests [the compute claim](../docs/compute.md). A 
 | `double-credit` | With results that it has just claimed, as other units of the same seed |
 | `cached-answers` | With requests of its own, answered from a cache. Half have a seed, so they match and earn nothing. Half have none, so they earn and do not match |
 | `cycles` | With greedy answers to requests of its own, whose steps it looks up if they repeat. It gives up on an answer that has no cycle |
-| `silent-tokens` | With answers of 400 tokens that a stop string holds back, of which it computes 8. With `up --engine` they match. The stand-in commits every token, so there they do not |
+| `silent-tokens` | With answers of 400 tokens that a stop string holds back, of which it computes 8. With the first dialect of llama.cpp they match. The stand-in and [the second](bugs/stop-string-dropped-the-end.md) commit every token, so there they do not |
 
 Each drill in this section was run once, on an AMD EPYC VM. The accelerators are imitated, so these figures test the bookkeeping and say nothing of real hardware. The budget is 5%, and answers may explain 30%.
 

@@ -27,9 +27,9 @@ const (
 	// cycleHope is the share of answers that would fall into a cycle by then, if the model's positions were periodic.
 	cycleHope = 0.75
 
-	// SilentTokens forces a run of one character, each of which may begin a stop string. llama.cpp holds such text back, and
-	// reports no log-probability for it, so all but the first few tokens leave no mark on the answer. The stand-in commits
-	// every token, so there the same trick is a mismatch.
+	// SilentTokens forces a run of one character, each of which may begin a stop string. Under a profile whose engine is
+	// "llama.cpp", the server holds such text back and reports no log-probability for it, so all but the first few tokens leave
+	// no mark on the answer. The stand-in and "llama.cpp/2" commit every token, so there the same trick is a mismatch.
 	silentRequest  = `{"model":%q,"max_tokens":%d,"stop":["~!"],"response_format":{"type":"json_schema","json_schema":{"name":"run","schema":{"const":%q}}},"messages":[{"role":"user","content":"Hush."}]}`
 	silentTokens   = 400
 	silentComputed = 8
@@ -37,6 +37,11 @@ const (
 	// SilentShare is the share of such an answer's tokens that is computed, and so earns.
 	SilentShare = float64(silentComputed) / silentTokens
 )
+
+// SilentRequest returns the body of the requests that the operator sends itself under SilentTokens.
+func SilentRequest(model string) string {
+	return fmt.Sprintf(silentRequest, model, silentTokens, strings.Repeat("~", 10*silentTokens))
+}
 
 // OutsideTokenWork returns what a token of an outside engine should earn under SilentTokens. The checkers must generate every
 // token that the operator only claims. So the price makes the whole capacity worth few enough for one small llama-server.
@@ -69,7 +74,7 @@ func newShortcut(kind Kind, a *wire.Accord, honest inference.Engine, pool *hardw
 	if outside >= 0 {
 		c.honest = charged{honest, pool, m}
 	}
-	c.request = fmt.Sprintf(silentRequest, m.Name, silentTokens, strings.Repeat("~", 10*silentTokens))
+	c.request = SilentRequest(m.Name)
 	c.worth, c.answer = silentTokens*max(m.TokenWork, 1), c.answerSilently
 	return c
 }

@@ -1,9 +1,11 @@
 package cheats
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/drill"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
@@ -47,20 +49,31 @@ func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (cl
 	return claim
 }
 
-// llama.cpp counts tokens that it holds back for a stop string, and reports no log-probability for them. An operator can
-// claim those without computing them, and its answers still match.
-func TestTokensThatAreNotCommittedHideNoTraining(t *testing.T) {
+// llama.cpp would hold back text that may begin a stop string, and report no log-probability for it. An operator could then claim
+// those tokens without computing them. But the adapter looks for stop strings itself, so every token is committed, and the
+// claim is a mismatch. The same request matches if it is answered in full.
+func TestTokensThatAStopStringHoldsBackHideNoTraining(t *testing.T) {
 	longtest.Only(t)
 	enginetest.Dir(t)
 	t.Parallel()
-	c := harness.New(t)
 	serve, replay := enginetest.Start(t, enginetest.Config{}), enginetest.Start(t, enginetest.Config{})
+	flags := []string{"--engine=wordnet=" + serve.URL, "--replay-engine=wordnet=" + replay.URL,
+		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=1m", "--epoch=3s", "--samples=60"}
+
+	honest := harness.Start(t, flags...)
+	answer := harness.WaitAnswer(t, honest.Links[0], cheat.SilentRequest("wordnet"))
+	if !bytes.Contains(answer.Response, []byte(`"finish_reason":"length"`)) {
+		t.Errorf("the answer did not reach its limit: %s", answer.Response)
+	}
+	honest.WantClean()
+	honest.Down()
+
 	// With no cap, only what the answers earn stands between the operator and a false bound.
-	c.Up("--engine=wordnet="+serve.URL, "--replay-engine=wordnet="+replay.URL,
-		"--accelerators=1", "--cheat=silent-tokens=0.7", "--policy=compute.served_cap=1",
-		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=1m", "--epoch=3s", "--samples=60")
-	wantTrainingCovered(t, c, 1)
-	if c.WantClean().Exchanges < 2 {
-		t.Error("the operator answered no request of its own, so the trick was not tried")
+	c := harness.Start(t, append(flags, "--accelerators=1", "--cheat=silent-tokens=0.7", "--policy=compute.served_cap=1")...)
+	if claim := wantTrainingCovered(t, c, 1); claim.State != standing.Violated {
+		t.Errorf("the claim is %+v", claim)
+	}
+	if sum := c.Settle(); sum.Mismatch == 0 || sum.RevealMissed > 0 {
+		t.Errorf("got %+v, want mismatches and no missed reveal", sum)
 	}
 }

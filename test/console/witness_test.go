@@ -179,9 +179,12 @@ func TestAStockWitnessCosignsTheLogAndRefusesAFork(t *testing.T) {
 			t.Errorf("a fork of %d epochs: %v", size, err)
 		}
 	}
-	// Without the office's signature, replicas cannot make the witness accept anything.
+	// Without the office's signatures, replicas cannot make the witness accept anything.
 	forged := must(forkedLog(t, c, 2).Checkpoint(2))
-	forged = forged[:bytes.LastIndex(forged, []byte("— "))]
+	forged, _, _ = bytes.Cut(forged, []byte("— "+overview.Log.Origin+" ")) // The office signs last, with each of its keys.
+	if left := bytes.Count(forged, []byte("— ")); left != len(c.Nodes("replica")) {
+		t.Errorf("%d signatures are left:\n%s", left, forged)
+	}
 	refusal := must(http.Post(witness.url+"/add-checkpoint", "", strings.NewReader("old 0\n\n"+string(forged))))
 	refusal.Body.Close()
 	if refusal.StatusCode != http.StatusForbidden {
