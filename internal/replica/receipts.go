@@ -53,7 +53,7 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []wire
 	for i, release := range releases {
 		lookup := releaseLookup{release: release}
 		if release.Masked() {
-			lookup.claim = state.LaneClaim(release.Lane)
+			lookup.claim = state.MaskingClaim(&release)
 		}
 		lookup.index = release.IndexWith(lookup.claim)
 		lookup.Location = state.Locate(release.Lane, lookup.index, seal)

@@ -246,6 +246,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A dead vault that had been replaced kept lost samples from being given up](retired-vault-holds-up-a-miss.md)
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
+- [A half-delivered claim to a lane, and a new key, made true receipts `missing`](rival-claim-by-a-replaced-key.md)
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
 - [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -50,9 +51,12 @@ func (s State) CheckKeys() error {
 func (s State) keyFor(f wire.Fact) string {
 	switch f := f.(type) {
 	case *wire.LaneClaim:
-		if first := s.LaneClaim(f.Lane); first != nil && first.Nonce != f.Nonce {
-			return rivalClaims.at(f.Lane).name
+		for _, k := range []key[*wire.LaneClaim]{laneClaims.at(f.Lane), rivalClaims.at(f.Lane)} {
+			if held := k.get(s); held == nil || *held == *f {
+				return k.name
+			}
 		}
+		return rivalClaims.below(f.Lane).named(fmt.Sprintf("%x", sha256.Sum256(wire.Marshal(f)))).name
 	case *evidence.Vote:
 		return fmt.Sprintf("%s/%d", f.Key(), f.Reason)
 	case *wire.Cosignature:
@@ -76,6 +80,8 @@ func (s State) Lacks(f wire.Fact) bool {
 	key := s.keyFor(f)
 	has := key == "" || s.HasSaved(key)
 	switch f := f.(type) {
+	case *wire.LaneClaim:
+		return !has && (!rivalClaims.at(f.Lane).exists(s) || s.claimByKeyOf(f.Lane, f) == nil)
 	case *wire.Published:
 		return !has && f.Seal.Epoch > s.LastForgotten()
 	case *wire.Cosignature:

@@ -18,7 +18,8 @@ import (
 
 // These hold facts, which are verified before they go in, and which replicas copy from each other. incidents.go has some more.
 var (
-	// lane/TAP/LANE holds the first claim to a lane, and rival/TAP/LANE a different one, if there is any.
+	// lane/TAP/LANE holds the first claim to a lane, and rival/TAP/LANE a different one, if there is any. After those,
+	// rival/TAP/LANE/HASH holds one claim of each further key. Replicas can have them in different orders.
 	laneClaims  = byLane("lane/", statement[wire.LaneClaim]())
 	rivalClaims = byLane("rival/", statement[wire.LaneClaim]())
 

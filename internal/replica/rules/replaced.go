@@ -38,11 +38,26 @@ func (s State) InForce(st wire.Statement) bool {
 
 // ByLanesKey reports whether a verified statement about a lane is signed with a key that is in force, or that claimed the lane.
 func (s State) ByLanesKey(id wire.LaneID, st wire.Statement) bool {
-	if s.InForce(st) {
-		return true
+	return s.InForce(st) || s.claimByKeyOf(id, st) != nil
+}
+
+// claimByKeyOf returns a claim to a lane that is signed with the same key as a statement, or nil. The first claim need not be the
+// one that opened the lane: it may have reached only one replica before the tap's key was replaced.
+func (s State) claimByKeyOf(id wire.LaneID, st wire.Statement) *wire.LaneClaim {
+	for _, claim := range slices.AppendSeq([]*wire.LaneClaim{s.LaneClaim(id), rivalClaims.at(id).get(s)}, rivalClaims.below(id).values(s)) {
+		if claim != nil && s.Accord.SignedWithOneKey(claim, st, wire.Tap) {
+			return claim
+		}
 	}
-	claim := s.LaneClaim(id)
-	return claim != nil && s.Accord.SignedWithOneKey(claim, st, wire.Tap)
+	return nil
+}
+
+// MaskingClaim returns the claim that has the mask of a release, or nil. Each key has a mask of its own.
+func (s State) MaskingClaim(release *wire.Release) *wire.LaneClaim {
+	if !rivalClaims.at(release.Lane).exists(s) { // as is usual, and then no signature need be checked
+		return s.LaneClaim(release.Lane)
+	}
+	return s.claimByKeyOf(release.Lane, release)
 }
 
 // hasOnlyLanesKeys reports whether each head in a verified seal is either its lane's own, or was in the previous seal.
