@@ -92,6 +92,11 @@ export class Accord {
     return Math.floor(this.#versions[0].terms.nodes.filter((node) => node.role === "replica").length / 2) + 1;
   }
 
+  /** Reports whether the latest terms list a tap. */
+  listsTap(name) {
+    return this.#versions.at(-1).terms.nodes.some((node) => node.name === name && node.role === "tap");
+  }
+
   /**
    * Reports whether a release is signed with an earlier key than the last that is listed for its tap. Such a key may have been
    * stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since it serves on for a while.

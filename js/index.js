@@ -15,7 +15,6 @@ import { checkShape } from "./shape.js";
 export { ReceiptError };
 
 const statuses = ["committed", "sealed", "expired", "missing"];
-const recheckRetiredEvery = 5000; // milliseconds
 const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
 const dateTime = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/; // RFC 3339
@@ -26,7 +25,8 @@ export class Verifier {
   #accord;
   #earlier; // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
   #retired = []; // taps, by the console's word; it only ever has their new answers looked up
-  #recheckAt = 0; // when a retired tap may next have the accord fetched
+  #rechecked = -Infinity; // when #recheck last began to ask
+  #rechecking; // its promise
   #fetch;
 
   static async create({ console: address, accordId, fetch = globalThis.fetch }) {
@@ -54,9 +54,9 @@ export class Verifier {
   }
 
   /** Resolves to true if the office cannot tell whether it has every amendment. */
-  async #refresh() {
+  async #refresh(signal) {
     if (!this.#console) return false;
-    const { accord, predecessor, stale, retired } = await this.#call("accord");
+    const { accord, predecessor, stale, retired } = await this.#call("accord", undefined, signal);
     this.#retired = Array.isArray(retired) ? retired : [];
     this.#earlier = predecessor;
     await this.#learn(accord);
@@ -86,16 +86,23 @@ export class Verifier {
   }
 
   async #mayBeStolen(known, release) {
+    // The retirement of a tap that is no longer listed may have begun by now.
+    if (!this.#accord.listsTap(release.signer) && !this.#retired.includes(release.signer)) await this.#recheck(60_000);
     const retired = this.#retired.includes(release.signer);
     if (!retired && !(await known.keyWasReplaced(release))) return false;
     const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
     if (!["committed", "sealed"].includes(answer?.receipts?.[0]?.status)) return true;
-    if (retired && performance.now() >= this.#recheckAt) {
-      // It still records, so it may have been listed again.
-      this.#recheckAt = performance.now() + recheckRetiredEvery;
-      await this.#refresh().catch(() => {});
-    }
+    if (retired) await this.#recheck(5000); // It still records, so it may have been listed again.
     return false;
+  }
+
+  /** Asks the console which taps have retired, unless it has done so within some milliseconds. If that fails, its last word stands. */
+  #recheck(every) {
+    if (performance.now() - this.#rechecked >= every) {
+      this.#rechecked = performance.now();
+      this.#rechecking = this.#refresh(AbortSignal.timeout(5000)).catch(() => {});
+    }
+    return this.#rechecking;
   }
 
   async check(exchange) {
@@ -171,12 +178,12 @@ export class Verifier {
   }
 
   /** Calls the console's public API, and retries while the office limits the rate. */
-  async #call(name, request) {
+  async #call(name, request, signal) {
     expect(this.#console, "only the office's console can look a receipt up, and none was given");
     const [fetch, url] = [this.#fetch, `${this.#console}/api/v1/${name}`];
     const post = request && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) };
     for (let retries = 0; ; retries++) {
-      const response = await fetch(url, { ...post, credentials: "omit", redirect: "error", signal: AbortSignal.timeout(60_000) });
+      const response = await fetch(url, { ...post, credentials: "omit", redirect: "error", signal: signal ?? AbortSignal.timeout(60_000) });
       const answer = await response.json().catch(() => null);
       if (response.status === 200 && answer) return answer;
       const reason = answer?.error ?? "Is that the address of the office's console?";

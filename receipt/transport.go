@@ -116,13 +116,16 @@ func (t *Transport) check(ctx context.Context, known *wire.Accord, e *Exchange, 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if _, listed := t.Verifier.Accord().Node(r.Release.Lane.Tap); !listed && !t.Verifier.hasRetired(r.Release.Lane.Tap) {
+		t.Verifier.recheck(ctx, time.Minute) // Its retirement may have begun by now.
+	}
 	retired := t.Verifier.hasRetired(r.Release.Lane.Tap)
 	ended := retired || known != nil && keyWasReplaced(known, &r.Release)
 	if ended && !t.Verifier.isOnRecord(ctx, &r.Release) {
 		return fmt.Errorf("%w: its key has been replaced or retired, and the office does not say that the answer is on record", ErrInvalid)
 	}
 	if retired {
-		t.Verifier.recheckRetired(ctx)
+		t.Verifier.recheck(ctx, 5*time.Second) // It still records, so it may have been listed again.
 	}
 	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
 		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
@@ -158,17 +161,21 @@ func (v *Verifier) hasRetired(tap string) bool {
 	return slices.Contains(v.retired, tap)
 }
 
-// recheckRetired is for when a retired tap has recorded an answer. It may have been listed again.
-func (v *Verifier) recheckRetired(ctx context.Context) {
-	const every = 5 * time.Second
-	v.mu.Lock()
-	due := time.Since(v.rechecked) >= every
-	if due {
-		v.rechecked = time.Now()
+// recheckWithin is the longest that an answer waits for [Verifier.recheck].
+const recheckWithin = 5 * time.Second
+
+// recheck asks the console which taps have retired, unless it has done so lately. If that fails, the console's last word stands.
+func (v *Verifier) recheck(ctx context.Context, every time.Duration) {
+	if v.console == nil {
+		return
 	}
-	v.mu.Unlock()
-	if due {
-		_ = v.Refresh(ctx) // If it fails, the tap's answers are still looked up.
+	v.rechecking <- struct{}{}
+	defer func() { <-v.rechecking }()
+	if time.Since(v.rechecked) >= every {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recheckWithin) // Other requests rely on it too.
+		defer cancel()
+		_ = v.Refresh(ctx)
+		v.rechecked = time.Now()
 	}
 }
 

@@ -117,12 +117,13 @@ type Verifier struct {
 	earlier wire.Hash // the accord that this one succeeded, by its file or the console's word; it only ever changes why a check fails
 	retired []string  // taps, by the console's word; it only ever has their new answers looked up
 
-	rechecked time.Time // when a retired tap last had the accord fetched
+	rechecking chan struct{} // has a value during [Verifier.recheck], and so guards rechecked
+	rechecked  time.Time
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
 func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
-	v = new(Verifier)
+	v = &Verifier{rechecking: make(chan struct{}, 1)}
 	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == wire.Hash{}) {
 		return nil, errors.New("an accord's identity is 64 hexadecimal digits, as at the foot of the console's pages")
 	}
@@ -151,6 +152,13 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 		return nil, err
 	}
 	return v, nil
+}
+
+// AccordID returns the identity of the verifier's accord.
+func (v *Verifier) AccordID() wire.Hash {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.id
 }
 
 // Accord returns the accord with all the amendments that the verifier has seen. It is nil while the verifier knows only

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -78,6 +80,9 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 		case err != nil:
 			row.Status, row.Detail = invalid, err.Error()
 			row.unknownKey = len(e.Proof) == 0 && len(e.Accord) == 0 && verifier.SignerIsUnknown(e.Receipt)
+			if verifier.Console() == nil && holdsUnderAnotherAccord(verifier, &e) {
+				row.Status, row.Detail = unproven, "not checked, since it was saved under another accord: if that is one that you trust, as before or after a loss, give its identity"
+			}
 		case result.Proof != nil:
 			row.Status, row.Epoch, row.Detail = receipt.Sealed, result.Proof.Epoch, describeProof(&result.Release)
 		default:
@@ -104,6 +109,20 @@ func checkLine(verifier *receipt.Verifier, line []byte, e *receipt.Exchange) (*r
 		return nil, errNoAccord
 	}
 	return verifier.Check(e)
+}
+
+// holdsUnderAnotherAccord reports whether a line that failed would pass under the accord that was saved with it. Anybody can make
+// an accord, so that proves nothing. But with no console, nothing says whether one of the two succeeded the other.
+func holdsUnderAnotherAccord(verifier *receipt.Verifier, e *receipt.Exchange) bool {
+	saved, err := evidence.ParseAccord(e.Accord)
+	if err != nil || saved.ID() == verifier.AccordID() {
+		return false
+	}
+	other, err := receipt.NewVerifier(context.Background(), receipt.Config{Accord: saved})
+	if err == nil {
+		_, err = other.Check(e)
+	}
+	return err == nil
 }
 
 // describeProof says what the proof of a release's inclusion rests on.

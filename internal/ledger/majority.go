@@ -54,6 +54,19 @@ func (c *Client) CatchUp(ctx context.Context) error {
 	return err
 }
 
+// LastSealed returns the last epoch that two of a majority of the replicas say is sealed.
+func (c *Client) LastSealed(ctx context.Context) (uint64, error) {
+	sealed, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (uint64, error) {
+		status, err := replica.Status(ctx)
+		return status.Sealed, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(sealed)
+	return sealed[max(len(sealed)-2, 0)], nil
+}
+
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest
 // that passes [evidence.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [evidence.Bundle.Verify] would fail.

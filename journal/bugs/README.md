@@ -187,6 +187,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
+- [Offline, true lines from before or after a successor accord read `invalid`](other-accords-lines-invalid-offline.md)
 - [With wrong clocks, a period's standing named an outage and left out a bypass](outage-hid-odd-probes.md)
 - [The console said "may be training" of a known outage](outage-looks-like-training.md)
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
@@ -246,6 +247,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A dead vault that had been replaced kept lost samples from being given up](retired-vault-holds-up-a-miss.md)
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
+- [Programs could pass made-up answers under a retired tap's key for as long as they ran](retirement-goes-unheard.md)
 - [A half-delivered claim to a lane, and a new key, made true receipts `missing`](rival-claim-by-a-replaced-key.md)
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)

@@ -92,6 +92,10 @@ class Accord:
         """Reports whether a tap signed a release, with any key that it has had."""
         return self._signed("release", signature, "tap", self.versions)
 
+    def lists_tap(self, name: str) -> bool:
+        """Reports whether the latest terms list a tap."""
+        return (name, "tap") in self.versions[-1].keys
+
     def key_was_replaced(self, release: Signature) -> bool:
         """Reports whether a release is signed with an earlier key than the last that is listed for its tap.
 

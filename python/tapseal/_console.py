@@ -14,7 +14,6 @@ from ._accord import Accord
 from ._wire import Signature, expect
 
 MAX_TRIES = 30  # a second apart, while the office limits the rate
-RECHECK_RETIRED = 5  # seconds
 
 
 class Console:
@@ -29,7 +28,7 @@ class Console:
         self._id = bytes.fromhex(accord_id or "")
         self._refreshing = threading.Lock()
         self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
-        self._recheck_at = time.monotonic()
+        self._rechecking, self._rechecked = threading.Lock(), float("-inf")
         self._accord = self._fetch()
 
     @property
@@ -45,18 +44,23 @@ class Console:
             if self._accord.is_release(release):  # another request has fetched the amendment meanwhile
                 return self._accord
             try:
-                self._accord = max(self._accord, self._fetch(), key=lambda accord: len(accord.versions))
+                self._adopt(self._fetch())
             except (ValueError, httpx2.HTTPError) as error:
                 problem += f", and any new keys could not be fetched: {error}"
         expect(self._accord.is_release(release), problem)
         return self._accord
 
-    def recheck_retired(self) -> None:
-        """Is for when a retired tap has recorded an answer. It may have been listed again."""
-        with self._refreshing, suppress(ValueError, httpx2.HTTPError):
-            if time.monotonic() >= self._recheck_at:
-                self._recheck_at = time.monotonic() + RECHECK_RETIRED
-                self._accord = max(self._accord, self._fetch(), key=lambda accord: len(accord.versions))
+    def recheck(self, every: float) -> None:
+        """Asks which taps have retired, unless it has done so within some seconds. If that fails, the console's last word stands."""
+        with self._rechecking:
+            if time.monotonic() - self._rechecked >= every:
+                with suppress(ValueError, httpx2.HTTPError):
+                    self._adopt(self._fetch(tries=3, timeout=5))
+                self._rechecked = time.monotonic()
+
+    def _adopt(self, fetched: Accord) -> None:
+        if len(fetched.versions) > len(self._accord.versions):
+            self._accord = fetched
 
     def is_on_record(self, release: Signature) -> bool:
         """Reports whether the office says that a release's record is in its lane. The release says nothing about the text."""
@@ -67,16 +71,16 @@ class Console:
         except (ValueError, LookupError, TypeError, httpx2.HTTPError):
             return False
 
-    def _call(self, method: str, name: str, body: object = None) -> httpx2.Response:
-        for _ in range(MAX_TRIES):
-            response = httpx2.request(method, f"{self._url}/{name}", json=body, timeout=60, **self._http_options)
+    def _call(self, method: str, name: str, body: object = None, tries: int = MAX_TRIES, timeout: float = 60) -> httpx2.Response:
+        for _ in range(tries):
+            response = httpx2.request(method, f"{self._url}/{name}", json=body, timeout=timeout, **self._http_options)
             if response.status_code != 429:
                 break
             time.sleep(1)
         return response
 
-    def _fetch(self) -> Accord:
-        response = self._call("GET", "accord")
+    def _fetch(self, tries: int = MAX_TRIES, timeout: float = 60) -> Accord:
+        response = self._call("GET", "accord", tries=tries, timeout=timeout)
         is_json = response.status_code == 200 and response.content.startswith(b'{"')
         expect(is_json, f"{response.url} answered {response.status_code}, with no accord. Is that the address of the office's console?")
         accord = Accord(base64.b64decode(response.json().get("accord", "")))

@@ -113,12 +113,15 @@ class Exchange:
         """Verifies a receipt's signature, and returns the answer, which is now to be held to that receipt."""
         receipt = Receipt(text)
         accord = self._console.verify(receipt.signature)
-        retired = receipt.signature.signer in self._console.retired
+        tap = receipt.signature.signer
+        if not accord.lists_tap(tap) and tap not in self._console.retired:
+            self._console.recheck(every=60)  # Its retirement may have begun by now.
+        retired = tap in self._console.retired
         if retired or self._known.key_was_replaced(receipt.signature):
             on_record = self._console.is_on_record(receipt.signature)
             expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
         if retired:
-            self._console.recheck_retired()
+            self._console.recheck(every=5)  # It still records, so it may have been listed again.
         if not self._answer:
             request = Request(self._request, accord.max_tokens)
             expect(request.stream == self._streamed, NOT_AN_ANSWER)

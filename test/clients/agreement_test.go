@@ -237,6 +237,17 @@ func TestAReceiptOfAnAccordThatHasEndedIsNotCalledAForgery(t *testing.T) {
 	}
 }
 
+func TestOfflineALineOfAnotherAccordIsNeitherPassedNorCalledAForgery(t *testing.T) {
+	t.Parallel()
+	s, other := newScriptedTap(t), newScriptedTap(t)
+	e := checkInGo(t, other.config, ask(other.url, "chat", false, 0, ""))[0].Exchange
+	e.Accord = evidence.MarshalAccord(other.Accord)
+	wantVerify(t, 1, "unproven", "--accord", s.config.AccordID, writeLines(t, e))
+	wantVerify(t, 1, "invalid", "--console", s.config.Console, writeLines(t, e))
+	e.Response = bytes.Replace(e.Response, []byte("First"), []byte("Other"), 1)
+	wantVerify(t, 1, "invalid", "--accord", s.config.AccordID, writeLines(t, e))
+}
+
 // The accord that an earlier line brings may be older than the key that signed a later one.
 func TestOfflineAReceiptUnderAnUnknownKeyIsNotCalledAForgery(t *testing.T) {
 	t.Parallel()

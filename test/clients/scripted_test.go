@@ -396,6 +396,35 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		})
 	}
 
+	// A program may have started before the retirement began. It asks again, but does not need an answer.
+	for want, later := range map[string]http.HandlerFunc{
+		"invalid": func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(gone), "retired": []string{"tap-0"}})
+		},
+		"": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		withEachChecker(t, func(t *testing.T, run checker) {
+			t.Parallel()
+			var calls atomic.Int64
+			config := s.config
+			config.Console = serve(t, func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method != http.MethodGet:
+					json.NewEncoder(w).Encode(map[string]any{"receipts": []map[string]any{{"status": receipt.Missing}}})
+				case calls.Add(1) == 1:
+					json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(gone)})
+				default:
+					later(w, r)
+				}
+			})
+			for _, got := range run(t, config, ask(s.url, "chat", true, 0, ""), ask(s.url, "responses", false, 0, "")) {
+				if got.Failure != want || calls.Load() > 2 {
+					t.Errorf("got %+v after %d fetches, want the failure %q", got, calls.Load(), want)
+				}
+			}
+		})
+	}
+
 	// An exchange that was saved may be from before the amendment.
 	saved, config := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange, s.config
 	config.Console = serveAccords(t, replaced)

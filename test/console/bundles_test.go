@@ -199,5 +199,18 @@ func TestTheConsoleNamesATapOnceItsRetirementHasBegun(t *testing.T) {
 		bubble.Eventually(t, "tap-1 to be named", func() bool {
 			return strings.Contains(strings.Join(strings.Fields(c.Page("/api/v1/accord")), ""), `"retired":["tap-1"]`)
 		})
+
+		// A restarted office learns the epoch from one replica first, which may be the one that hangs.
+		for _, replica := range c.Names("replica") {
+			c.Pause(replica)
+			c.Kill("office")
+			c.Restart("office")
+			time.Sleep(10 * time.Millisecond)
+			if page := c.Page("/api/v1/accord"); !strings.Contains(page, "retired") {
+				t.Errorf("while %s hangs, the office starts by saying %.200s", replica, page)
+			}
+			c.Resume(replica)
+			time.Sleep(time.Second)
+		}
 	})
 }

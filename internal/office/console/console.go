@@ -79,6 +79,8 @@ type console struct {
 	// After that, the office may still be cut off. So catchUp asks again whenever mustCatchUp has a value.
 	mustCatchUp chan struct{}
 	caughtUp    atomic.Pointer[time.Time] // when it began its latest call that a majority answered; nil before the first
+	// sealedAtStart says whose retirement has begun, until the node itself has learned the epoch.
+	sealedAtStart atomic.Uint64
 
 	snapshot  atomic.Pointer[snapshot]
 	replicas  atomic.Pointer[[]Replica]

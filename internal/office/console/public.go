@@ -91,6 +91,12 @@ func (c *console) catchUp(ctx context.Context) {
 			}
 			continue
 		}
+		if c.mayLackAmendments.Load() && len(c.self.Accord().Retirements()) > 0 {
+			call, cancel := context.WithTimeout(ctx, catchUpWait/2)
+			sealed, _ := c.ledger.LastSealed(call) // If that fails, clients ask again before long.
+			cancel()
+			c.sealedAtStart.Store(sealed)
+		}
 		c.caughtUp.Store(&began)
 		c.mayLackAmendments.Store(false)
 		sleep.For(ctx, catchUpEvery)
@@ -147,7 +153,7 @@ func (q *query) publicAccord() (any, error) {
 		public.Predecessor = loss.Predecessor
 	}
 	for _, r := range a.Retirements() {
-		if r.Role == wire.Tap && r.From <= q.console.self.Epoch() {
+		if r.Role == wire.Tap && r.From <= max(q.console.self.Epoch(), q.console.sealedAtStart.Load()+1) {
 			public.Retired = append(public.Retired, r.Name)
 		}
 	}
