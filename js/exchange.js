@@ -13,6 +13,11 @@ import { readResponses } from "./responses.js";
 export async function checkBodies(accord, request, body, receiptText) {
   const receipt = parseReceipt(receiptText);
   await verifyRelease(accord, receipt.release);
+  return checkText(accord, request, body, receipt);
+}
+
+/** Is checkBodies for a parsed receipt, without the check of who signed it. */
+export async function checkText(accord, request, body, receipt) {
   const read = request.api === "chat" ? readChat : readResponses;
   const { events, expected, final } = read(body, { request, receipt, ...(await identify(receipt.salt)) });
   await checkCovers(accord, receipt, request.encoded, encodeText(events));

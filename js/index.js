@@ -5,7 +5,7 @@
 import { Accord } from "./accord.js";
 import { base64, expect, fromBase64, fromUTF8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
-import { checkBodies, restoreLineEnds } from "./exchange.js";
+import { checkBodies, checkText, restoreLineEnds } from "./exchange.js";
 import { wrapFetch } from "./fetch.js";
 import { parse } from "./json.js";
 import { encodeRelease, parseReceipt, verifyProof, verifyRelease } from "./receipt.js";
@@ -114,11 +114,17 @@ export class Verifier {
     });
   }
 
-  /** Reports whether a tap signed the exchange's receipt under the accord that this one succeeded. It may also reject. */
+  /** Reports whether the exchange's receipt was made under the accord that this one succeeded. It may also reject. */
   async #isOfEarlierAccord(exchange) {
     if (!this.#earlier) return false;
     const saved = exchange.accord && (await Accord.parse(fromBase64(exchange.accord)));
-    await verifyRelease(saved?.id === this.#earlier ? saved : this.#accord.before(this.#earlier), parseReceipt(exchange.receipt).release);
+    const [before, receipt] = [saved?.id === this.#earlier ? saved : this.#accord.before(this.#earlier), parseReceipt(exchange.receipt)];
+    await verifyRelease(before, receipt.release).catch((error) => {
+      if (before === saved) throw error;
+      // A successor lacks the keys that had been replaced before the loss. But the text's hash has the accord's identity too.
+      const request = readRequest(fromUTF8(fromBase64(exchange.request)), this.#accord.maxTokens);
+      return checkText(before, request, restoreLineEnds(fromUTF8(fromBase64(exchange.response))), receipt);
+    });
     return true;
   }
 

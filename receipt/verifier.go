@@ -30,6 +30,9 @@ import (
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -275,7 +278,7 @@ func (v *Verifier) Check(e *Exchange) (*Result, error) {
 	return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 }
 
-// earlierAccordOf returns the accord that the verifier's own succeeded, if a tap signed the exchange's receipt under that.
+// earlierAccordOf returns the accord that the verifier's own succeeded, if the exchange's receipt was made under that.
 func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
 	v.mu.Lock()
 	a, earlier := v.accord, v.earlier
@@ -287,7 +290,19 @@ func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
 	if saved, err := evidence.ParseAccord(e.Accord); err == nil && saved.ID() == earlier {
 		return earlier, r.Release.Verify(saved) == nil
 	}
-	return earlier, a.SignedBefore(earlier, &r.Release)
+	return earlier, a.SignedBefore(earlier, &r.Release) || isHashedUnder(a.Before(earlier), e, r)
+}
+
+// isHashedUnder reports whether a receipt covers its exchange under an accord's identity, whoever signed it. A successor lacks
+// the keys that had been replaced before the loss.
+func isHashedUnder(a *wire.Accord, e *Exchange, r *wire.Receipt) bool {
+	d, saved := openai.DialectOf(e.Request), openaiclient.HistoryEntry{Response: e.Response}
+	q, err := openai.Parse(d, e.Request, int(a.Policy.MaxTokens))
+	if err != nil || len(q.Model) > canon.MaxName {
+		return false
+	}
+	answer, err := openaiclient.ReadAnswerIn(d, saved.Body())
+	return err == nil && evidence.CheckReceipt(r, link.TextHash(a, r, &q.Request, answer.Text)) == nil
 }
 
 func (v *Verifier) isOfEarlierAccord(e *Exchange) bool {

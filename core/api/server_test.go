@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -308,6 +309,9 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 
 // disconnectedForNotReading returns what a client then reads, and how its reading ends.
 func disconnectedForNotReading(s *stage) (body []byte, _ error) {
+	if longtest.Race() && testing.Short() {
+		s.Skip("left to .ci/long")
+	}
 	posted := s.post(streamed)
 	call := await(s.T, s.calls)
 	call.Release(&link.Piece{Text: []byte("a")}, nil)

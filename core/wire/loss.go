@@ -81,10 +81,16 @@ func (a *Accord) WithLoss(l *Loss) (*Accord, error) {
 // Loss returns the loss that ended a's predecessor, or nil if it has none. The caller must not change it.
 func (a *Accord) Loss() *Loss { return a.At(0).loss }
 
-// SignedBefore reports whether s was signed under the accord that a succeeded, with a key that a took over from it.
-func (a *Accord) SignedBefore(predecessor Hash, s Statement) bool {
+// Before returns what a knows of the accord that it succeeded: its identity, and the terms that were taken over from it.
+func (a *Accord) Before(predecessor Hash) *Accord {
 	before := *a.At(0)
 	before.id = predecessor
+	return &before
+}
+
+// SignedBefore reports whether s was signed under the accord that a succeeded, with a key that a took over from it.
+func (a *Accord) SignedBefore(predecessor Hash, s Statement) bool {
+	before := a.Before(predecessor)
 	signer, known := before.byName[s.signed().Signer]
 	return known && ed25519.Verify(signer.Key[:], before.message(s), s.signed().Signature[:])
 }

@@ -20,6 +20,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
+- [True receipts read `invalid` after a successor accord (open after a second loss)](receipt-invalid-after-successor.md)
 - [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
 - [After one restart of everything, no forged receipt convicts until the tap has a new key (open)](restart-ends-conviction-by-receipt.md)
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
@@ -209,7 +210,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
-- [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
 - [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)

@@ -231,6 +231,9 @@ func TestVerifyDoesNotTakeAWrongClockForTraining(t *testing.T) {
 // Seeds come from the taps, so an operator has no work to do while they are all down. While one runs, nothing is excused.
 // The watches show a gap only once it has lasted a while, and the epoch may have changed by then.
 func TestAnOutageOfEveryTapAcrossSealsGivesNoFindingOfCompute(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 	for _, after := range longtest.Pick([]time.Duration{2 * time.Second}, []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second}) {
 		t.Run(after.String(), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -250,6 +253,9 @@ func TestAnOutageOfEveryTapAcrossSealsGivesNoFindingOfCompute(t *testing.T) {
 }
 
 func TestAMomentsPauseOfTheTapsAtASealGivesNoFindingOfCompute(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--taps=2", "--accelerators=1", "--epoch=4s", "--samples=10")
 		c.WaitSealed(1)

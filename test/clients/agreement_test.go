@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // This file has cases in which the packages that check receipts once disagreed with each other, or with the tap.
@@ -235,6 +236,40 @@ func TestAReceiptOfAnAccordThatHasEndedIsNotCalledAForgery(t *testing.T) {
 			t.Errorf("with the accord's file, exchange %d: want %q, got %+v", i, want, o)
 		}
 	}
+}
+
+// successorWithNewKey returns the means to ask the console of an accord that has other keys, and names the given predecessor.
+func successorWithNewKey(t *testing.T, predecessor wire.Hash) receipt.Config {
+	successor := newScriptedTap(t).Accord
+	return receipt.Config{Console: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(successor), "predecessor": predecessor})
+	})}
+}
+
+func TestAnEndedAccordsReceiptIsNotCalledAForgeryAlthoughItsKeyHadBeenReplaced(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	got := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""), ask(s.url, "responses", true, 0, ""))
+	altered := *got[0].Exchange
+	altered.Response = bytes.Replace(altered.Response, []byte("First"), []byte("Other"), 1)
+	withEachProver(t, func(t *testing.T, run checker) {
+		for i, o := range run(t, successorWithNewKey(t, s.Accord.ID()), job{Exchange: got[0].Exchange}, job{Exchange: got[1].Exchange}, job{Exchange: &altered}) {
+			if want := []string{"earlier-accord", "invalid"}[i/2]; o.Failure != want {
+				t.Errorf("exchange %d: want %q, got %+v", i, want, o)
+			}
+		}
+	})
+}
+
+func TestAReceiptFromTwoAccordsBackIsNotCalledAForgery(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	var broken error
+	if o := checkInGo(t, successorWithNewKey(t, wire.Hash{1}), job{Exchange: e})[0]; o.Failure != "earlier-accord" {
+		broken = fmt.Errorf("it is called %s", o.Failure)
+	}
+	knownbug.Shows(t, broken, "called invalid")
 }
 
 func TestOfflineALineOfAnotherAccordIsNeitherPassedNorCalledAForgery(t *testing.T) {

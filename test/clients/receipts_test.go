@@ -157,7 +157,7 @@ func TestAUserWithNoKeyKeepsAProofThatOutlivesTheReceiptWindow(t *testing.T) {
 	wantVerify(t, 0, "sealed", "--accord", accordFile, writeLines(t, proved...))
 	wantVerify(t, 1, "unproven", "--accord", accordFile, plain)
 	wantVerify(t, 1, "unproven", "--accord", user.AccordID, plain)
-	wantVerify(t, 1, "invalid", "--accord", strings.Repeat("1", 64), kept)
+	wantVerify(t, 1, "unproven", "--accord", strings.Repeat("1", 64), kept)
 }
 
 // Such an accord has more fields, which come before the taps' keys.
