@@ -174,7 +174,11 @@ func describeNodes(was, is []wire.Node, from uint64) (said []string) {
 	for _, n := range is {
 		i := slices.IndexFunc(was, named(n.Name))
 		if i < 0 {
-			said = append(said, fmt.Sprintf("%s is added, with %s. Nothing stops.", n.Name, differences(wire.Node{Name: n.Name}, n)))
+			effect := "Nothing stops."
+			if n.Role == wire.Vault {
+				effect = "It counts as down until it is started, so do that at once."
+			}
+			said = append(said, fmt.Sprintf("%s is added, with %s. %s", n.Name, differences(wire.Node{Name: n.Name}, n), effect))
 		} else if d := differences(was[i], n); was[i].Key != n.Key || was[i].Addr != n.Addr || was[i].Public != n.Public {
 			said = append(said, fmt.Sprintf("%s gets %s. It exits as soon as it hears of this. Until it is started again, %s.", n.Name, d, whileDown[n.Role]))
 		} else if d != "" {

@@ -122,7 +122,7 @@ type accordProposeCmd struct {
 	From  uint64        `required:"" xor:"when" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
 	In    time.Duration `required:"" xor:"when" placeholder:"TIME" help:"Instead, take the first epoch that begins after this long, as in 24h."`
 	Out   string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
-	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
+	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen; or add so many that service waits for them."`
 	newKeyFlag
 }
 
@@ -176,17 +176,21 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	return os.WriteFile(c.Out, []byte(config.EncodeAmendment(m)+"\n"), 0o644)
 }
 
-// checkVaults asks the vaults whether they can spare the one that the terms t take out of service, if there is one.
+// checkVaults asks the vaults whether they can do without those that the terms t add, and spare the one that t takes out of service.
 func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wire.Terms) error {
-	if len(a.Displaced(t, wire.Vault)) == 0 {
-		return nil
-	}
 	_, inside, _ := ClientFlags{Dir: c.Dir}.selves()
-	if inside == nil {
-		return errors.New("only the vaults can say whether one of them can be spared: run this inside the operator's site, with the key of a gateway or a vault in keys/")
+	if inside != nil {
+		inside.SetAccord(a)
 	}
-	inside.SetAccord(a)
-	return health.CheckVaultsToSpare(ctx, inside, t)
+	if len(a.Displaced(t, wire.Vault)) > 0 {
+		if inside == nil {
+			return errors.New("only the vaults can say whether one of them can be spared: run this inside the operator's site, with the key of a gateway or a vault in keys/")
+		}
+		if err := health.CheckVaultsToSpare(ctx, inside, t); err != nil {
+			return err
+		}
+	}
+	return health.CheckVaultsToAdd(ctx, inside, a, t)
 }
 
 // longestNotice guards against a mistyped epoch. Amendments apply in order, and none can be taken back.

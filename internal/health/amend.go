@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,46 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) erro
 	}
 	return fmt.Errorf(`the stored data cannot spare %s while other vaults are down or catching up (%s): start them, and wait until "tapseal status" says that stored-data is ok`,
 		displaced[0], strings.Join(behind, ", "))
+}
+
+// CheckVaultsToAdd returns an error if the terms t add so many vaults that those which run now could confirm no write. Gateways go by
+// the new list at once, and the new vaults can start only afterwards. self has one of the operator's keys, or is nil if there is none.
+func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wire.Terms) error {
+	next, err := a.WithTerms(t)
+	if err != nil {
+		return err
+	}
+	was, is := a.Names(wire.Vault), next.Names(wire.Vault)
+	if !slices.ContainsFunc(is, func(name string) bool { return !slices.Contains(was, name) }) {
+		return nil
+	}
+	running := was
+	if self != nil {
+		_, answers := askVaults(ctx, self)
+		// If too few answer even now, they may only be out of reach. And if they are down, there is no service to spare.
+		if answering := slices.Collect(maps.Keys(answers)); canConfirm(was, answering) {
+			running = answering
+		}
+	}
+	displaced := a.Displaced(t, wire.Vault)
+	if canConfirm(is, slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(displaced, name) })) {
+		return nil
+	}
+	shape := shard.ShapeFor(len(is))
+	return fmt.Errorf("every link would stop until the new vaults run, since a write needs %d running vaults among %d neighbours in the list: "+
+		"add fewer at a time, and start each before you add more", shape.Quorum(), shape.Width())
+}
+
+// canConfirm reports whether some stripe of a ring of vaults has a quorum among those that are running.
+func canConfirm(ring, running []string) bool {
+	shape, twice := shard.ShapeFor(len(ring)), slices.Concat(ring, ring)
+	for first := range ring {
+		stripe := slices.Clone(twice[first:][:shape.Width()])
+		if len(slices.DeleteFunc(stripe, func(name string) bool { return !slices.Contains(running, name) })) >= shape.Quorum() {
+			return true
+		}
+	}
+	return false
 }
 
 // sparingTime is for how long the replicas may try to show that they work without one of them.

@@ -30,6 +30,7 @@ These are among [the known issues](../../README.md#known-issues).
 ## Fixed, or not reproduced
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [An amendment that old copies lacked kept a later seal from stopping them](amendment-hides-old-copies.md)

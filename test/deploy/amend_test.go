@@ -289,6 +289,13 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	for want, edit := range map[string]func(*wire.Terms){
 		"changes nothing":         func(*wire.Terms) {},
 		"may not change max_body": func(t *wire.Terms) { t.Policy.MaxBody-- },
+		"every link would stop": func(t *wire.Terms) {
+			for i := range 18 { // two after each vault
+				at := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == fmt.Sprint("vault-", i/2) })
+				key := config.Secrets{Signing: wire.Key{byte(i + 1)}}.Public()
+				t.Nodes = slices.Insert(t.Nodes, at+1, wire.Node{Name: fmt.Sprint("vault-", 20+i), Role: wire.Vault, Party: t.Nodes[at].Party, Key: key, Addr: fmt.Sprint("127.0.0.1:", i+1)})
+			}
+		},
 	} {
 		hopeless, _ := c.editTerms(edit)
 		wantFailure(t, 2, want, "accord", "propose", hopeless, "--from=1000", "--out", proposal, "--dir", desk)
