@@ -131,8 +131,7 @@ func (s *session) followGateways(ctx context.Context) {
 	dialled := s.gateways
 	inForce, _ := a.At(s.self.Epoch()).Node(s.self.Name)
 	for _, gateway := range slices.Concat(dialled, inForce.Gateways) {
-		_, retiring := a.Retirement(gateway)
-		if (retiring || slices.Contains(dialled, gateway)) && !slices.Contains(gateways, gateway) {
+		if !slices.Contains(gateways, gateway) {
 			gateways = append(gateways, gateway)
 		}
 	}

@@ -238,6 +238,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
+- [A tap that restarted before a change of its gateways had begun dropped the old ones](restarted-tap-forgets-its-gateways.md)
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
 - [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
 - [Replicas that restart before a lane is fenced understated its gap](restarts-shorten-unfenced-gaps.md)

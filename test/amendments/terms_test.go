@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -196,6 +197,20 @@ func TestVaultsAreReplacedUnderGatewaysThatCannotAskAndNoRequestFails(t *testing
 		}
 		c.WantClean()
 		c.WantSealed(answers.Whole()...)
+	})
+}
+
+func TestATapThatRestartsKeepsTheGatewaysOfTheTermsInForce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10m")
+		c.Amend(c.Add("gateway-5"), func(t *wire.Terms) { bubble.Entry(t, "tap-0").Gateways = []string{"gateway-5"} })
+		c.Kill("gateway-5")
+		time.Sleep(2 * time.Second)
+		c.Stop("tap-0")
+		c.Restart("tap-0")
+		if !bubble.Within(10*time.Second, func() bool { return c.Post("tap-0", bubble.Request("Hello.", 5, false)).Whole() }) {
+			t.Error("the link does not serve:", c.Ready("tap-0"))
+		}
 	})
 }
 
