@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -75,15 +76,20 @@ func (c *checker) servableModels() (names []string) {
 	return names
 }
 
-// checkReplayers returns an error unless the checker can replay every model that is declared now.
+// checkReplayers returns an error unless the checker can replay every model that is served now, or that an amendment will bring in.
 func (c *checker) checkReplayers() error {
 	if !c.pool.connected() {
 		return errors.New("no replayer is connected: start one with the key from \"tapseal keys replayer\"")
 	}
-	a := c.self.Accord()
-	for _, m := range a.Models {
-		if _, profile := a.Model(m.Name); !c.pool.offers(profile) {
-			return fmt.Errorf("no replayer gives the known answers of %s: start one with --replay-engine, or see the replayers' logs", m.Name)
+	epoch := c.self.Epoch()
+	if c.self.Progress() == nil { // It has not heard which epoch is open, and must not ask for models that are long gone.
+		epoch = math.MaxUint64
+	}
+	for terms := range c.self.Accord().Since(epoch) {
+		for _, m := range terms.Models {
+			if _, profile := terms.Model(m.Name); !c.pool.offers(profile) {
+				return fmt.Errorf("no replayer gives the known answers of %s: start one with --replay-engine, or see the replayers' logs", m.Name)
+			}
 		}
 	}
 	return nil

@@ -115,7 +115,8 @@ func (r *replayer) findEngine(ctx context.Context, m *wire.Model) (*trustedEngin
 	return nil, errors.Join(errs...)
 }
 
-// ready returns an error if the replayer has no slots, or abstains on a model that is declared now.
+// ready returns an error if the replayer has no slots, or abstains on a model of the latest terms. It does not know the epoch, so
+// its checker answers for those that are still in force.
 func (r *replayer) ready() error {
 	a := r.self.Accord()
 	for _, m := range a.Models {

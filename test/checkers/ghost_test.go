@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/link"
@@ -127,5 +128,25 @@ func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
 		broken[1].Store(false)
 		c.WaitAnswer("tap-0", askFor("small"))
 		c.WantClean()
+	})
+}
+
+func TestACheckerNeedsAnEngineForAModelUntilItsWithdrawalApplies(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=4", "--epoch=20s", "--policy=overdue=4s", "--policy=probe=1000h")
+		var dead atomic.Bool
+		c.replaceReplayer(0, func(x *link.Exchange) bool { return dead.Load() && x.Model == "small" })
+		c.WaitReady("checker")
+		from := c.Amend(func(terms *wire.Terms) { terms.Models = terms.Models[:1] })
+		dead.Store(true)
+		time.Sleep(5 * time.Second)
+		if sealed := c.status().Sealed; sealed+1 >= from {
+			t.Fatalf("epoch %d is sealed, and the amendment applies from %d", sealed, from)
+		}
+		if err := c.Ready("checker-0"); !strings.Contains(fmt.Sprint(err), "known answers of small") {
+			t.Errorf("while the model is served, the checker says %v", err)
+		}
+		c.WaitSealed(from - 1)
+		c.WaitReady("checker")
 	})
 }
