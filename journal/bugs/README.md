@@ -7,6 +7,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 These are among [the known issues](../../README.md#known-issues).
 
 - [One answer that is larger than a link's quota leaves the answers claim unconfirmed (open)](answer-larger-than-the-quota.md)
+- [A finding against a checker that signed two votes can vanish (open)](checker-with-two-votes.md)
 - [A client can crash an engine after every restart (open)](client-keeps-an-engine-down.md)
 - [Clients can give an honest operator a finding of unexplained compute (open)](clients-raise-unexplained-compute.md)
 - [A request that kills or hangs every checker's engine gets no verdict (open)](fatal-request-has-no-verdict.md)
@@ -70,6 +71,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The console and the command disagreed about compute](console-and-command-disagree.md)
 - [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
+- [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
 - [A crash during a failover left coverage unconfirmed](crash-during-a-failover.md)
 - [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)

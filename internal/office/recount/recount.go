@@ -118,8 +118,9 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 	slices.SortStableFunc(hints, func(a, b hint) int { return slices.Compare(extentOf(b.Summary), extentOf(a.Summary)) })
 	most, second, least := claimedBy(1, hints), claimedBy(min(2, len(hints)), hints), hints[len(hints)-1]
 	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return !known.Unverified && extentOf(known).covers(extentOf(h.Summary)) })
-	best := *known
+	best, fresh := *known, false
 	if len(ahead) > 0 {
+		ctx := ctx
 		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
 		if len(ahead) == 1 && len(hints) > 1 {
 			var cancel context.CancelFunc
@@ -128,7 +129,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 		}
 		fetched, err := r.fetchAny(ctx, known, second, ahead)
 		if err == nil {
-			best = *fetched
+			best, fresh = *fetched, true
 			best.Bundle = known.Bundle
 		} else if known.Unverified || !extentOf(known).covers(second) {
 			if known.Unverified { // show the size and date that a replica gave, with no verdicts
@@ -143,6 +144,11 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
 	archived := least.Archived() && len(hints) == listings && sameBundle && !r.alone(listings)
 	if archived && best.Closed() && extentOf(&best).covers(most) {
+		if !known.Archived() && !fresh { // A checker that signed two votes may have had the other one counted.
+			if fetched, err := r.fetchAny(ctx, &best, extentOf(&best), hints); err == nil {
+				best = *fetched
+			}
+		}
 		best.Bundle = least.Bundle
 		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen
 			r.cache.put(&best)

@@ -301,3 +301,20 @@ func BenchmarkAnEpoch(b *testing.B) {
 		}
 	})
 }
+
+// A checker can sign two votes on one challenge. A count that was made before the archive may have the one that the bundle lacks.
+func TestAFinalCountIsThatOfTheArchivedBundle(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		fakes, early := serve(t, c, nil), c.MismatchedEpoch()
+		rival := &early.Challenges[0].Votes[2]
+		rival.Reason = evidence.Replayed
+		c.Sign(rival, rival.Signer)
+		known := early.Count(c.Accord)
+		hints := []hint{{"replica-0", fakes[0].summary}, {"replica-1", fakes[1].summary}}
+		final, err := NewReader(c.Self("office-0"), "").recountOne(t.Context(), known, hints, len(hints))
+		if err != nil || !final.Archived() || len(known.Findings) != len(final.Findings)+1 {
+			t.Errorf("the findings were %v, and in the end are %v: %v", known.Findings, final.Findings, err)
+		}
+	})
+}
