@@ -186,7 +186,8 @@ func TestALargerVolumeIsLetInOnlyFromItsEpoch(t *testing.T) {
 		return func(t *wire.Terms) { t.Policy.VolumeRequests, t.Policy.VolumeBytes = requests, 1<<20 }
 	}
 	quota := func(sealed uint64) float64 {
-		return p.Accord.LinkQuota("tap-0", wire.ByRequest, &wire.Seal{Epoch: sealed})
+		last := &wire.Seal{Epoch: sealed}
+		return p.Accord.LinkQuota(p.Accord.VolumePolicy(wire.ByRequest, last), "tap-0", wire.ByRequest, last)
 	}
 	amend(p, 2, volume(100))
 	before := quota(5)

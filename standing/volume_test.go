@@ -87,7 +87,7 @@ func TestTheLinksQuotasAddUpAndFollowTheTraffic(t *testing.T) {
 		"bytes":      {uneven, wire.ByByte, [3]float64{1e8 / 6, 1e8/6 + 5e7, 1e8 / 6}},
 	} {
 		for i, tap := range a.Names(wire.Tap) {
-			if got := a.LinkQuota(tap, c.by, c.last); math.Abs(got-c.want[i]) > 0.01 {
+			if got := a.LinkQuota(a.VolumePolicy(c.by, c.last), tap, c.by, c.last); math.Abs(got-c.want[i]) > 0.01 {
 				t.Errorf("%s: %s may add %v, want %v", name, tap, got, c.want[i])
 			}
 		}

@@ -36,17 +36,21 @@ type bucket struct {
 	perSecond float64 // how fast it drains
 }
 
-// set sizes the buckets. last is the latest published seal, or nil.
-func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal) {
+// set sizes the buckets. last is the latest published seal, or nil. open is the open epoch, or a far one if that is not
+// known. A record may fall in the epoch after that, but no later terms count.
+func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal, open uint64) {
+	if last != nil {
+		open = max(open, last.Epoch+1)
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for by := range q.buckets {
-		b, policy := &q.buckets[by], a.VolumePolicy(wire.Basis(by), last)
+		b, policy := &q.buckets[by], a.At(open+1).VolumePolicy(wire.Basis(by), last)
 		if policy == nil {
 			*b = bucket{}
 			continue
 		}
-		allowed := a.LinkQuota(tap, wire.Basis(by), last)
+		allowed := a.LinkQuota(policy, tap, wire.Basis(by), last)
 		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
 }

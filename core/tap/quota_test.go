@@ -31,7 +31,7 @@ func TestALinkUsesMostOfItsQuotaAndNoMore(t *testing.T) {
 		"frames of answers begun long ago": {(*quota).takeFrame, wire.Totals{Bytes: 256}},
 	} {
 		var q quota
-		q.set(a, "tap-0", nil)
+		q.set(a, "tap-0", nil, 1)
 		now := time.Now()
 		for epoch := range 3 {
 			var used float64
@@ -56,7 +56,7 @@ func TestNoMixOfFramesOvershootsTheQuota(t *testing.T) {
 		p.Epoch.Duration, p.VolumeRequests, p.VolumeBytes, p.MaxSamples = time.Second, 100, 1e5, 10*p.Samples
 	}).Accord
 	var q quota
-	q.set(a, "tap-0", nil)
+	q.set(a, "tap-0", nil, 1)
 	type frame struct {
 		at   time.Time
 		size uint64
@@ -84,9 +84,32 @@ func TestNoMixOfFramesOvershootsTheQuota(t *testing.T) {
 
 func TestNothingIsLimitedUnlessAVolumeIsDeclared(t *testing.T) {
 	var q quota
-	q.set(nodetest.New(t, nil).Accord, "tap-0", nil)
+	q.set(nodetest.New(t, nil).Accord, "tap-0", nil, 1)
 	q.add(time.Now(), wire.Totals{Exchanges: 1e12, Bytes: 1e15})
 	if !q.admitsRequest(time.Now()) {
 		t.Error("a request was refused")
+	}
+}
+
+func TestASmallerVolumeLimitsALinkOnlyFromTheEpochBeforeItApplies(t *testing.T) {
+	nodes := nodetest.New(t, nil)
+	for range 10 {
+		nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
+	}
+	a := nodes.Amend(func(terms *wire.Terms) {
+		p := &terms.Policy
+		p.VolumeRequests, p.VolumeBytes, p.MaxSamples = 100, 1e5, p.Samples
+	})
+	from := a.LastAmendment().From
+	for _, c := range []struct {
+		sealed, open uint64 // as far as the tap knows
+		limited      bool
+	}{{1, 2, false}, {from - 3, from - 2, false}, {from - 2, 1, true}, {1, from - 1, true}, {from, from + 1, true}} {
+		var q quota
+		q.set(a, "tap-0", &wire.Seal{Epoch: c.sealed}, c.open)
+		q.add(time.Now(), wire.Totals{Exchanges: 1e9})
+		if q.admitsRequest(time.Now()) == c.limited {
+			t.Errorf("with a volume from epoch %d, want %+v", from, c)
+		}
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -104,7 +105,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	if opts.MaxRate > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate*maxRateBurst.Seconds()))
 	}
-	t.quota.set(self.Accord(), self.Name, nil)
+	t.quota.set(self.Accord(), self.Name, nil, math.MaxInt64)
 	self.SetReady(t.ready)
 	self.SetDetails(node.Details{Answer: t.servable})
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })

@@ -94,13 +94,13 @@ func epochAfter(last *Seal) uint64 {
 	return last.Epoch + 1
 }
 
-// LinkQuota returns how many requests or padded bytes one link may add to an epoch of [Accord.VolumePolicy], which must not be
-// nil. The links' quotas add up to the traffic that the ceiling on samples covers.
+// LinkQuota returns how many requests or padded bytes one link may add to an epoch of a policy, which must declare a
+// volume. The links' quotas add up to the traffic that the ceiling on samples covers.
 //
 // Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
-func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
-	covered, taps := a.VolumePolicy(by, last).covered(by), a.NamesSince(Tap, epochAfter(last))
+func (a *Accord) LinkQuota(p *Policy, tap string, by Basis, last *Seal) float64 {
+	covered, taps := p.covered(by), a.NamesSince(Tap, epochAfter(last))
 	var own, all float64
 	if last != nil {
 		for i := range last.Cut {

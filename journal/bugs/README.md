@@ -110,6 +110,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
 - [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
+- [An amendment that lowered the volume from a far epoch throttled the links at once](future-volume-throttles-now.md)
 - [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)
 - [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
