@@ -13,7 +13,8 @@ import (
 
 // Nodes listen below the ports that the kernel gives to outgoing connections. A port from
 // net.Listen(":0") would not do: any connection could take it while its node is down.
-const firstPort = 10000
+// Nor would 10080 or several lower ones, which browsers and Node's fetch refuse.
+const firstPort = 10081
 
 // lastListeningPort returns the last port below those of outgoing connections. They usually start at 32768, which it
 // assumes if the kernel does not say, or leaves too few below them.
