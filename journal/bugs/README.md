@@ -344,6 +344,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
 - [After a power cut at the office, the webhook's last word stayed compliant](webhook-stale-after-restore.md)
 - [After a restore with a change waiting, the webhook's last word stayed compliant](webhook-stale-with-a-queue.md)
+- [A webhook with a rate limit got one finding a minute, and never the standing](webhook-with-a-rate-limit.md)
 - [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
 - [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
 - [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)

@@ -34,12 +34,17 @@ type webhook struct {
 	changes   changeQueue // see announce.go
 	started   time.Time
 
+	accepted int // posts, since it started
+
 	unread      uint64    // how many epochs the snapshot lacked when deliver last looked
 	unreadSince time.Time // when that number last changed
 }
 
 // stuckAfter is how long findings wait for an office that gets no further with the earlier epochs.
 const stuckAfter = time.Minute
+
+// orderlyRetries is how often, in one round, findings wait while an earlier one is posted again.
+const orderlyRetries = 3
 
 func newWebhook(c *console) (*webhook, error) {
 	if u, err := url.Parse(c.Webhook); err != nil || u.Scheme != "http" && u.Scheme != "https" {
@@ -61,20 +66,25 @@ func newWebhook(c *console) (*webhook, error) {
 	return h, os.MkdirAll(c.self.Dir, 0o700)
 }
 
-// run posts what is new every second, with exponential backoff after a failure, until ctx ends.
+// run posts what is new every second, until ctx ends. It backs off exponentially while posts fail and none is accepted.
+// The standing goes first, so that a backlog of findings cannot use up a receiver's rate limit.
 func (h *webhook) run(ctx context.Context) {
 	for pause := refresh; ctx.Err() == nil; sleep.For(ctx, pause) {
-		if err := errors.Join(h.deliver(ctx), h.announce(ctx)); err == nil {
-			pause = refresh
-		} else if ctx.Err() == nil {
+		before := h.accepted
+		err := errors.Join(h.announce(ctx), h.deliver(ctx))
+		if err != nil && ctx.Err() == nil {
 			h.self.Log.Warn("the webhook failed; it will be called again", "error", err)
-			pause = min(2*pause, time.Minute)
+		}
+		pause = min(2*pause, time.Minute)
+		if err == nil || h.accepted > before {
+			pause = refresh
 		}
 	}
 }
 
 // deliver posts the findings that have not been accepted yet. If the receiver refuses a finding, deliver
-// goes on to the next, so that a single finding cannot block the rest.
+// goes on to the next, so that a single finding cannot block the rest. To keep them in order, it first retries a few times
+// if the receiver is failing, and it stops if that is busy.
 func (h *webhook) deliver(ctx context.Context) (failure error) {
 	s := h.snapshot.Load()
 	waiting := slices.DeleteFunc(slices.Clone(s.findings), func(f *Finding) bool { return h.delivered[f.version()] })
@@ -82,13 +92,27 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 	if h.awaitsEarlier(s) {
 		return nil
 	}
+	before, retries := h.accepted, orderlyRetries
 	for _, f := range inOrder(waiting) {
 		status, err := h.postFinding(ctx, f)
+		for waits := orderlyRetries; err == nil; status, err = h.postFinding(ctx, f) {
+			if status == http.StatusTooManyRequests && h.accepted == before && waits > 0 { // Posts that it refuses may have used up its limit.
+				waits--
+			} else if (status/100 == 5 || status == http.StatusRequestTimeout) && retries > 0 {
+				retries--
+			} else {
+				break
+			}
+			sleep.For(ctx, refresh)
+		}
 		if err != nil {
 			return err
 		}
 		if status/100 != 2 {
 			failure = fmt.Errorf("status %d for %s", status, f.ID)
+			if status == http.StatusTooManyRequests {
+				return failure
+			}
 			continue
 		}
 		h.waiting.Add(-1)
@@ -171,6 +195,9 @@ func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
 		return 0, errors.Unwrap(err) // without the URL, which is often a secret
 	}
 	response.Body.Close()
+	if response.StatusCode/100 == 2 {
+		h.accepted++
+	}
 	return response.StatusCode, nil
 }
 

@@ -1,11 +1,14 @@
 package console
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
@@ -92,4 +95,63 @@ func TestAGapIsPostedBeforeTheFindingThatSettlesIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The receiver is in memory, and has a backlog of ten findings.
+func TestAReceiverThatRefusesSomePostsHearsAllSoonAndInOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		refuses func(calls int, quiet time.Duration, id string) bool // quiet is the time since it last took a post
+		status  int
+		want    string
+	}{
+		"one post a second": {func(_ int, quiet time.Duration, _ string) bool { return quiet < time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
+		"one error":         {func(calls int, _ time.Duration, _ string) bool { return calls == 3 }, 503, "s 0 1 2 3 4 5 6 7 8 9"},
+		"errors for good":   {func(_ int, _ time.Duration, id string) bool { return id < "8" }, 500, "s 8 9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(4)
+			for lane := range 10 {
+				w.find(evidence.TapSilent, "tap-0", uint64(lane), time.Hour-time.Duration(lane))
+			}
+			hook, err := newWebhook(w.console(t, Options{Webhook: "http://receiver"}))
+			if err == nil {
+				err = hook.noticeChange()
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			var got []string
+			var calls int
+			var last time.Time
+			hook.client.Transport = receiving(func(id string) int {
+				calls++
+				id = path.Base(id)
+				if len(id) > 1 {
+					id = "s" // the standing
+				}
+				if test.refuses(calls, time.Since(last), id) {
+					return test.status
+				}
+				got, last = append(got, id), time.Now()
+				return http.StatusOK
+			})
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				hook.run(ctx)
+			})
+			if strings.Join(got, " ") != test.want {
+				t.Errorf("it took %v, want %s", got, test.want)
+			}
+		})
+	}
+}
+
+// A receiving answers each post with the status that it gives for its id.
+type receiving func(id string) int
+
+func (f receiving) RoundTrip(r *http.Request) (*http.Response, error) {
+	var post struct{ ID string }
+	err := json.NewDecoder(r.Body).Decode(&post)
+	return &http.Response{StatusCode: f(post.ID), Body: http.NoBody}, err
 }
