@@ -138,10 +138,18 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	return g.Wait()
 }
 
-// checkOpeningKey returns an error if an amendment has brought in an opening key that the checker lacks, even one that does not apply yet.
+// checkOpeningKey returns an error if the checker lacks the opening key in force, or one that an amendment will bring in.
 func (c *checker) checkOpeningKey() error {
 	if a := c.self.Accord(); !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(a.OpeningKey, a.CheckersDrawKey)) {
 		return fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept", and restart it`, c.self.Name)
+	}
+	if c.self.Progress() == nil { // It has not heard which epoch is open, and must not ask for keys that are long gone.
+		return nil
+	}
+	for terms := range c.self.Accord().Since(c.self.Epoch()) {
+		if !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(terms.OpeningKey, terms.CheckersDrawKey)) {
+			return fmt.Errorf(`%s lacks an earlier opening key that still applies; add it with "tapseal keys keep" or "tapseal keys accept", and restart it`, c.self.Name)
+		}
 	}
 	return nil
 }

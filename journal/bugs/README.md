@@ -200,6 +200,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
 - [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
+- [Gateways' frames and checkers' readiness went by terms that did not apply yet](pending-terms-in-frames-and-keys.md)
 - [While an update was pending, checkers that could not replay the present weights were ready](pending-update-hides-a-dead-engine.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
 - [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)

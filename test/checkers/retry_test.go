@@ -237,6 +237,22 @@ func TestChallengesWhoseKeyACheckerLacksHoldUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestACheckerThatHasOnlyThePendingOpeningKeyIsNotReady(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=4", "--epoch=1h")
+		c.Kill("checker-2")
+		if _, err := c.ForceAmend(c.NewOpeningKey()); err != nil {
+			t.Fatal(err)
+		}
+		c.ForgetEarlierKeys("checker-2")
+		c.Restart("checker-2")
+		bubble.Eventually(t, "the checker to say what it lacks", func() bool {
+			return strings.Contains(fmt.Sprint(c.Ready("checker-2")), "lacks an earlier opening key")
+		})
+		c.WaitReady("checker-0", "checker-1")
+	})
+}
+
 func TestACheckerThatLacksTheNewOpeningKeyIsNotReady(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--samples=4")

@@ -330,7 +330,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 
 		for len(pieces) > 0 {
-			n, size := nextFrame(c.self.Accord(), pieces)
+			n, size := nextFrame(c.self.Accord(), c.self.Epoch(), pieces)
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
@@ -373,11 +373,14 @@ func (c *conn) tryRenewal(ctx context.Context, below, frames uint64) uint64 {
 }
 
 // nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
-// cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have.
-func nextFrame(a *wire.Accord, pieces []link.Piece) (n, size int) {
+// cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have,
+// in the open epoch or the next few.
+func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 	maxSize, maxEndings := math.Inf(1), math.Inf(1)
-	if a.Policy.DeclaresVolume() {
-		maxSize, maxEndings = a.LeastQuota(wire.ByByte)/2, a.LeastQuota(wire.ByRequest)/2
+	for terms := range a.At(open + 3).Since(open) {
+		if terms.Policy.DeclaresVolume() {
+			maxSize, maxEndings = min(maxSize, terms.LeastQuota(wire.ByByte)/2), min(maxEndings, terms.LeastQuota(wire.ByRequest)/2)
+		}
 	}
 	for endings := 0; n < min(len(pieces), maxPieces) && size < maxFrame; n++ {
 		p := &pieces[n]

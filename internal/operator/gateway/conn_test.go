@@ -27,10 +27,29 @@ func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
 		"oversized answers": {link.Piece{Text: make([]byte, 60000), Finish: wire.Stop}, 1},
 	} {
 		pieces := slices.Repeat([]link.Piece{c.each}, 200)
-		got, _ := nextFrame(a, pieces)
-		all, _ := nextFrame(unlimited, pieces)
+		got, _ := nextFrame(a, 1, pieces)
+		all, _ := nextFrame(unlimited, 1, pieces)
 		if got != c.want || all != len(pieces) {
 			t.Errorf("%s: a frame has %d pieces, want %d; with no volume declared, it has %d", name, got, c.want, all)
+		}
+	}
+}
+
+func TestAFrameGoesByTheVolumeInForceOrAboutToBe(t *testing.T) {
+	volume := func(requests uint64) func(*wire.Terms) {
+		return func(terms *wire.Terms) {
+			p := &terms.Policy
+			p.VolumeRequests, p.VolumeBytes, p.MaxSamples = requests, 1e5, 2*p.Samples
+		}
+	}
+	c := nodetest.New(t, map[wire.Role]int{wire.Tap: 1}, volume(100))
+	for _, requests := range []uint64{200, 200, 200, 200, 200, 10} { // from epochs 2 to 7
+		c.Amend(volume(requests))
+	}
+	pieces := slices.Repeat([]link.Piece{{Text: []byte("x"), Finish: wire.Stop}}, 200)
+	for open, want := range map[uint64]int{1: 50, 2: 100, 6: 5, 7: 5} {
+		if got, _ := nextFrame(c.Accord, open, pieces); got != want {
+			t.Errorf("in epoch %d, a frame has %d pieces, want %d", open, got, want)
 		}
 	}
 }
@@ -50,7 +69,7 @@ func TestWhatClientsCanDoToTheVaultsIsNotTheOperatorsFault(t *testing.T) {
 // Clients, or a stall, can make any number of answers end at once. Every opening in a frame has a leaf for each of its pieces.
 func TestAFrameHasFewPiecesHoweverManyAreWaiting(t *testing.T) {
 	pieces := slices.Repeat([]link.Piece{{Text: []byte("x"), Finish: wire.Stop}}, 20_000)
-	if n, _ := nextFrame(nodetest.New(t, nil).Accord, pieces); n > 2048 {
+	if n, _ := nextFrame(nodetest.New(t, nil).Accord, 1, pieces); n > 2048 {
 		t.Errorf("a frame has %d pieces", n)
 	}
 }

@@ -120,7 +120,7 @@ func (r *revealer) run(ctx context.Context) {
 		drawnAt := time.Now().Add(-max(0, status.Time-drawn.Draw.At))
 		schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: evidence.RevealWindow(r.self.Accord().At(epoch).Policy, len(drawn.Samples))}
 		if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
-			schedule.spread = spreadFor(len(drawn.Samples), min(schedule.window, r.self.Accord().Policy.Epoch.Duration))
+			schedule.spread = spreadFor(len(drawn.Samples), min(schedule.window, r.self.Accord().At(epoch).Policy.Epoch.Duration))
 		}
 		r.stayActive(drawnAt.Add(schedule.spread / 4)) // It needs some time to begin, and to make its first opening.
 		unsettled, tasks := r.draws.add(ctx, drawn)
