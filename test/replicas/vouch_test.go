@@ -13,16 +13,17 @@ func TestReplicasOnOldCopiesWaitForAnOfficeThatKnowsBetter(t *testing.T) {
 	longUnderRace(t)
 	two, all := []string{"checker-0", "checker-1"}, []string{"checker"}
 	for what, test := range map[string]struct {
+		epoch               string // which must outlast a slow start, if nothing is to be sealed
 		copiedAfter         uint64 // this epoch
 		off, wiped, running []string
 	}{
-		"two checkers are wiped, and the third is down":  {1, nil, two, two},
-		"every checker is wiped, and nothing was sealed": {0, nil, all, all},
-		"two checkers were off, and the third is down":   {2, two, nil, two},
+		"two checkers are wiped, and the third is down":  {"3s", 1, nil, two, two},
+		"every checker is wiped, and nothing was sealed": {"15s", 0, nil, all, all},
+		"two checkers were off, and the third is down":   {"3s", 2, two, nil, two},
 	} {
 		t.Run(what, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s")
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch="+test.epoch)
 				c.AllowHalt()
 				time.Sleep(time.Second)
 				if test.off != nil {
@@ -30,7 +31,11 @@ func TestReplicasOnOldCopiesWaitForAnOfficeThatKnowsBetter(t *testing.T) {
 				}
 				c.WaitSealed(test.copiedAfter)
 				restore := c.backUpAll("replica")
-				c.WaitSealed(test.copiedAfter + 1)
+				copied := c.Progress().Sealed
+				if test.copiedAfter == 0 && copied > 0 {
+					t.Fatal("the first epoch is too short for this test")
+				}
+				c.WaitSealed(copied + 1)
 				time.Sleep(time.Second)
 				restore()
 				c.Kill("office", "checker")
