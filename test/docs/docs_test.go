@@ -42,7 +42,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 		blocks = append(blocks, here.Replace(block[1]))
 	}
 	// Each demo has a test of its own, and Binary has done the build.
-	if len(blocks) != 5 || !strings.Contains(blocks[4], "lab/engine/demo.sh") || blocks[0] != "go run ./cmd/tapseal demo\ngo test ./...\n" {
+	if len(blocks) != 5 || !strings.Contains(blocks[4], "lab/engine/demo.sh") || blocks[0] != "go run ./cmd/tapseal demo\ngo test -timeout 40m ./...\n" {
 		t.Fatalf("the README has commands that this test does not know: %q", blocks)
 	}
 	c.StartByHand("up", strings.Fields(strings.TrimPrefix(blocks[1], "go build ./cmd/tapseal\n")))
