@@ -72,7 +72,7 @@ var advice = map[wire.Role]map[State]string{
 	},
 	wire.Gateway: {
 		Down:     "start it; meanwhile its links use their other gateways",
-		NotReady: "too few vaults can take writes: start them, or give them space",
+		NotReady: "too few vaults can take writes: start them, or give them space; if they are well, see its log, since its retention key may be an old one",
 	},
 	wire.Checker: {
 		Down:     "start it; verdicts go on while two checkers work",
