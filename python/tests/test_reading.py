@@ -33,7 +33,8 @@ class SlowProgramTest(unittest.TestCase):
             request = b""
             while not request.endswith(b"\r\n\r\n"):
                 request += connection.recv(4096)
-            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + b"%x\r\n%s\r\n" % (len(PART), PART) * PARTS)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nContent-Type: text/event-stream\r\n\r\n")
+            connection.sendall(b"%x\r\n%s\r\n" % (len(PART), PART) * PARTS)
             self.sent.set()
 
     def take(self, data):
@@ -52,6 +53,24 @@ class SlowProgramTest(unittest.TestCase):
         async def read():
             async with httpx2.AsyncClient(timeout=120, trust_env=False) as client, client.stream("GET", self.url) as response:
                 async for data in VerifiedBody(response, Unchecked(), None):
+                    self.take(data)
+
+        self.assertRaises(httpx2.RemoteProtocolError, asyncio.run, read())
+        self.assertEqual(self.taken, len(PART) * PARTS)
+
+    def test_a_client_reads_on_while_its_program_has_stopped(self):
+        client = httpx2.Client(timeout=120, trust_env=False)
+        with client, client.stream("GET", self.url) as response, self.assertRaises(httpx2.RemoteProtocolError):
+            for data in VerifiedBody(response, Unchecked(), None):
+                self.assertTrue(self.sent.wait(120), "the server is still waiting")
+                self.take(data)
+        self.assertEqual(self.taken, len(PART) * PARTS)
+
+    def test_an_asynchronous_client_reads_on_too(self):
+        async def read():
+            async with httpx2.AsyncClient(timeout=120, trust_env=False) as client, client.stream("GET", self.url) as response:
+                async for data in VerifiedBody(response, Unchecked(), None):
+                    self.assertTrue(self.sent.is_set() or await asyncio.to_thread(self.sent.wait, 120), "the server is still waiting")
                     self.take(data)
 
         self.assertRaises(httpx2.RemoteProtocolError, asyncio.run, read())
