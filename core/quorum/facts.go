@@ -53,12 +53,15 @@ func (c *Client) Submit(ctx context.Context, facts ...wire.Fact) ([]error, error
 	return results, nil
 }
 
+// errContested comes with ErrUnavailable if a fact has no majority, and just one replica says that it holds a rival.
+var errContested = errors.New("one replica holds another fact there")
+
 // save sends encoded facts to every replica, twice. Whenever that fails, it tries again without those that have been refused.
 func (c *Client) save(caller context.Context, facts [][]byte) ([]error, error) {
 	ctx, cancel := context.WithTimeout(caller, CallTimeout)
 	defer time.AfterFunc(PollHold, cancel) // The slowest replica should get the facts too.
-	var mu sync.Mutex                      // guards the next two
-	results, refusedBy := make([]error, len(facts)), make([]string, len(facts))
+	var mu sync.Mutex                      // guards the next three
+	results, refusedBy, contested := make([]error, len(facts)), make([]string, len(facts)), false
 	if c.Replicas == nil {
 		return nil, fmt.Errorf("%w: the operator's nodes may save no facts", ErrRejected)
 	}
@@ -88,7 +91,7 @@ func (c *Client) save(caller context.Context, facts [][]byte) ([]error, error) {
 					if len(c.Replicas) == 1 || refusedBy[i] != "" && refusedBy[i] != replica {
 						results[i] = cmp.Or(results[i], result)
 					}
-					refusedBy[i], refusal = replica, result
+					refusedBy[i], refusal, contested = replica, result, contested || result == ErrConflict
 				}
 			}
 			return reply.run, cmp.Or(err, refusal)
@@ -98,6 +101,9 @@ func (c *Client) save(caller context.Context, facts [][]byte) ([]error, error) {
 		}
 		mu.Lock()
 		stuck := slices.Equal(known, results)
+		if contested {
+			err = fmt.Errorf("%w: %w", errContested, err)
+		}
 		mu.Unlock()
 		if stuck && (len(c.Replicas) == 1 || time.Since(started) > unresponsiveTimeout || !sleep.For(ctx, RetryDelay)) {
 			return nil, err

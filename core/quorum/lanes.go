@@ -52,7 +52,13 @@ func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
 		if err != nil {
 			return wire.LaneID{}, err
 		}
-		results, err := Retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
+		results, err := Retry(ctx, func() ([]error, error) {
+			results, err := c.Submit(ctx, claim)
+			if errors.Is(err, errContested) && ctx.Err() == nil { // A replaced key's claim never spreads, and another replica may stay down.
+				return []error{ErrConflict}, nil
+			}
+			return results, err
+		})
 		if err != nil {
 			return wire.LaneID{}, err
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -30,6 +31,22 @@ func TestAClaimThatOnlyOneReplicaTookCostsTheTapNoLane(t *testing.T) {
 		c.pass(3 * time.Second)
 		if id, err := tap.OpenLane(c.ctx); err != nil || id.Number != share+1 {
 			t.Errorf("the next lane is %s: %v", id, err)
+		}
+	})
+}
+
+// A claim that reached only one replica before its key was replaced never spreads, so no second replica comes to refuse its rival.
+func TestAClaimThatCannotSpreadKeepsNoTapFromItsLaneWhileAReplicaIsDown(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4}, func(p *wire.Policy) { p.Epoch.Duration = time.Hour })
+		c.awaitReady()
+		c.stops["replica-3"]()
+		stale := &wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Signed: wire.Signed{Signer: "tap-0"}} // The others refuse it, as they would a replaced key's.
+		c.replicas["replica-0"].change(func(state rules.State) kv.Txn { return state.Save(stale) })
+		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+		defer cancel()
+		if id, err := c.client("tap-0").OpenLane(ctx); err != nil || id.Number != 2 {
+			t.Errorf("the tap's lane is %s: %v", id, err)
 		}
 	})
 }
