@@ -33,8 +33,9 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 			left = append(left, old)
 		}
 	}
-	if n, _ := a.LastListed(name); n.Role == wire.Office && !slices.ContainsFunc(left, namesOneHost) {
-		forwarded = true // A console that served only its own machine is often put behind a proxy next.
+	if n, _ := a.LastListed(name); n.Role == wire.Office {
+		// A console that served only its own machine is often put behind a proxy next, and every host has a loopback.
+		left = slices.DeleteFunc(left, func(old string) bool { return !namesOneHost(old) && old != hostIn(given) })
 	}
 	// Behind a forwarder neither address is this host's. Then only the new host is given the amended accord.
 	stale := slices.Contains(left, hostIn(given))

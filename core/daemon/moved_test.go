@@ -64,6 +64,9 @@ func TestAMovedOfficeDoesNotStartOnItsOldHost(t *testing.T) {
 	if proxied := at("proxy"); checkHost(proxied, proxied, "office-0", false, func(host string) (bool, error) { return host != "proxy", nil }) != nil {
 		t.Error("a console that was on loopback cannot be put behind a proxy")
 	}
+	if renamed := at("proxy2"); checkHost(renamed, renamed, "office-0", false, func(host string) (bool, error) { return host == "localhost", nil }) != nil {
+		t.Error("a console that was once on loopback cannot be given another proxy")
+	}
 	before := at("old")
 	moved := at("new")
 	on := func(local string) func(string) (bool, error) {

@@ -180,6 +180,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
 - [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)
 - [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
+- [An office that had never moved exited for good when its proxy got a new address](office-exits-behind-a-new-proxy.md)
 - [An office that was once started with a wrong accord forgot its last accepted root](office-forgets-last-root.md)
 - [An office key that lacked the old draw key passed every check, and stopped the draws](office-key-lacked-the-old-draw-key.md)
 - [With the office's clock fast, the console said that healthy checkers' votes were overdue](offices-clock-makes-votes-overdue.md)
