@@ -6,7 +6,7 @@
 
 **Cause.** Each round posted the whole backlog, whatever the answers, and only then the standing. Any refusal doubled the pause, even if the round had delivered something.
 
-**Fix.** The standing goes first. A round ends at a 429, once it has delivered something or waited three seconds. After a 408 or 5xx it retries that finding, up to three times in a round, before it goes on. The pause grows only while nothing is accepted.
+**Fix.** The standing goes first, and findings wait while it gets 429, since a second test showed that they would take its every turn. A round ends at a 429, once it has delivered something or waited three seconds. After a 408 or 5xx it retries that finding, up to three times in a round, before it goes on. The pause grows only while nothing is accepted.
 
 **Cost.** A finding on which the receiver always fails holds each round up for 3 s. The standing can arrive before the finding that caused it.
 

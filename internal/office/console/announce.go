@@ -132,6 +132,9 @@ func (h *webhook) noticeConflicts() error {
 	return h.saveChanges()
 }
 
+// errStandingWaits means that the receiver's next turn must be kept for the standing.
+var errStandingWaits = errors.New("status 429 for the standing")
+
 // announce posts the changes that are waiting, in order. If the receiver refuses one for good, the next is tried, so that its
 // last word is not a stale one. Once that is accepted, the refused one is given up, since it would arrive out of order.
 func (h *webhook) announce(ctx context.Context) (failure error) {
@@ -143,6 +146,9 @@ func (h *webhook) announce(ctx context.Context) (failure error) {
 		status, err := h.post(ctx, c.Post)
 		if err != nil {
 			return err
+		}
+		if status == http.StatusTooManyRequests && failure == nil { // Otherwise the refused one may use up the limit in every round.
+			return errStandingWaits
 		}
 		if status/100 != 2 {
 			failure = fmt.Errorf("status %d for the standing", status)

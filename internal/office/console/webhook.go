@@ -71,7 +71,10 @@ func newWebhook(c *console) (*webhook, error) {
 func (h *webhook) run(ctx context.Context) {
 	for pause := refresh; ctx.Err() == nil; sleep.For(ctx, pause) {
 		before := h.accepted
-		err := errors.Join(h.announce(ctx), h.deliver(ctx))
+		err := h.announce(ctx)
+		if !errors.Is(err, errStandingWaits) {
+			err = errors.Join(err, h.deliver(ctx))
+		}
 		if err != nil && ctx.Err() == nil {
 			h.self.Log.Warn("the webhook failed; it will be called again", "error", err)
 		}

@@ -104,9 +104,10 @@ func TestAReceiverThatRefusesSomePostsHearsAllSoonAndInOrder(t *testing.T) {
 		status  int
 		want    string
 	}{
-		"one post a second": {func(_ int, quiet time.Duration, _ string) bool { return quiet < time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
-		"one error":         {func(calls int, _ time.Duration, _ string) bool { return calls == 3 }, 503, "s 0 1 2 3 4 5 6 7 8 9"},
-		"errors for good":   {func(_ int, _ time.Duration, id string) bool { return id < "8" }, 500, "s 8 9"},
+		"one post a second":                   {func(_ int, quiet time.Duration, _ string) bool { return quiet < time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
+		"one post in 3 s, and one just taken": {func(_ int, quiet time.Duration, _ string) bool { return quiet < 3*time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
+		"one error":                           {func(calls int, _ time.Duration, _ string) bool { return calls == 3 }, 503, "s 0 1 2 3 4 5 6 7 8 9"},
+		"errors for good":                     {func(_ int, _ time.Duration, id string) bool { return id < "8" }, 500, "s 8 9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(4)
@@ -136,8 +137,9 @@ func TestAReceiverThatRefusesSomePostsHearsAllSoonAndInOrder(t *testing.T) {
 				return http.StatusOK
 			})
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
+				last = time.Now()
 				hook.run(ctx)
 			})
 			if strings.Join(got, " ") != test.want {
