@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -39,14 +40,14 @@ func (all Servers) For(a *wire.Accord, m *wire.Model) Servers {
 
 // Connect returns clients of the servers at some addresses, in the same order. keyFile holds the servers' API key,
 // and is "" if they have none.
-func Connect(addresses []Address, keyFile string, o Options) (_ Servers, err error) {
-	o.Key, err = ReadKey(keyFile)
+func Connect(addresses []Address, keyFile string, timeout time.Duration) (Servers, error) {
+	key, err := ReadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
 	var servers Servers
 	for _, a := range addresses {
-		s, err := NewServer(a.URL, o)
+		s, err := NewServer(a.URL, Options{Key: key, Timeout: timeout})
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +55,21 @@ func Connect(addresses []Address, keyFile string, o Options) (_ Servers, err err
 		servers = append(servers, s)
 	}
 	return servers, nil
+}
+
+// TrustEarlier leaves it to the known answers and the context whether the server at an address has a profile of a first dialect.
+// Every other server is still compared in full, so that no spare is taken for it. Call it before the servers are used.
+func (all Servers) TrustEarlier(a Address) error {
+	named, err := NewServer(a.URL, Options{})
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(all, func(s *Server) bool { return s.model == a.Model && s.url == named.url })
+	if i < 0 {
+		return fmt.Errorf("--trust-earlier-profile names %s, which is not one of this node's engines", a)
+	}
+	all[i].trustEarlier = true
+	return nil
 }
 
 // ReadKey returns the API key on a file's first line, or "" if path is "".

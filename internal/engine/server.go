@@ -50,8 +50,6 @@ type Options struct {
 	Key string
 	// Timeout is how long the server may take over the first token of an answer, or over any later one.
 	Timeout time.Duration
-	// TrustEarlier leaves it to the known answers and the context whether the server has a profile of a first dialect.
-	TrustEarlier bool
 }
 
 // A Server is a client of one inference server. It is safe for concurrent use.
@@ -61,7 +59,7 @@ type Server struct {
 	local         bool   // it is on this machine
 	authorization string // for our own requests
 	timeout       time.Duration
-	trustEarlier  bool
+	trustEarlier  bool // see [Servers.TrustEarlier]
 	created       time.Time
 	client        *http.Client
 	preparing     chan struct{} // a semaphore of one place; see prepare
@@ -78,7 +76,6 @@ func NewServer(address string, o Options) (*Server, error) {
 	}
 	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout, created: time.Now(), preparing: make(chan struct{}, 1)}
 	s.local = u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
-	s.trustEarlier = o.TrustEarlier
 	if s.timeout <= 0 {
 		s.timeout = DefaultTimeout
 	}

@@ -157,12 +157,19 @@ func TestAnEarlierProfileIsNotRefusedForHowItsServerWritesTheSameThing(t *testin
 		mux.Handle("/v1/models", respond(200, `{"data":[{"id":"m","owned_by":"`+dialects[c.engine].owner+`","max_model_len":100}]}`))
 		mux.Handle("/v1/chat/completions", answering)
 		mux.Handle(dialects[c.engine].aboutPath, respond(200, c.about))
+		mux.Handle("/spare/", http.StripPrefix("/spare", mux))
 		server := httptest.NewServer(mux)
 		m := declared(c.engine)
 		m.Build, m.Template = c.build, sha256.Sum256([]byte(c.template))
-		for trusted, want := range map[bool]bool{false: c.replays, true: c.replaysIfTrusted} {
-			if err := replayError(t, mustServer(t, server.URL, Options{TrustEarlier: trusted}), m, exchange(true)); (err == nil) != want {
-				t.Errorf("%s, trusted %t: got %v", name, trusted, err)
+		trusted := Address{"m", server.URL}
+		addresses := []Address{{"another", server.URL}, {"m", server.URL + "/spare"}, trusted}
+		servers, err := Connect(addresses, "", 0)
+		if err != nil || servers.TrustEarlier(trusted) != nil || servers.TrustEarlier(Address{"unknown", server.URL}) == nil {
+			t.Fatalf("not just the servers that it has can be trusted: %v", err)
+		}
+		for i, want := range []bool{c.replays, c.replays, c.replaysIfTrusted} {
+			if err := replayError(t, servers[i], m, exchange(true)); (err == nil) != want {
+				t.Errorf("%s, at %s: got %v", name, addresses[i], err)
 			}
 		}
 		server.Close()

@@ -31,7 +31,7 @@ type Engines struct {
 // declare returns the given models, and those of the replay engines that are not among them. It takes each new
 // model's profile from its first replay engine.
 func (e Engines) declare(ctx context.Context, models []wire.Model) ([]wire.Model, error) {
-	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, engine.Options{})
+	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, 0)
 	if err != nil {
 		return nil, err
 	}
