@@ -20,6 +20,7 @@ import (
 
 const (
 	bundlesPerRound = 256             // of those that were looked at before
+	laterPerRound   = 4               // of the epochs behind the one that holds up the archiving
 	openingsAfter   = 5 * time.Second // how long an epoch must have held up the archiving before its openings are looked for
 )
 
@@ -27,6 +28,7 @@ const (
 type blobCheck struct {
 	*replica
 	next    uint64 // the archived epoch that is to be looked at again next
+	later   uint64 // the epoch that checkLaterOpenings looked at last
 	waiting wait
 }
 
@@ -40,7 +42,7 @@ func (r *replica) checkBlobs() task {
 		c.checkBundles(ctx, state)
 		if slot := state.NextSlot(evidence.Archive, 0); slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, openingsAfter) {
 			c.waiting = wait{}
-			return c.checkOpenings(ctx, state, slot.Epoch)
+			return errors.Join(c.checkOpenings(ctx, state, slot.Epoch), c.checkLaterOpenings(ctx, state, slot.Epoch))
 		}
 		return nil
 	}
@@ -75,6 +77,19 @@ func (c *blobCheck) checkBundles(ctx context.Context, state rules.State) {
 		}
 		c.noteLoss(c.next, "its bundle", absence)
 	}
+}
+
+// checkLaterOpenings looks at some of the settled epochs after the one that holds up the archiving, in rotation. That may last for ever.
+func (c *blobCheck) checkLaterOpenings(ctx context.Context, state rules.State, stuck uint64) (err error) {
+	settled := state.LastSettled()
+	for range min(laterPerRound, settled-min(stuck, settled)) {
+		c.later++
+		if c.later <= stuck || c.later > settled {
+			c.later = stuck + 1
+		}
+		err = errors.Join(err, c.checkOpenings(ctx, state, c.later))
+	}
+	return err
 }
 
 // checkOpenings looks for the openings that an epoch's verdicts wait for.
@@ -134,6 +149,16 @@ func (c *blobCheck) noteLoss(epoch uint64, what string, absence error) {
 func (r *replica) hasLostBlob(epoch uint64) bool {
 	_, lost := r.lostBlobs.Load(epoch)
 	return lost
+}
+
+// firstLostBlob returns the first such epoch after the given one, or 0.
+func (r *replica) firstLostBlob(after uint64) (first uint64) {
+	for key := range r.lostBlobs.Range {
+		if epoch := key.(uint64); epoch > after && (first == 0 || epoch < first) {
+			first = epoch
+		}
+	}
+	return first
 }
 
 // restoreOpenings stores again those of a tap's blobs that an epoch's reveals name, and that this replica lacks.

@@ -32,8 +32,6 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	now := time.Since(s.started)
 	reply.Prompt = s.stopwatch.StandBy(now, tap, standby, nonce)
 	reply.Unfetched = s.stopwatch.Unfetched(now)
-	if oldest := state.LastArchived() + 1; s.hasLostBlob(oldest) {
-		reply.LostOpening = oldest
-	}
+	reply.LostOpening = s.firstLostBlob(state.LastArchived())
 	return reply, nil
 }

@@ -291,6 +291,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
 - [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
+- [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
 - [On slow disks, split votes could keep Raft without a leader for half a minute](split-votes-on-slow-disks.md)
 - [A replaced key's claim on one replica kept a tap from its lane while another was down](stale-claim-and-a-dead-replica.md)
 - [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)

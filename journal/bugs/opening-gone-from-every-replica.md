@@ -14,6 +14,6 @@ No verdict would then be right. An honest operator and a cheat have left the sam
 Nor can the opening be made again. The vaults prune a settled epoch, and what the revealing vault keeps for `tapseal explain` is one copy, may be evicted, and lacks the frame's leaves.
 The loss is reported, and [any copy of the files mends it](../../docs/operate/replicas.md#evidence-is-lost). Otherwise the parties sign a successor accord.
 
-**Cost.** The tap's memory, up to 64 MiB of its disk, about 115 of its lines for the file, and a new field in the protocol. A tap that is stopped for good keeps its last spares, which only checkers can decrypt. While an opening stays lost, taps post that epoch's others every ten seconds. Its challenge stays pending, and counts as bad.
+**Cost.** The tap's memory, up to 64 MiB of its disk, about 115 of its lines for the file, and a new field in the protocol. A tap that is stopped for good keeps its last spares, which only checkers can decrypt. While an opening stays lost, taps post their other spares every ten seconds. Its challenge stays pending, and counts as bad.
 
 **Test.** `TestAChallengeWhoseOpeningIsGoneFromEveryReplicaEnds` and `TestASpareOpeningOutlivesItsTapsRestartAndNotItsVerdict`, in `test/replicas`. `TestAChallengeWhoseOpeningIsGoneFromEveryReplicaAndItsTapEnds` is expected to fail.

@@ -260,6 +260,36 @@ func TestAPowerCutWhileATapSavesSparesLosesNoneThatItHadSaved(t *testing.T) {
 	})
 }
 
+// The tap has no spares of the first epoch, so that is never archived.
+func TestSparesArePostedAlsoBehindAnEpochThatIsStuck(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s", "--policy=overdue=5m")
+		c.AllowHalt()
+		c.Chat(3)
+		c.Kill("checker-1", "checker-2")
+		bubble.Eventually(t, "the openings", func() bool { return c.Progress().Settled >= 1 })
+		c.Restart("tap")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		later := c.Progress().Sealed + 2
+		c.WaitSealed(later - 1)
+		c.Chat(3)
+		bubble.Eventually(t, "the later openings", func() bool { return c.Progress().Settled >= later })
+		time.Sleep(2 * time.Second)
+		c.Kill("replica")
+		c.removePacks("0000000001.")
+		c.removePacks(fmt.Sprintf("%010d.", later))
+		c.Restart("replica", "checker")
+		time.Sleep(5 * time.Second)
+		if !bubble.Within(2*time.Minute, func() bool { time.Sleep(2 * time.Second); return c.Epochs()[later-1].Closed() }) {
+			t.Error("the later epoch gets no verdicts")
+		}
+		if c.Progress().Frozen > 0 || len(c.Bundle(later).Challenges) == 0 {
+			t.Error("no opening was lost")
+		}
+	})
+}
+
 func TestATapWhoseDiskHangsStillPostsItsSpares(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {

@@ -278,7 +278,7 @@ type StandByReply struct {
 	Prompt        bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
 	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
 	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
-	LostOpening   uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived, if an opening that it needs is gone from every replica
+	LostOpening   uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived and needs an opening that is gone from every replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -66,21 +66,18 @@ func (r *Relay) saveSpares(ctx context.Context) {
 	file.write(r.neededSpares()) // however new
 }
 
-// postSpares posts the spares of an epoch of which a majority says that an opening is lost.
+// postSpares posts the spares of an epoch if a majority says that an opening of it, or of an earlier one, is lost. They name only
+// the oldest, which may be past mending.
 func (r *Relay) postSpares(ctx context.Context) {
-	for client := quorum.New(r.self); sleep.For(ctx, spareRounds); {
-		r.neededSpares() // which drops the others
-		r.mu.Lock()
-		var lost uint64
-		for epoch := range r.spares {
-			if epoch <= r.status.Settled && r.majority(func(a reply) bool { return a.LostOpening == epoch }) {
-				lost = epoch
+	for client := quorum.New(r.self); sleep.For(ctx, spareRounds); client.AskAnother() {
+		for epoch, s := range r.neededSpares() {
+			r.mu.Lock()
+			lost := epoch <= r.status.Settled && r.majority(func(a reply) bool { return 0 < a.LostOpening && a.LostOpening <= epoch })
+			r.mu.Unlock()
+			if lost {
+				_, _ = client.Reveal(ctx, epoch, slices.Clone(s.openings)...) // The next round tries again.
 			}
 		}
-		openings := slices.Clone(r.spares[lost].openings)
-		r.mu.Unlock()
-		_, _ = client.Reveal(ctx, lost, openings...) // The next round tries again.
-		client.AskAnother()
 	}
 }
 
