@@ -13,6 +13,10 @@ What is left is the time until a vault reaches a tap, about a second if both run
 The replicas cannot wait for the vaults, as they do for the office. The operator could then stop all sealing, and with it every finding, by keeping its vaults away after a restart.
 Nor can a tap pass on every seal that it is shown. The operator would choose among them, and so signal to the replicas.
 
+A later test lost an amendment that no settled seal had named yet. Every node seemed well, until the vaults refused the draws under the old terms and were blamed for that.
+Signatures do not show that the ledger took an amendment, so an operator could hold a refused one, and it must not stop the replicas. Instead a vault is now unready, and says what to do, once the taps have lacked one for ten seconds.
+An epoch that is published but not settled is not covered either.
+
 **Cost.** A vault syncs one more file in each epoch, `seal`. The protocol has a new field, and the tap about 80 more lines.
 
-**Test.** `TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies`, in `test/replicas`. `TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway` is expected to fail.
+**Test.** `TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies`, in `test/replicas`. Also `TestVaultsReportAnAmendmentThatTheLedgerHasLostUntilItIsEnactedAgain`. `TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway` and `TestReplicasOnOldCopiesStopIfOnlyTheVaultsHaveAnAmendmentThatNoSealNames` are expected to fail.

@@ -9,7 +9,8 @@ We saw the exits on real processes. The rest follows from Kubernetes' rules, and
 
 **Fix.** The chart gives vaults and gateways `--idle-if-retired`. Once its work is done, such a node only answers its probes. It exits when its accord file changes, since that may list it again.
 Taps do not get the flag. Their pods are replaced by hand anyway, and a load balancer must not take a retired one for ready.
+A test of this fix found that a vault was also unready from its amendment until its release, which can be months. It is now ready meanwhile. The others count it as holding nothing, so their readiness still guards the data.
 
 **Cost.** A new flag. A retired pod in the middle of its set keeps its volume and its machine.
 
-**Test.** `TestARetiredNodeThatMustNotExitIsReadyUntilItsAccordChanges`, and `TestTheChartAllowsOnlySafeDisruptions`.
+**Test.** `TestARetiredNodeThatMustNotExitIsReadyUntilItsAccordChanges`, `TestARetiringVaultIsReady` and `TestTheChartAllowsOnlySafeDisruptions`.

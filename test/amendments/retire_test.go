@@ -117,3 +117,18 @@ func TestTheOnlyTapGoesOnServingWhileItRetiresThoughTheOperatorsNodesRestart(t *
 		c.WaitAnswer("tap-0", bubble.Request("Hello", 10, true))
 	})
 }
+
+// Otherwise it would hold up every upgrade and drain, and page somebody, for the whole notice.
+func TestARetiringVaultIsReady(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=1h")
+		c.Amend(c.Retire("vault-0"), c.Add("vault-3"))
+		bubble.Eventually(t, "the vault to say that it is retiring", func() bool {
+			page, _ := c.Monitor("vault-0", "/readyz")
+			return strings.Contains(page+fmt.Sprint(c.Ready("vault-0")), "retiring")
+		})
+		if err := c.Ready("vault-0"); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -341,6 +342,30 @@ func TestAnAmendmentThatOldCopiesLackDoesNotHideThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// loseAnAmendment has the inspection go back to just before one, which no seal has named yet.
+func loseAnAmendment(t *testing.T) (*testCluster, *wire.Amendment) {
+	inspection := []string{"replica", "tap", "office", "checker"}
+	c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h", "--policy=probe=1000h")
+	restoreDisks, restoreAccord := c.backUpAll(inspection...), c.BackupAccord()
+	c.Amend(c.SetPolicy("samples=5"))
+	lost := c.Accord().LastAmendment()
+	time.Sleep(3 * time.Second)
+	restoreDisks()
+	restoreAccord(inspection...)
+	c.Restart(inspection...)
+	return c, lost
+}
+
+func TestVaultsReportAnAmendmentThatTheLedgerHasLostUntilItIsEnactedAgain(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, lost := loseAnAmendment(t)
+		c.waitReason("vault-0", "the ledger lacks an amendment")
+		c.must(c.Ledger().Amend(t.Context(), lost))
+		c.WaitReady("vault")
+	})
 }
 
 // rollBackTheInspection kills it, and puts back its disks of three epochs ago. It returns an epoch that was published since.

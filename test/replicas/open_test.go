@@ -67,3 +67,17 @@ func TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway(t *testi
 		knownbug.Shows(t, broken, "a second time")
 	})
 }
+
+// Both parties' signatures do not show that the ledger took an amendment, so the vaults have nothing with which to stop the replicas.
+func TestReplicasOnOldCopiesStopIfOnlyTheVaultsHaveAnAmendmentThatNoSealNames(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := loseAnAmendment(t)
+		time.Sleep(15 * time.Second)
+		var broken error
+		if c.Ready("replica-0") == nil {
+			broken = errors.New("the replicas go on without it")
+		}
+		knownbug.Shows(t, broken, "go on without it")
+	})
+}

@@ -3,6 +3,7 @@ package vault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -128,21 +129,38 @@ func (c *committed) current(w *watermarks) (now repair.Committed) {
 	return now
 }
 
+// The inspection may have gone back to old disks before any seal named the amendment. Then nothing proves that to the replicas.
+var errLedgerLacksAmendment = errors.New("the ledger lacks an amendment that this vault has, so no reveals will come once that applies: see docs/operate/runbook.md at once")
+
+// amendmentWait is far longer than a tap that is in touch with the replicas takes to hear of an amendment.
+const amendmentWait = 10 * time.Second
+
 // followTaps asks every tap for its extents, until ctx ends. It closes v.askedTaps once each has answered or failed.
+// It also notes if the taps keep lacking an amendment.
 func (v *Vault) followTaps(ctx context.Context) {
 	asked := sync.OnceFunc(func() { close(v.askedTaps) })
 	defer asked()
+	var lackedSince time.Time
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = v.askTapsAgainIn() {
 		call, cancel := context.WithTimeout(ctx, peerTimeout)
 		var asking sync.WaitGroup
+		var oneHas, oneLacks atomic.Bool
+		own := v.self.Accord().AmendmentCount()
 		for _, tap := range v.self.Accord().NamesSince(wire.Tap, 0) {
 			asking.Go(func() {
 				var answer *replicapb.StoredLanes
 				if v.self.Admits(tap) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.permit.Load())
 				}
-				if answer != nil && (answer.WantsSeal || answer.Amendments < v.self.Accord().AmendmentCount()) {
+				if answer != nil && (answer.WantsSeal || answer.Amendments < own) {
 					v.showSeal(call, tap, answer.Amendments)
+				}
+				if answer != nil && answer.Amendments >= own {
+					oneHas.Store(true)
+				} else if answer != nil { // Only a tap that is in touch with the replicas gives a status.
+					if status, err := replicapb.NewReplicaClient(v.self.RPC.Dial(tap)).Status(call, new(replicapb.StatusRequest)); err == nil && status.Amendments < own {
+						oneLacks.Store(true)
+					}
 				}
 				v.committed.hear(tap, answer)
 				v.earlier.hear(tap, answer)
@@ -151,6 +169,15 @@ func (v *Vault) followTaps(ctx context.Context) {
 		asking.Wait()
 		cancel()
 		asked()
+		switch {
+		case oneHas.Load():
+			lackedSince = time.Time{}
+			v.ledgerLacksAmendment.Store(false)
+		case oneLacks.Load() && lackedSince.IsZero():
+			lackedSince = time.Now()
+		case oneLacks.Load() && time.Since(lackedSince) > amendmentWait && !v.ledgerLacksAmendment.Swap(true):
+			v.self.Log.Error("the audit is about to stop", "reason", errLedgerLacksAmendment)
+		}
 	}
 }
 

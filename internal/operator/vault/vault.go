@@ -70,10 +70,12 @@ type Vault struct {
 	rings       atomic.Pointer[accordRings]
 	repairState atomic.Pointer[repair.State] // what repair last found
 
-	committed committed
-	earlier   earlierFrames
-	vetted    atomic.Bool // see noteVetted; set from the start if the vault does not follow the taps
-	saver     committedSaver
+	committed            committed
+	earlier              earlierFrames
+	vetted               atomic.Bool // see noteVetted; set from the start if the vault does not follow the taps
+	saver                committedSaver
+	ledgerLacksAmendment atomic.Bool // see followTaps
+
 	askedTaps chan struct{} // see followTaps; nil if the vault does not follow the taps
 
 	keys     []uint64 // the fingerprints of its retention keys
@@ -152,9 +154,13 @@ func (v *Vault) Serve(ctx context.Context) error {
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
 
+	retiring := func() bool { _, retired := v.self.Accord().Retirement(v.self.Name); return retired }
 	v.self.SetReady(func() error {
-		if _, retired := v.self.Accord().Retirement(v.self.Name); retired {
-			return errors.New("retiring: it takes no writes, and will exit once no draw can need its shards")
+		if retiring() { // The others count it as holding nothing, so their readiness is what must hold up an upgrade.
+			return nil
+		}
+		if v.ledgerLacksAmendment.Load() {
+			return errLedgerLacksAmendment
 		}
 		if err := v.pinned.check(); err != nil {
 			return err
@@ -171,6 +177,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 	})
 	v.self.SetDetails(node.Details{
 		Note: func() string {
+			if retiring() {
+				return "retiring: it takes no writes, and will exit once no draw can need its shards"
+			}
 			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults, not counting the last few seconds' writes", v.report().Margin)
 		},
 		Answer: func(question string) bool { return retention.AnswerAsVault(v.self.Secrets, question) },
