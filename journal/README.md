@@ -141,7 +141,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [rations](rations.md) | Can one key exhaust a replica? | Not once it is charged for all that it sent since its oldest open call |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
-| [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part, and found one bug and several outdated tests |
+| [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part. It found one bug and several outdated tests, and two tests overloaded the machine |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side. **Replaced by [fake-clock](fake-clock.md)** |

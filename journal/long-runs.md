@@ -1,21 +1,21 @@
 # An hour of the soak, and the long tier
 
-**The problem.** No hour of the soak had ever passed on this ledger, and `.ci/long` had never run whole. Some 280 fixes had been checked mostly by the gate.
+**The problem.** No hour of the soak had ever passed on this ledger, and `.ci/long` had never run whole. Some 300 fixes had been checked mostly by the gate.
 
-These runs had eight cores of a busy Intel Xeon VM, for two hours. `.ci/long` wants sixteen quiet ones, for much longer. **So it has still not run whole.**
+These runs had eight cores of a busy Intel Xeon VM, for three hours and at three commits. `.ci/long` wants sixteen quiet ones, for much longer. **So it has still not run whole,** and later fixes have met none of these stages.
 
 ## The hour
 
-`go run ./test/promises/soak --seed 1 --duration 1h --amend --scenarios all --heavy`, with four replicas over HTTPS, **passed** on the product of fc00a28b. It has not been repeated after the later fixes.
+`go run ./test/promises/soak --seed 1 --duration 1h --amend --scenarios all --heavy` has four replicas over HTTPS.
 
-| Faults | Scenarios | Amendments | Exchanges | Epochs | Challenges | Violations |
-|---|---|---|---|---|---|---|
-| 554 | 30 | 22 | 364,561 | 1,583 | 34,444, all matched | 0 |
+| Commit | Result | Faults | Scenarios | Amendments | Exchanges | Epochs | Challenges | Violations |
+|---|---|---|---|---|---|---|---|---|
+| fc00a28b | Passed | 554 | 30 | 22 | 364,561 | 1,583 | 34,444, all matched | 0 |
 
 Two earlier starts were given up, because [fixes had outdated the soak](bugs/soak-outdated-by-two-fixes.md).
 
 **Four cores are too few.** Two scenarios wait for a standing that takes under 5 s. After 800 epochs with wrong clocks, one costs 1.5 s of processor time, and the command got a seventh of a core.
-So the run was given eight from its 38th minute, of which other tests used two. Four of those waits still took about three minutes each, of the five that are allowed.
+So the run at fc00a28b was given eight from its 38th minute, of which other tests used two. Four of those waits still took about three minutes each, of the five that are allowed.
 
 ## The stages
 
@@ -29,17 +29,38 @@ So the run was given eight from its 38th minute, of which other tests used two. 
 | `liar` | 63826127 | Seeds 1 to 16 of 400, with 185,911 lies | Passed |
 | `amendments` | 63826127 | 50 cases of about 1,130: `retire-vault`, and `rekey-replica` with a replica as the victim | Passed |
 | `fuzz` | 63826127 | All 68 fuzzers, for 8 s each instead of 30 | Passed |
-| `processes` | 63826127 | The tests that the long tier adds or enlarges, in `replicas`, `checkers`, `coverage`, `deploy` and `standing`. Most of those in `retention`, and a few in `cheats`, `wayout` and `promises` | See below |
 | `soaks` | 63826127 | vLLM with the test model, and 300 answers instead of 3,000 | Passed, with 4,300 challenges |
-| `race` | | Nothing | |
-
-Five tests of `processes` failed.
-
-- Two tests of pruning waited for disks with no byte on them. The shards did go, but a vault now always keeps three small notes. The tests allow just those. One of them had thereby also lost its check that an open stream is on disk, and has it back.
-- `TestRealVaultsPruneAsFastAsTheyFill` and `TestLongPacedAnswersOnABusyLinkAreRevealedInTime` failed on four cores. On eight they passed, the first only once those were idle. Its troughs were then 0.78 to 0.94 of an epoch, and 0.81 to 0.97 on 8404ab6a.
-- `TestThreeThousandSamplesCatchOneInAThousand` had two cores, and judged five epochs in five minutes. That is [an overloaded audit](bugs/overloaded-audit-stops-service.md). It was not run on more.
+| `processes` | 63826127 | The tests that the long tier adds or enlarges, in `deploy` and `standing`. Most of those in `replicas` and `retention`, seven in `coverage`, and two floods in `wayout` | Four failed: see below |
+| `processes` | ccd724dc | Those in `cheats`, `clients`, `console`, `docs`, `e2e`, `engines`, `privacy`, `wayout` and `lab/bench`, with the firewall and vLLM. In `promises`, 14 planted bugs and the soaks with five replicas and with deadlines that pass | Nine did not pass: see below |
+| `race` | ccd724dc | The 137 tests that are not on the fake clock, outside `test/promises`. The gate runs the fake clock's under the detector | Passed, with no race |
 
 The test of 64 real taps with wild clocks passed on eight cores, and kept five busy.
+
+## What failed in `processes`
+
+No failure was a wrong verdict or a loss. Two tests have not passed.
+
+| Test | Cause | Since then |
+|---|---|---|
+| `TestThreeThousandSamplesCatchOneInAThousand` | It draws 1,500 samples a second, and eight cores judged about 500. So [the overloaded audit stopped service](bugs/overloaded-audit-stops-service.md), and the drill gave up after 16 minutes, over half of whose epochs were empty | **Not passed.** It had caught the cheat in 66 epochs of 70. Those were stretched, and most had more than 3,000 samples |
+| `TestSixtyFourLinksShowTheirOutagesAndConcealment` | On eight cores its epochs of 5 s took up to 30 s, and service stopped. We ended it after 270 s, while it waited for the console to say that the answers had passed | **Not passed.** It had shown the 64 links and three outages, and had not come to the concealment. A cause other than overload is not ruled out |
+| Two tests of pruning | They waited for disks with no byte on them, but a vault now always keeps three small notes | They allow just those, and pass |
+| The planted `ack-before-sync`, and the tests of silent tokens and of a stock witness | [Fixes had outdated them](bugs/long-tests-outdated-by-fixes.md) | Mended, and passed |
+| The planted `prune-before-the-reveal` | The vaults' permits told the taps of the early pruning, so no deadline ran | Caught once the taps ignored the permit. The patch now leaves the permit empty instead |
+| `TestRealVaultsPruneAsFastAsTheyFill`, `TestLongPacedAnswersOnABusyLinkAreRevealedInTime` | Four cores | Passed on eight, the first only once those were idle. Its troughs were then 0.78 to 0.94 of an epoch, and 0.81 to 0.97 on 8404ab6a |
+| `TestWhatVLLMsUsersSendWorksOnBothEngines` | Beside other tests, vLLM needed over 5 s for its known answers. So a rejected request got 429, not 400 | Passed on quieter cores |
+| `TestOtherWeightsAreCaught`, with SmolLM2 on vLLM | Beside other tests, known answers took 25 s instead of 10, and the verdicts came too late | Passed on quieter cores |
+| `TestTheQuickStartsOfThePythonLibrariesWorkOnVLLM` | Two streams broke in half a minute in which the replicas answered late. Another test stalled too, with idle cores, so we suspect the shared disk | Passed on quieter cores |
+
+## What has no recorded run on the fixed code
+
+- `TestAHundredThousandHonestChallengesRaiseNoAlarm`, to its end.
+- The long tests of `test/checkers`, among them those of bounded memory and of 3,000 verdicts in time. Their one run was interrupted.
+- In `test/replicas`, a hundred honest crashes, the same crash with a bypass, and a lost majority of disks, on real processes. Six enlarged tests in `coverage`, and two in `retention`.
+- The four soaks of engines at full size, and any soak with SmolLM2.
+- In `test/promises`, the soaks with three replicas, and restarts beside a dead replica. The hour stands in for those of amendments and of every scenario.
+- The other seeds of the explorer and the liar, the explorer's own planted bugs, and the other amendments.
+- A soak with a lying replica, a release schedule, the firewall, a real engine or six replicas.
 
 ## Checks that can fail
 
