@@ -27,6 +27,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)
 - [With short epochs, a brief stall at a seal gives a finding of unexplained compute (open)](stall-at-a-seal-looks-like-training.md)
+- [Epochs that were never settled get second roots from old copies, unnoticed (open)](unsettled-epochs-get-second-roots.md)
 
 ## Fixed, or not reproduced
 
