@@ -50,3 +50,26 @@ func TestAClaimThatCannotSpreadKeepsNoTapFromItsLaneWhileAReplicaIsDown(t *testi
 		}
 	})
 }
+
+func TestAMaskedReceiptIsLookedUpByTheClaimOfItsOwnKey(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{}, func(p *wire.Policy) { p.Epoch.Duration = time.Hour })
+		c.awaitReady()
+		id, r := wire.LaneID{Tap: "tap-0", Number: 1}, c.replicas["replica-0"]
+		stale := &wire.LaneClaim{Lane: id, Mask: wire.Hash{1}, Signed: wire.Signed{Signer: id.Tap}}
+		own, release := &wire.LaneClaim{Lane: id, Nonce: wire.Hash{2}, Mask: wire.Hash{2}}, wire.Release{Lane: id, Index: 7}
+		release.MaskIndex(own.Mask)
+		c.Sign(own, id.Tap)
+		c.Sign(&release, id.Tap)
+		for _, claim := range []*wire.LaneClaim{stale, own} {
+			r.change(func(state rules.State) kv.Txn { return state.Save(claim) })
+		}
+		state, err := r.read(c.ctx)
+		must(t, err)
+		lookups, err := r.lookUp(c.ctx, state, []wire.Release{release})
+		must(t, err)
+		if lookups[0].index != 7 {
+			t.Errorf("it is looked up at index %d", lookups[0].index)
+		}
+	})
+}

@@ -10,4 +10,4 @@
 
 **Cost.** A lane with rival claims takes a few more signature checks for each masked receipt. A replaced key counts for any lane to which replicas hold its claim, though it cannot convict. A liar can slip in such a claim only while another replica's disk is being replaced, as before, and now need not be the first source.
 
-**Test.** `TestALanesClaimIsChosenByItsKeyWhicheverCameFirst`, in `internal/replica/rules`.
+**Test.** `TestALanesClaimIsChosenByItsKeyWhicheverCameFirst`, in `internal/replica/rules`, and `TestAMaskedReceiptIsLookedUpByTheClaimOfItsOwnKey`, in `internal/replica`.
