@@ -74,7 +74,8 @@ class Reader(Parts):
 
     def __init__(self, source: httpx2.Response):
         super().__init__(source)
-        self._lock, self._stop = threading.Lock(), threading.Event()
+        self._lock = threading.Lock()
+        self._helped = self._stopped = self._closing = False
 
     def __iter__(self) -> Iterator[bytes]:
         self._begin()
@@ -82,6 +83,7 @@ class Reader(Parts):
         if self._is_stream:
             with suppress(RuntimeError):  # no thread can be started
                 threading.Thread(target=self._help, args=[source], daemon=True).start()
+                self._helped = True
         try:
             while self._parts or not self._ended:
                 while self._program_must_read():
@@ -91,7 +93,7 @@ class Reader(Parts):
                     with self._lock:
                         self._take_back()
         finally:
-            self._stop.set()
+            self._stopped = True
         if self._failure:
             raise self._failure
 
@@ -102,15 +104,24 @@ class Reader(Parts):
             self._ended, self._failure = True, error
 
     def _help(self, source: Iterator[bytes]) -> None:
-        while not self._ended and not self._stop.wait(LOOK_EVERY):
+        while not self._ended and not self._stopped:
+            time.sleep(LOOK_EVERY)
             with self._lock:
-                while not self._stop.is_set() and self._helper_must_read():
+                while not self._stopped and self._helper_must_read():
                     self._read(source)
+        if self._closing:
+            self.close()
 
     def close(self) -> None:
-        self._stop.set()
-        with self._lock:
+        """Never waits, since the garbage collector may call it in the middle of the helper's read. The helper then closes."""
+        self._closing = self._stopped = True
+        if not self._helped:
             self._source.close()
+        elif self._lock.acquire(blocking=False):
+            try:
+                self._source.close()
+            finally:
+                self._lock.release()
 
 
 class AsyncReader(Parts):

@@ -75,3 +75,29 @@ class SlowProgramTest(unittest.TestCase):
 
         self.assertRaises(httpx2.RemoteProtocolError, asyncio.run, read())
         self.assertEqual(self.taken, len(PART) * PARTS)
+
+
+class FinalisedTest(unittest.TestCase):
+    def test_a_stream_can_be_closed_from_its_helpers_own_thread(self):
+        """The garbage collector does that, to a stream that its program has dropped."""
+        closed = threading.Event()
+
+        class Source(httpx2.SyncByteStream):
+            def __iter__(self):
+                yield b"for the program"
+                body.close()
+                yield b"for the helper"
+
+            def close(self):
+                closed.set()
+
+            def get_extra_info(self, _):
+                return True
+
+        headers = {"Content-Type": "text/event-stream"}
+        body = VerifiedBody(
+            httpx2.Response(200, headers=headers, stream=Source(), extensions={"network_stream": Source()}), Unchecked(), None
+        )
+        parts = iter(body)
+        next(parts)
+        self.assertTrue(closed.wait(30))
