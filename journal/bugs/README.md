@@ -136,6 +136,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
+- [One lagging replica made a tap say that the replicas' disks had gone back](lagging-replica-called-a-rollback.md)
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
 - [A receipt from a lost lane looked like concealment](lane-number-used-again.md)
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)

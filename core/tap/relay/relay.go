@@ -309,7 +309,10 @@ func (r *Relay) watch(ctx context.Context) {
 		stuck = stuck && time.Since(r.recorded) > limit
 		switch {
 		case prompt && r.pruned > r.status.Settled:
-			debt, reason = min(debt+step, limit+wire.StandbyEvery), ErrWentBack
+			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing // One replica that is cut off can cause this.
+			if r.majority(func(a reply) bool { return a.asked.After(r.shown) && a.Progress.GetSettled() < r.pruned }) {
+				reason = ErrWentBack
+			}
 		case !prompt || r.offered() < r.status.Drawn:
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing
 		case r.majority(func(a reply) bool { return a.Unfetched }):

@@ -40,6 +40,7 @@ type rig struct {
 	unfetched map[string]bool
 	verdicts  map[string][]byte // of epoch 1
 	frozen    uint64
+	silent    string // a replica that answers no standby
 	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
 }
 
@@ -54,6 +55,9 @@ type fakeReplica struct {
 func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.name == f.silent {
+		return nil, errors.New("cut off")
+	}
 	f.calls++
 	_ = wire.Unmarshal(req.Data, &f.standby)
 	progress := &pb.Progress{Published: 1 + f.withheld, Drawn: 1 + f.withheld, Settled: f.settled[f.name], Frozen: f.frozen}
@@ -393,5 +397,19 @@ func TestOnlyATapsPermitToPruneAnEpochStopsItsDeadline(t *testing.T) {
 		r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrWentBack) })
 		r.after(func() { r.settled["replica-0"], r.settled["replica-1"] = 1, 1 }) // It was only behind another tap.
 		r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
+	})
+}
+
+func TestOneReplicaThatLagsIsNotTakenForDisksThatWentBack(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.settled["replica-0"], r.silent = 1, "replica-2" })
+		permit := &wire.PrunePermit{Epoch: 1}
+		r.relay.self.Sign(permit)
+		service{Relay: r.relay}.Stored(t.Context(), &pb.Data{Data: wire.Marshal(permit)})
+		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
+		if err := r.relay.Err(); errors.Is(err, ErrWentBack) {
+			t.Error(err)
+		}
 	})
 }
