@@ -20,6 +20,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A challenge whose opening is gone from every replica and from its tap never ends (open)](opening-gone-from-every-replica.md)
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
+- [With the Python package, a steady but slow program lost the end of its answer (open for one that stops)](python-cuts-slow-readers.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
 - [True receipts read `invalid` after a successor accord (open after a second loss)](receipt-invalid-after-successor.md)
 - [Two replicas that are restored with their memory can lose committed records (open)](replica-restored-with-its-memory.md)
@@ -214,7 +215,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
 - [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
-- [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
 - [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)

@@ -8,6 +8,6 @@
 
 **Fix.** It looks only as far as the epoch after the open one.
 
-**Cost.** A lower volume still applies one epoch early, and for a moment when a tap starts. A tap that is added from a far epoch still has its share at once, since it may serve at once. Gateways size their frames by the latest terms.
+**Cost.** A lower volume still applies one epoch early, and for a moment when a tap starts. A tap that is added from a far epoch still has its share at once, since it may serve at once.
 
 **Test.** `TestASmallerVolumeLimitsALinkOnlyFromTheEpochBeforeItApplies`, in `core/tap`.

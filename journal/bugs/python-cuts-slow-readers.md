@@ -1,4 +1,4 @@
-# With the Python package, a steady but slow program lost the end of its answer
+# With the Python package, a steady but slow program lost the end of its answer (open for one that stops)
 
 **Found by** an independent test of the clients.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The package asks for a receipt with every release, which triples the bytes. Unlike those for Go and JavaScript, it read only as fast as the program did.
 
-**Fix.** Each time that the program has been busy for a tenth of a second in all, the package takes in all that has arrived. A second test found that a program which stopped once for 40 s was still cut off. So a thread, or a task of asyncio, does the same while the program takes no chunk.
-That helper never waits for new data, since closing a connection under a thread that reads it could give that thread another connection's bytes. Nor does closing wait for the helper: a third test found that the garbage collector can close a dropped stream from that very thread, which deadlocked.
+**Fix.** Each time that the program has been busy for a tenth of a second in all, the package takes in all that has arrived. It uses no thread, since closing a connection under a thread that reads it could give that thread another connection's bytes.
 
-**Cost.** A slow program's client holds the rest of the answer in memory. Each stream has a thread or a task. An asynchronous program that blocks its event loop, or uses Trio, and stops until [a megabyte has come](slow-reader-gets-no-error-event.md) is still cut off.
+**What is left.** Nothing is read while the program takes no chunk at all. So one that stops until [a megabyte has come](slow-reader-gets-no-error-event.md) is still cut off, with an error. At 100 tokens a second that takes about half a minute.
+We tried a thread that read only what had arrived. It saved those answers, but an independent test then had it deadlock inside the garbage collector, which closed a dropped stream from that very thread. That could be mended, but a fork leaves such a thread's lock held too. A hang in a user's program is worse than an error, so we took the thread out.
 
-**Test.** `python/tests/test_reading.py`, which `TestThePythonPackageInstallsAndAgreesWithTheGoldenVectors` runs.
+**Cost.** A slow program's client holds the rest of the answer in memory.
+
+**Test.** `python/tests/test_reading.py`, which `TestThePythonPackageInstallsAndAgreesWithTheGoldenVectors` runs. Its test of a program that has stopped is expected to fail.

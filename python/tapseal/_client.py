@@ -3,6 +3,7 @@
 import inspect
 import re
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
@@ -11,8 +12,7 @@ from anyio import to_thread
 
 from ._accord import Accord
 from ._console import Console
-from ._exchange import Exchange, missing_receipt
-from ._reading import AsyncReader, Reader
+from ._exchange import MAX_RESPONSE, Exchange, missing_receipt
 
 OnVerified = Callable[[dict[str, str]], object]
 
@@ -93,13 +93,76 @@ class AsyncClient(Checking, httpx2.AsyncClient):
         return response
 
 
-class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
-    def __init__(self, source: httpx2.Response, exchange: Exchange, on_verified: OnVerified | None):
-        self._exchange, self._on_verified = exchange, on_verified
-        self._reader, self._async_reader = Reader(source), AsyncReader(source)
+class ReadAhead:
+    """Gives a response's body part by part, and takes in all that has arrived whenever its program has been busy for a while.
+
+    Receipts make a stream three times as large, so a tap would otherwise cut off a slow program that it serves well without them.
+    There is no thread, since a connection cannot safely be closed while one reads from it.
+    """
+
+    def __init__(self, source: httpx2.Response):
+        self._source = source
+        self._parts: deque[bytes] = deque()
+        self._size = 0
+        self._busy = 0.0  # the seconds that the program has taken since the last reading ahead
+        self._ended = False
+        self._failure: Exception | None = None  # comes after the parts
 
     def __iter__(self) -> Iterator[bytes]:
-        for data in self._reader:
+        source = self._source.iter_bytes()
+        while self._parts or not self._ended:
+            while self._wants_more():
+                try:
+                    self._add(next(source, None))
+                except Exception as error:
+                    self._ended, self._failure = True, error
+            if self._parts:
+                handed = time.monotonic()
+                yield self._parts.popleft()
+                self._busy += time.monotonic() - handed
+        if self._failure:
+            raise self._failure
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        source = self._source.aiter_bytes()
+        while self._parts or not self._ended:
+            while self._wants_more():
+                try:
+                    self._add(await anext(source, None))
+                except Exception as error:
+                    self._ended, self._failure = True, error
+            if self._parts:
+                handed = time.monotonic()
+                yield self._parts.popleft()
+                self._busy += time.monotonic() - handed
+        if self._failure:
+            raise self._failure
+
+    def _wants_more(self) -> bool:
+        if self._ended or not self._parts:
+            return not self._ended
+        if self._busy < 0.1:  # What has arrived may not be a whole part, and a quick program must not wait for the rest of that.
+            return False
+        connection = self._source.extensions.get("network_stream")
+        if self._size <= MAX_RESPONSE and connection is not None and connection.get_extra_info("is_readable"):
+            return True
+        self._busy = 0
+        return False
+
+    def _add(self, part: bytes | None) -> None:
+        if part is None:
+            self._ended = True
+        else:
+            self._parts.append(part)
+            self._size += len(part)
+
+
+class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
+    def __init__(self, source: httpx2.Response, exchange: Exchange, on_verified: OnVerified | None):
+        self._source, self._exchange, self._on_verified = source, exchange, on_verified
+
+    def __iter__(self) -> Iterator[bytes]:
+        for data in ReadAhead(self._source):
             yield self._exchange.feed(data)
         last = self._exchange.end()
         if inspect.isawaitable(self._report()):
@@ -108,7 +171,7 @@ class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         # A check runs in a thread, because it may have to wait for the console.
-        async for data in self._async_reader:
+        async for data in ReadAhead(self._source):
             yield await to_thread.run_sync(self._exchange.feed, data)
         last = await to_thread.run_sync(self._exchange.end)
         reported = self._report()
@@ -121,7 +184,7 @@ class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
         return self._on_verified(self._exchange.saved()) if self._on_verified else None
 
     def close(self) -> None:
-        self._reader.close()
+        self._source.close()
 
     async def aclose(self) -> None:
-        await self._async_reader.aclose()
+        await self._source.aclose()

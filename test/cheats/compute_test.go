@@ -258,12 +258,13 @@ func TestAMomentsPauseOfTheTapsAtASealGivesNoFindingOfCompute(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--taps=2", "--accelerators=1", "--epoch=4s", "--samples=10")
-		c.WaitSealed(1)
+		first := c.Progress().Sealed + 1
+		c.WaitSealed(first)
 		time.Sleep(3200 * time.Millisecond)
 		c.Pause("tap")
 		time.Sleep(time.Second)
 		c.Resume("tap")
-		c.WaitClosed(3)
+		c.WaitClosed(first + 2)
 		var broken error
 		if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
 			broken = errors.New("there is a finding: " + found[0].Detail())
