@@ -102,12 +102,13 @@ func TestAReceiverThatRefusesSomePostsHearsAllSoonAndInOrder(t *testing.T) {
 	for name, test := range map[string]struct {
 		refuses func(calls int, quiet time.Duration, id string) bool // quiet is the time since it last took a post
 		status  int
+		seconds int
 		want    string
 	}{
-		"one post a second":                   {func(_ int, quiet time.Duration, _ string) bool { return quiet < time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
-		"one post in 3 s, and one just taken": {func(_ int, quiet time.Duration, _ string) bool { return quiet < 3*time.Second }, 429, "s 0 1 2 3 4 5 6 7 8 9"},
-		"one error":                           {func(calls int, _ time.Duration, _ string) bool { return calls == 3 }, 503, "s 0 1 2 3 4 5 6 7 8 9"},
-		"errors for good":                     {func(_ int, _ time.Duration, id string) bool { return id < "8" }, 500, "s 8 9"},
+		"one post a second":                   {func(_ int, quiet time.Duration, _ string) bool { return quiet < time.Second }, 429, 30, "s 0 1 2 3 4 5 6 7 8 9"},
+		"one post in 3 s, and one just taken": {func(_ int, quiet time.Duration, _ string) bool { return quiet < 3*time.Second }, 429, 60, "s 0 1 2 3 4 5 6 7 8 9"},
+		"one error":                           {func(calls int, _ time.Duration, _ string) bool { return calls == 3 }, 503, 30, "s 0 1 2 3 4 5 6 7 8 9"},
+		"errors for good":                     {func(_ int, _ time.Duration, id string) bool { return id < "8" }, 500, 30, "s 8 9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(4)
@@ -137,7 +138,7 @@ func TestAReceiverThatRefusesSomePostsHearsAllSoonAndInOrder(t *testing.T) {
 				return http.StatusOK
 			})
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(test.seconds)*time.Second)
 				defer cancel()
 				last = time.Now()
 				hook.run(ctx)
