@@ -46,7 +46,7 @@ No failure was a wrong verdict or a loss. Two tests have not passed.
 | `TestSixtyFourLinksShowTheirOutagesAndConcealment` | On eight cores its epochs of 5 s took up to 30 s, and service stopped. We ended it after 270 s, while it waited for the console to say that the answers had passed | **Not passed.** It had shown the 64 links and three outages, and had not come to the concealment. A cause other than overload is not ruled out |
 | Two tests of pruning | They waited for disks with no byte on them, but a vault now always keeps three small notes | They allow just those, and pass |
 | The planted `ack-before-sync`, and the tests of silent tokens and of a stock witness | [Fixes had outdated them](bugs/long-tests-outdated-by-fixes.md) | Mended, and passed |
-| The planted `prune-before-the-reveal` | The vaults' permits told the taps of the early pruning, so no deadline ran | Caught once the taps ignored the permit. The patch now leaves the permit empty instead |
+| The planted `prune-before-the-reveal` | The vaults' permits told the taps of the early pruning, so no deadline ran | Caught once the taps ignored the permit. The patch now leaves the permit empty instead, and is caught as P7 |
 | `TestRealVaultsPruneAsFastAsTheyFill`, `TestLongPacedAnswersOnABusyLinkAreRevealedInTime` | Four cores | Passed on eight, the first only once those were idle. Its troughs were then 0.78 to 0.94 of an epoch, and 0.81 to 0.97 on 8404ab6a |
 | `TestWhatVLLMsUsersSendWorksOnBothEngines` | Beside other tests, vLLM needed over 5 s for its known answers. So a rejected request got 429, not 400 | Passed on quieter cores |
 | `TestOtherWeightsAreCaught`, with SmolLM2 on vLLM | Beside other tests, known answers took 25 s instead of 10, and the verdicts came too late | Passed on quieter cores |

@@ -15,8 +15,9 @@ Nor can a tap pass on every seal that it is shown. The operator would choose amo
 
 A later test lost an amendment that no settled seal had named yet. Every node seemed well, until the vaults refused the draws under the old terms and were blamed for that.
 Signatures do not show that the ledger took an amendment, so an operator could hold a refused one, and it must not stop the replicas. Instead a vault is now unready, and says what to do, once the taps have lacked one for ten seconds.
-An epoch that is published but not settled is not covered either.
+It compares versions, so another amendment with the same number hides nothing.
+An epoch that is published but not settled can get a second root unnoticed too. Vaults are shown no seal before its draw. And only a permit lets a tap pass one on: without it the operator could make a tap act on a seal that a majority is just about to report, and so signal.
 
 **Cost.** A vault syncs one more file in each epoch, `seal`. The protocol has a new field, and the tap about 80 more lines.
 
-**Test.** `TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies`, in `test/replicas`. Also `TestVaultsReportAnAmendmentThatTheLedgerHasLostUntilItIsEnactedAgain`. `TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway` and `TestReplicasOnOldCopiesStopIfOnlyTheVaultsHaveAnAmendmentThatNoSealNames` are expected to fail.
+**Test.** `TestASealThatOnlyTheVaultsHaveKeptStopsReplicasOnOldCopies`, in `test/replicas`. Also `TestVaultsReportAnAmendmentThatTheLedgerHasLostUntilItIsEnactedAgain` and `TestAnotherAmendmentWithItsNumberDoesNotHideALostOne`. `TestReplicasOnOldCopiesSealNothingWhileVaultsThatKnowBetterAreAway`, `TestReplicasOnOldCopiesSealNoEpochAgainThatWasPublishedButNotSettled` and `TestReplicasOnOldCopiesStopIfOnlyTheVaultsHaveAnAmendmentThatNoSealNames` are expected to fail.

@@ -368,6 +368,17 @@ func TestVaultsReportAnAmendmentThatTheLedgerHasLostUntilItIsEnactedAgain(t *tes
 	})
 }
 
+func TestAnotherAmendmentWithItsNumberDoesNotHideALostOne(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := loseAnAmendment(t)
+		c.WaitReady("replica")
+		c.Amend(c.SetPolicy("samples=7"))
+		time.Sleep(3 * time.Second)
+		c.waitReason("vault-0", "the ledger lacks an amendment")
+	})
+}
+
 // rollBackTheInspection kills it, and puts back its disks of three epochs ago. It returns an epoch that was published since.
 func rollBackTheInspection(t *testing.T) (*testCluster, uint64) {
 	c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")

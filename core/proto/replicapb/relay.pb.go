@@ -28,6 +28,7 @@ type StoredLanes struct {
 	EarlierKnown  bool                   `protobuf:"varint,3,opt,name=earlier_known,json=earlierKnown,proto3" json:"earlier_known,omitempty"` // the replicas have answered, so that list is complete
 	WantsSeal     bool                   `protobuf:"varint,4,opt,name=wants_seal,json=wantsSeal,proto3" json:"wants_seal,omitempty"`          // the replicas are behind a permit, so the vault should call again with its last seal, as a wire.AmendedSeal
 	Amendments    uint64                 `protobuf:"varint,5,opt,name=amendments,proto3" json:"amendments,omitempty"`                         // how many the tap has; a vault that has more should do the same
+	Version       []byte                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`                                // of the tap's accord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +96,13 @@ func (x *StoredLanes) GetAmendments() uint64 {
 		return x.Amendments
 	}
 	return 0
+}
+
+func (x *StoredLanes) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 type StoredLane struct {
@@ -468,7 +476,7 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xda\x01\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xf4\x01\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
@@ -477,7 +485,8 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"wants_seal\x18\x04 \x01(\bR\twantsSeal\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x05 \x01(\x04R\n" +
-	"amendments\"V\n" +
+	"amendments\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\fR\aversion\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

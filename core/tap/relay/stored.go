@@ -155,7 +155,9 @@ func (n *notes) hearEarlier(tap string, replies []*pb.LastFramesReply) (unsettle
 
 func (s service) Stored(_ context.Context, permit *pb.Data) (*pb.StoredLanes, error) {
 	s.notePermit(permit.GetData())
-	n, reply := &s.notes, &pb.StoredLanes{WantsSeal: s.noteSeal(permit.GetData()), Amendments: s.self.Accord().AmendmentCount()}
+	a := s.self.Accord()
+	version := a.Version()
+	n, reply := &s.notes, &pb.StoredLanes{WantsSeal: s.noteSeal(permit.GetData()), Amendments: a.AmendmentCount(), Version: version[:]}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	reply.Earlier, reply.EarlierKnown = n.earlier, n.known

@@ -145,7 +145,8 @@ func (v *Vault) followTaps(ctx context.Context) {
 		call, cancel := context.WithTimeout(ctx, peerTimeout)
 		var asking sync.WaitGroup
 		var oneHas, oneLacks atomic.Bool
-		own := v.self.Accord().AmendmentCount()
+		a := v.self.Accord()
+		own, version := a.AmendmentCount(), a.Version()
 		for _, tap := range v.self.Accord().NamesSince(wire.Tap, 0) {
 			asking.Go(func() {
 				var answer *replicapb.StoredLanes
@@ -155,10 +156,10 @@ func (v *Vault) followTaps(ctx context.Context) {
 				if answer != nil && (answer.WantsSeal || answer.Amendments < own) {
 					v.showSeal(call, tap, answer.Amendments)
 				}
-				if answer != nil && answer.Amendments >= own {
+				if bytes.Equal(answer.GetVersion(), version[:]) {
 					oneHas.Store(true)
-				} else if answer != nil { // Only a tap that is in touch with the replicas gives a status.
-					if status, err := replicapb.NewReplicaClient(v.self.RPC.Dial(tap)).Status(call, new(replicapb.StatusRequest)); err == nil && status.Amendments < own {
+				} else if answer != nil && answer.Amendments <= own { // Only a tap that is in touch with the replicas gives a status.
+					if status, err := replicapb.NewReplicaClient(v.self.RPC.Dial(tap)).Status(call, new(replicapb.StatusRequest)); err == nil && status.Amendments == answer.Amendments {
 						oneLacks.Store(true)
 					}
 				}
