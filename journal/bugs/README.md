@@ -243,6 +243,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
 - [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
+- [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
 - [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
@@ -357,5 +358,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
 - [Outside witnesses stopped signing when the office's key was replaced](witness-after-a-new-office-key.md)
 - [A restart made the office report that its witness had seen another history](witness-conflict-after-restart.md)
+- [A post about a witness made the webhook give up a standing](witness-post-discards-the-standing.md)
 - [Running vaults confirmed writes on bare mount points](writes-on-a-bare-mount-point.md)
 - [One wrong paste for the draw key ended the accord](wrong-draw-key-ended-the-accord.md)

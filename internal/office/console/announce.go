@@ -136,13 +136,14 @@ func (h *webhook) noticeConflicts() error {
 var errStandingWaits = errors.New("status 429 for the standing")
 
 // announce posts the changes that are waiting, in order. If the receiver refuses one for good, the next is tried, so that its
-// last word is not a stale one. Once that is accepted, the refused one is given up, since it would arrive out of order.
+// last word is not a stale one. Once a later standing is accepted, a refused one is given up, since it would arrive out of order.
+// A witness's conflict is never given up, and replaces nothing.
 func (h *webhook) announce(ctx context.Context) (failure error) {
 	h.changes.mu.Lock()
 	waiting := slices.Clone(h.changes.waiting)
 	h.changes.mu.Unlock()
-	done := 0
-	for i, c := range waiting {
+	var refused []change
+	for _, c := range waiting {
 		status, err := h.post(ctx, c.Post)
 		if err != nil {
 			return err
@@ -153,12 +154,15 @@ func (h *webhook) announce(ctx context.Context) (failure error) {
 		if status/100 != 2 {
 			failure = fmt.Errorf("status %d for the standing", status)
 			if status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
+				refused = append(refused, c)
 				continue
 			}
 			return failure
 		}
 		h.changes.mu.Lock()
-		h.changes.waiting, done = h.changes.waiting[i+1-done:], i+1
+		later := h.changes.waiting[len(refused)+1:]
+		refused = slices.DeleteFunc(refused, func(earlier change) bool { return earlier.Line != "" && c.Line != "" })
+		h.changes.waiting = slices.Concat(refused, later)
 		err = h.saveChanges()
 		h.changes.mu.Unlock()
 		if err != nil {

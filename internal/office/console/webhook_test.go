@@ -158,3 +158,29 @@ func (f receiving) RoundTrip(r *http.Request) (*http.Response, error) {
 	err := json.NewDecoder(r.Body).Decode(&post)
 	return &http.Response{StatusCode: f(post.ID), Body: http.NoBody}, err
 }
+
+func TestOnlyALaterStandingReplacesAChangeThatWasRefused(t *testing.T) {
+	for _, test := range []struct{ queue, refused, left string }{
+		{"s1 w1", "s1", "s1"},
+		{"w1 s1", "w1", "w1"},
+		{"s1 w1 w2 s2 s3 w3", "s1 w1 s3", "w1 s3"},
+	} {
+		hook, err := newWebhook(newWorld(1).console(t, Options{Webhook: "http://receiver"}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for id := range strings.FieldsSeq(test.queue) {
+			hook.changes.waiting = append(hook.changes.waiting, change{map[byte]string{'s': id}[id[0]], []byte(`{"id":"` + id + `"}`)})
+		}
+		var posted []string
+		hook.client.Transport = receiving(func(id string) int {
+			posted = append(posted, id)
+			return map[bool]int{true: http.StatusForbidden, false: http.StatusOK}[strings.Contains(test.refused, id)]
+		})
+		hook.announce(t.Context())
+		hook.announce(t.Context())
+		if got, want := strings.Join(posted, " "), test.queue+" "+test.left; got != want {
+			t.Errorf("with %s refused, it posted %s, want %s", test.refused, got, want)
+		}
+	}
+}

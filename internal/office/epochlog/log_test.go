@@ -128,6 +128,7 @@ func TestOnlyAWitnessesOwnValidCosignatureIsKept(t *testing.T) {
 			w.WriteHeader(c.status)
 			fmt.Fprint(w, c.answer)
 		}))
+		l.self.Dir = t.TempDir() // with no earlier case's conflict
 		w := must(NewWitness(l, signer.Verifier().String()+"@"+server.URL))
 		err := w.Submit(t.Context())
 		server.Close()
@@ -140,6 +141,26 @@ func TestOnlyAWitnessesOwnValidCosignatureIsKept(t *testing.T) {
 		}
 		if w.Submit(t.Context()) == nil || w.Status().Conflict != c.conflict {
 			t.Errorf("%s, and then no answer: %+v", name, w.Status())
+		}
+	}
+}
+
+func TestAWitnessesConflictOutlivesARestart(t *testing.T) {
+	l, signer := newLog(t, history(5, 0)), newCosigner(1)
+	l.self.Dir = t.TempDir()
+	for _, step := range []struct {
+		status   int
+		conflict bool
+	}{{503, false}, {422, true}, {503, true}, {200, false}} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(step.status)
+			fmt.Fprint(w, cosign(l, 5, signer))
+		}))
+		start := func() *Witness { return must(NewWitness(l, signer.Verifier().String()+"@"+server.URL)) }
+		start().Submit(t.Context())
+		server.Close()
+		if got := start().Status(); got.Conflict != step.conflict {
+			t.Errorf("after status %d and a restart: %+v", step.status, got)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package epochlog
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // This file is the client of https://c2sp.org/tlog-witness. A witness is an outside service that remembers
@@ -46,6 +49,7 @@ type Witness struct {
 	url      string
 	verifier note.Verifier
 	old      uint64 // the size that the witness is believed to hold; only Submit uses it
+	marked   bool   // its markFile exists; only Submit uses it
 
 	mu       sync.Mutex
 	cosigned []cosigned // the latest, oldest first
@@ -81,7 +85,34 @@ func NewWitness(log *Log, keyAtURL string) (*Witness, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the witness's key %s: %w; ask its operator for its verifier key", parts[1], err)
 	}
-	return &Witness{log: log, url: strings.TrimSuffix(parts[2], "/") + "/add-checkpoint", verifier: verifier}, nil
+	w := &Witness{log: log, url: strings.TrimSuffix(parts[2], "/") + "/add-checkpoint", verifier: verifier}
+	_, err = disk.ReadFile(nodedisk.Of(log.self), w.markFile())
+	if err == nil {
+		w.marked, w.conflict = true, true
+	}
+	return w, nil
+}
+
+// markFile names a file that exists while the witness is in conflict with this log. It may not answer again after a restart.
+func (w *Witness) markFile() string {
+	sum := sha256.Sum256([]byte(w.log.self.Accord().Origin() + "\n" + w.verifier.Name()))
+	return fmt.Sprintf("conflict-%x", sum[:8])
+}
+
+// mark makes or removes that file. After a failure, the next submission tries again.
+func (w *Witness) mark() {
+	conflict, files := w.Status().Conflict, nodedisk.Of(w.log.self)
+	var err error
+	if conflict && !w.marked {
+		err = errors.Join(files.Mkdir(), disk.Replace(files, w.markFile(), []byte(w.verifier.Name()+"\n")))
+	} else if !conflict && w.marked {
+		err = files.Remove(w.markFile())
+	}
+	if err != nil && (conflict || disk.Classify(err) != disk.Absent) {
+		w.log.self.Log.Warn("cannot save whether a witness has seen another history", "witness", w.verifier.Name(), "error", err)
+		return
+	}
+	w.marked = conflict
 }
 
 // Run submits the latest checkpoint whenever the log has grown, until ctx ends. A witness that is slow or
@@ -108,6 +139,7 @@ func (w *Witness) Submit(ctx context.Context) error {
 	if errors.Is(err, errOldSize) { // as after a restart, or an answer that was lost
 		c, err = w.addCheckpoint(ctx, size)
 	}
+	defer w.mark() // once the lock is released, since the disk may hang
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failure = err

@@ -1,0 +1,13 @@
+# A post about a witness made the webhook give up a standing
+
+**Found by** an independent test of the latest fixes.
+
+**How it showed.** The receiver refused `not-compliant` with 403, and took the post about a witness that followed. Its last word on the standing stayed `compliant`.
+
+**Cause.** The two share a queue, and an accepted post dropped all before it.
+
+**Fix.** Only a later standing replaces a standing, and nothing replaces a post about a witness.
+
+**Cost.** None.
+
+**Test.** `TestOnlyALaterStandingReplacesAChangeThatWasRefused`, in `internal/office/console`.
