@@ -190,7 +190,7 @@ func (h *history) keepLinesOf(earlier io.Reader) error {
 	at, proved := map[[sha256.Size]byte][]int{}, map[int]bool{}
 	for i, line := range h.lines {
 		id, hasProof := identify(line)
-		at[id], proved[i] = append(at[id], i), hasProof && h.rows[i].Status != invalid || h.proofs[i] != nil
+		at[id], proved[i] = append(at[id], i), hasProof && h.rows[i].Status == receipt.Sealed || h.proofs[i] != nil
 	}
 	h.size, h.unfinished, h.sum = 0, 0, 0
 	for lines := bufio.NewReader(earlier); ; {

@@ -229,6 +229,15 @@ func TestAnInvalidProofDoesNotDisplaceTheOneThatWasSaved(t *testing.T) {
 	wantText(t, dir+"/out", fmt.Sprintf(line, "Qg=="), readToSaveAs(t, dir+"/in", dir+"/out")())
 }
 
+// So it is with a line of an accord that has ended.
+func TestAProofThatWasNotCheckedDoesNotDisplaceTheOneThatWasSaved(t *testing.T) {
+	const line = `{"request":"QQ==","receipt":"r","proof":"%s"}`
+	h, saved := &history{lines: [][]byte{fmt.Appendf(nil, line, "QQ==")}, rows: []receiptRow{{Status: unproven}}}, fmt.Sprintf(line, "Qg==")
+	if err := h.keepLinesOf(strings.NewReader(saved + "\n")); err != nil || len(h.lines) != 1 || string(h.lines[0]) != saved {
+		t.Errorf("it would save %s: %v", h.lines, err)
+	}
+}
+
 // The other file may be a history too, which has the only copy of its lines.
 func TestSavingToAnotherFileKeepsItsLinesThatHaveNoProof(t *testing.T) {
 	dir := t.TempDir()

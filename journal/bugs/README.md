@@ -328,6 +328,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [Two clocks that stepped forwards invented an outage and training](two-clock-steps.md)
 - [Two lost disks lost confirmed text while `status` said three, and ruined later answers too](two-disks-lost-while-status-says-three.md)
 - [With two replicas' hosts lost, no loss could be declared](two-replica-hosts-lost.md)
+- [After a successor accord, `receipt verify --save OUT` could put a damaged proof over a good one](unchecked-proof-displaces-a-saved-one.md)
 - [An amendment that the ledger never took could crash a replica at every start](undecided-amendment-crashes-a-replica.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
 - [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
