@@ -318,6 +318,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
 - [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
+- [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [Pauses and restarts of replicas moved the past, and lengthened gaps](timeline-drifts.md)

@@ -234,10 +234,10 @@ func TestAMovedTapLeavesAtOnceHoweverLongItWouldDrain(t *testing.T) {
 		c := start(t, "--taps=1")
 		exited := make(chan struct{}, 8)
 		c.Stop("tap-0")
+		c.Adjust("tap-0", func(self *node.Self) { self.Drain, self.Linger = 50*time.Second, 10*time.Second })
 		c.Wrap("tap-0", func(usual daemon.Role) daemon.Role {
 			return func(ctx context.Context, self *node.Self) error {
 				defer func() { exited <- struct{}{} }()
-				self.Drain, self.Linger = 50*time.Second, 10*time.Second
 				return usual(ctx, self)
 			}
 		})

@@ -67,6 +67,7 @@ type host struct {
 	accord *wire.Accord // its accord.toml
 	flags  []string     // from RestartWith
 	wrap   func(daemon.Role) daemon.Role
+	adjust func(*node.Self)
 	hooks  rpc.Hooks
 	run    *run
 	failed error // why it ended by itself, which fails the test
@@ -286,6 +287,9 @@ func (c *Cluster) start(h *host) {
 	if err == nil {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
 		r.self.RPC.Hooks = h.hooks
+		if h.adjust != nil {
+			h.adjust(r.self)
+		}
 	}
 	work := cheats.Role(flags.NodeFlags)
 	if h.wrap != nil {
@@ -376,6 +380,15 @@ func (c *Cluster) Wrap(name string, wrap func(usual daemon.Role) daemon.Role) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h.wrap = wrap
+}
+
+// Adjust changes a node's settings or keys at each later start, before anything runs. A role must not write to them,
+// since the node is already following amendments.
+func (c *Cluster) Adjust(name string, adjust func(*node.Self)) {
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.adjust = adjust
 }
 
 // SetHooks gives a node hooks on all that it sends, from its next start.

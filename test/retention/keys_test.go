@@ -1,12 +1,10 @@
 package retention
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -65,12 +63,7 @@ func TestNoStepPassesFromKeyFilesThatLackAKeyInUse(t *testing.T) {
 
 // withOtherKey restarts a vault with a retention key that no gateway has.
 func withOtherKey(c *bubble.Cluster, name string) {
-	c.Wrap(name, func(usual daemon.Role) daemon.Role {
-		return func(ctx context.Context, self *node.Self) error {
-			self.Secrets.Retention = wire.Key{1}
-			return usual(ctx, self)
-		}
-	})
+	c.Adjust(name, func(self *node.Self) { self.Secrets.Retention = wire.Key{1} })
 	c.Restart(name)
 }
 
