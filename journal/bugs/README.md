@@ -28,7 +28,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A server that is wrong only where no check looks gives mismatches (open)](server-wrong-between-checks.md)
 - [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)
 - [With short epochs, a brief stall at a seal gives a finding of unexplained compute (open)](stall-at-a-seal-looks-like-training.md)
-- [Epochs that were never settled get second roots from old copies, unnoticed (open)](unsettled-epochs-get-second-roots.md)
 
 ## Fixed, or not reproduced
 
@@ -333,6 +332,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An amendment that the ledger never took could crash a replica at every start](undecided-amendment-crashes-a-replica.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
 - [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
+- [Epochs that were never settled got second roots from old copies, unnoticed](unsettled-epochs-get-second-roots.md)
 - [A link read as not recording for good once its next lane was claimed and not used](unused-claim-stops-recording.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)

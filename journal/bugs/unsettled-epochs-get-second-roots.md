@@ -1,13 +1,13 @@
-# Epochs that were never settled get second roots from old copies, unnoticed (open)
+# Epochs that were never settled got second roots from old copies, unnoticed
 
 **Found by** an independent test of [the seal that vaults keep](old-copies-known-only-to-vaults.md).
 
 **How it showed.** The office was down, so three epochs were published and not drawn. Every disk of the inspection then went back to before them. They were published again without their answers, and `status` said that all was well, although the vaults reached the tap throughout.
 
-**Cause.** A vault keeps only its last settled seal. Taps show vaults a seal only with its draw, so no node that is left has any proof of an undrawn epoch.
+**Cause.** A vault kept only its last settled seal. Taps showed vaults a seal only with its draw, so no node that was left had any proof of an undrawn epoch.
 
-**Fix.** None yet. A vault knows the number of the last published epoch, but that is the operator's word, and must not be able to declare the history lost. It would need the cosigned seal. Taps would have to pass each one inward before its draw, and judge those that come back against replicas that may merely lag. That was not built. The open epoch's records would be lost all the same.
+**Fix.** Taps fetch each seal once it is published, and vaults keep the latest, about a second later. It comes without its draw. A vault shows it to any tap that names an earlier epoch. The tap passes it on only if a majority of the replicas, asked afterwards, still lacks that epoch. A vault gets a seal only after a majority has reported it, so the operator alone gains no way to signal.
 
-**What is left.** [Never restore the replicas' disks from copies](../../docs/operate/replicas.md).
+**Cost.** A tap fetches each seal once more, and a vault syncs its file `seal` when an epoch is published, not when it is settled. The protocol has a new field, and the tap about 40 more lines. A lying replica that got a seal to the operator before publishing it could let that send a bit in each epoch, by making a tap stop for a moment. The limits of [the first fix](old-copies-known-only-to-vaults.md) remain.
 
-**Test.** `TestEpochsThatWereNeverDrawnGetNoSecondRootsFromOldCopies`, in `test/replicas`, is expected to fail.
+**Test.** `TestASealThatWasNeverDrawnStopsReplicasOnOldCopies`, in `test/replicas`.

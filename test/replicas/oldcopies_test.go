@@ -429,3 +429,24 @@ func TestAnEpochThatOnlyTheVaultsKnowToBeAuditedIsNeverMissed(t *testing.T) {
 		})
 	}
 }
+
+// The office is down, so the lost epochs were neither drawn nor settled.
+func TestASealThatWasNeverDrawnStopsReplicasOnOldCopies(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
+		c.AllowHalt()
+		c.WaitClosed(1)
+		c.Kill("office")
+		time.Sleep(5 * time.Second) // for any draw that it had made to be settled
+		inspection := []string{"replica", "tap", "office", "checker"}
+		restore := c.backUpAll(inspection...)
+		lost := c.Progress().Sealed + 3
+		c.WaitSealed(lost)
+		time.Sleep(2 * time.Second) // for the vaults to fetch it
+		restore()
+		c.Restart(inspection...)
+		c.waitReason("replica-0", "went back in time")
+		c.wantSilentUntilStopped()
+	})
+}

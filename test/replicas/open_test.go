@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
@@ -80,50 +79,5 @@ func TestReplicasOnOldCopiesStopIfOnlyTheVaultsHaveAnAmendmentThatNoSealNames(t 
 			broken = errors.New("the replicas go on without it")
 		}
 		knownbug.Shows(t, broken, "go on without it")
-	})
-}
-
-// Vaults are shown a seal only with its draw, and keep it only once it is settled.
-func TestEpochsThatWereNeverDrawnGetNoSecondRootsFromOldCopies(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
-		c.AllowHalt()
-		c.WaitClosed(1)
-		c.Kill("office")
-		time.Sleep(5 * time.Second) // for any draw that it had made to be settled
-		inspection := []string{"replica", "tap", "office", "checker"}
-		restore := c.backUpAll(inspection...)
-		lost := c.Progress().Sealed + 2
-		c.WaitSealed(lost)
-		restore()
-		c.Restart(inspection...)
-		var broken error
-		if bubble.Within(30*time.Second, func() bool { return c.Metric("replica-0", "replica_published_epoch") >= float64(lost) }) {
-			broken = errors.New("an epoch is published a second time")
-		}
-		knownbug.Shows(t, broken, "a second time")
-	})
-}
-
-// The vaults are shown no seal before its draw, and keep none before it is settled.
-func TestReplicasOnOldCopiesSealNoEpochAgainThatWasPublishedButNotSettled(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
-		c.Kill("office")
-		restore := c.backUpAll("replica", "tap", "office", "checker")
-		c.Chat(3)
-		self := c.As("checker-0")
-		published := func() uint64 { status, _ := ledger.New(self).Status(t.Context()); return status.Published }
-		lost := published() + 2
-		bubble.Eventually(t, "two more seals", func() bool { return published() >= lost })
-		restore()
-		c.Restart("replica", "tap", "office", "checker")
-		var broken error
-		if bubble.Within(30*time.Second, func() bool { return published() >= lost }) {
-			broken = errors.New("an epoch is published a second time")
-		}
-		knownbug.Shows(t, broken, "a second time")
 	})
 }

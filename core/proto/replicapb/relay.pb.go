@@ -29,6 +29,7 @@ type StoredLanes struct {
 	WantsSeal     bool                   `protobuf:"varint,4,opt,name=wants_seal,json=wantsSeal,proto3" json:"wants_seal,omitempty"`          // the replicas are behind a permit, so the vault should call again with its last seal, as a wire.AmendedSeal
 	Amendments    uint64                 `protobuf:"varint,5,opt,name=amendments,proto3" json:"amendments,omitempty"`                         // how many the tap has; a vault that has more should do the same
 	Version       []byte                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`                                // of the tap's accord
+	Published     uint64                 `protobuf:"varint,7,opt,name=published,proto3" json:"published,omitempty"`                           // the last epoch that the tap knows to be; a vault that has a later seal should do the same. A tap's Seal gives the last for epoch 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +104,13 @@ func (x *StoredLanes) GetVersion() []byte {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *StoredLanes) GetPublished() uint64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
 }
 
 type StoredLane struct {
@@ -476,7 +484,7 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xf4\x01\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\x92\x02\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
@@ -486,7 +494,8 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x05 \x01(\x04R\n" +
 	"amendments\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\fR\aversion\"V\n" +
+	"\aversion\x18\x06 \x01(\fR\aversion\x12\x1c\n" +
+	"\tpublished\x18\a \x01(\x04R\tpublished\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

@@ -49,6 +49,8 @@ type Relay struct {
 	shown    time.Time           // when it did
 	rollback *rollback           // nil unless the replicas have been found to have gone back; see rollback.go
 	strange  *strangeSeal        // nil unless a vault has just shown one
+	ahead    *strangeSeal        // likewise, for one of an epoch after status.Published
+	latest   []byte              // the last [wire.Published] that has been fetched, for the vaults to keep
 	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
 	followed uint64              // the last settled epoch that has been put there
 	recorded time.Time           // when a majority last confirmed an opening that the tap held
@@ -95,7 +97,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.saveSpares, r.postSpares, r.remindOfSeal, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.fetchLatest, r.followVerdicts, r.recallVerdicts, r.followEarlier, r.post, r.saveSpares, r.postSpares, r.remindOfSeal, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())

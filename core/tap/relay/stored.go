@@ -158,6 +158,9 @@ func (s service) Stored(_ context.Context, permit *pb.Data) (*pb.StoredLanes, er
 	a := s.self.Accord()
 	version := a.Version()
 	n, reply := &s.notes, &pb.StoredLanes{WantsSeal: s.noteSeal(permit.GetData()), Amendments: a.AmendmentCount(), Version: version[:]}
+	s.mu.Lock()
+	reply.Published = s.status.Published
+	s.mu.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	reply.Earlier, reply.EarlierKnown = n.earlier, n.known

@@ -32,7 +32,7 @@ const (
 	committedFile = "committed"
 	// A file is named settledPrefix and the last settled epoch that the vault has applied. It holds the [wire.PrunePermit], or nothing.
 	settledPrefix = "settled-"
-	// sealFile has that epoch's [wire.Published], which proves to replicas on old copies that they are.
+	// sealFile has the latest [wire.Published], which proves to replicas on old copies that they are.
 	sealFile = "seal"
 )
 
@@ -145,16 +145,20 @@ func (v *Vault) followTaps(ctx context.Context) {
 		call, cancel := context.WithTimeout(ctx, peerTimeout)
 		var asking sync.WaitGroup
 		var oneHas, oneLacks atomic.Bool
+		var newer atomic.Pointer[string] // a tap that has a later seal
 		a := v.self.Accord()
-		own, version := a.AmendmentCount(), a.Version()
+		own, version, kept := a.AmendmentCount(), a.Version(), v.saver.sealEpoch.Load()
 		for _, tap := range v.self.Accord().NamesSince(wire.Tap, 0) {
 			asking.Go(func() {
 				var answer *replicapb.StoredLanes
 				if v.self.Admits(tap) {
 					answer, _ = replicapb.NewRelayClient(v.self.RPC.Dial(tap)).Stored(call, v.saver.permit.Load())
 				}
-				if answer != nil && (answer.WantsSeal || answer.Amendments < own) {
+				if answer != nil && (answer.WantsSeal || answer.Amendments < own || answer.Published < kept) {
 					v.showSeal(call, tap, answer.Amendments)
+				}
+				if answer.GetPublished() > kept {
+					newer.Store(&tap)
 				}
 				if bytes.Equal(answer.GetVersion(), version[:]) {
 					oneHas.Store(true)
@@ -170,6 +174,9 @@ func (v *Vault) followTaps(ctx context.Context) {
 		asking.Wait()
 		cancel()
 		asked()
+		if tap := newer.Load(); tap != nil {
+			v.fetchSeal(ctx, *tap)
+		}
 		switch {
 		case oneHas.Load():
 			lackedSince = time.Time{}
@@ -182,7 +189,18 @@ func (v *Vault) followTaps(ctx context.Context) {
 	}
 }
 
-// showSeal sends the last settled seal to a tap that has so many amendments, in case the inspection has gone back to old disks.
+// fetchSeal keeps a tap's latest seal. After a failure, the next round tries again.
+func (v *Vault) fetchSeal(ctx context.Context, tap string) {
+	ctx, cancel := context.WithTimeout(ctx, askTapsEvery)
+	defer cancel()
+	reply, _ := replicapb.NewReplicaClient(v.self.RPC.Dial(tap)).Seal(ctx, new(replicapb.Epoch))
+	var p wire.Published
+	if facts := reply.GetFacts(); len(facts) == 1 && wire.Unmarshal(facts[0], &p) == nil && p.Verify(v.self.Accord()) == nil {
+		v.saver.keep(&p)
+	}
+}
+
+// showSeal sends the latest seal to a tap that has so many amendments, in case the inspection has gone back to old disks.
 func (v *Vault) showSeal(ctx context.Context, tap string, has uint64) {
 	all := v.self.Accord().Amendments()
 	kept := wire.AmendedSeal{Amendments: all[min(has, uint64(len(all))):]}
@@ -225,14 +243,29 @@ func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
 	}
 }
 
-// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it, apart from permit and seal.
+// A committedSaver writes the vault's committedFile, and notes its settled epoch. Only maintain uses it, apart from permit, seal and keep.
 type committedSaver struct {
 	permit atomic.Pointer[replicapb.Data] // the latest [wire.PrunePermit], which the vault shows to the taps
-	seal   atomic.Pointer[replicapb.Data] // the seal that came with it
+	seal   atomic.Pointer[replicapb.Data] // the latest [wire.Published]
+
+	keeping   sync.Mutex
+	sealEpoch atomic.Uint64
+	savedSeal *replicapb.Data
+
 	folder disk.Disk
 	last   []byte
 	epoch  uint64
 	at     time.Time
+}
+
+// keep takes a verified seal, if it is later than the one that the vault has.
+func (s *committedSaver) keep(p *wire.Published) {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	if p.Seal.Epoch > s.sealEpoch.Load() {
+		s.seal.Store(&replicapb.Data{Data: wire.Marshal(p)})
+		s.sealEpoch.Store(p.Seal.Epoch)
+	}
 }
 
 // save writes what is due. A new epoch is noted at once, so that the next run knows what this one may have pruned.
@@ -242,8 +275,11 @@ func (s *committedSaver) save(epoch uint64, c *committed) {
 		if s.folder.Sync(name) == nil && s.folder.SyncNames() == nil {
 			_ = s.folder.Remove(fmt.Sprint(settledPrefix, s.epoch)) // If it stays, the next start tries again.
 		}
-		_ = disk.Replace(s.folder, sealFile, s.seal.Load().GetData()) // An older seal only proves less.
 		s.epoch = epoch
+	}
+	if seal := s.seal.Load(); seal != s.savedSeal {
+		_ = disk.Replace(s.folder, sealFile, seal.GetData()) // An older seal only proves less.
+		s.savedSeal = seal
 	}
 	if time.Since(s.at) < askTapsEvery {
 		return
@@ -267,7 +303,11 @@ func (s *committedSaver) load(c *committed) {
 	permit, _ := disk.ReadFile(s.folder, fmt.Sprint(settledPrefix, s.epoch))
 	s.permit.Store(&replicapb.Data{Data: permit})
 	seal, _ := disk.ReadFile(s.folder, sealFile)
-	s.seal.Store(&replicapb.Data{Data: seal})
+	s.savedSeal = &replicapb.Data{Data: seal}
+	s.seal.Store(s.savedSeal)
+	if p := new(wire.Published); wire.Unmarshal(seal, p) == nil {
+		s.sealEpoch.Store(p.Seal.Epoch)
+	}
 	s.last, _ = disk.ReadFile(s.folder, committedFile)
 	c.recall(s.last, new(watermarks))
 }

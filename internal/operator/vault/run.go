@@ -93,7 +93,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		}
 		if published.Seal.Epoch >= prunedBefore {
 			v.saver.permit.Store(&replicapb.Data{Data: published.Permit})
-			v.saver.seal.Store(&replicapb.Data{Data: wire.Marshal(published.Published)})
+			v.saver.keep(published.Published)
 		}
 		v.Settled(&published.Seal)
 		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
