@@ -135,6 +135,9 @@ func (h *webhook) noticeConflicts() error {
 // errStandingWaits means that the receiver's next turn must be kept for the standing.
 var errStandingWaits = errors.New("status 429 for the standing")
 
+// restRounds is for how many rounds a refused change is left out while the receiver answers 429, so that it does not take every turn.
+const restRounds = 8
+
 // announce posts the changes that are waiting, in order. If the receiver refuses one for good, the next is tried, so that its
 // last word is not a stale one. Once a later standing is accepted, a refused one is given up, since it would arrive out of order.
 // A witness's conflict is never given up, and replaces nothing.
@@ -143,18 +146,27 @@ func (h *webhook) announce(ctx context.Context) (failure error) {
 	waiting := slices.Clone(h.changes.waiting)
 	h.changes.mu.Unlock()
 	var refused []change
+	limited := h.limited
+	h.limited = false
 	for _, c := range waiting {
+		id := string(c.Post)
+		if limited && h.rests[id] > 0 {
+			h.rests[id]--
+			refused = append(refused, c)
+			continue
+		}
+		delete(h.rests, id)
 		status, err := h.post(ctx, c.Post)
 		if err != nil {
 			return err
 		}
-		if status == http.StatusTooManyRequests && failure == nil { // Otherwise the refused one may use up the limit in every round.
+		if status == http.StatusTooManyRequests {
 			return errStandingWaits
 		}
 		if status/100 != 2 {
 			failure = fmt.Errorf("status %d for the standing", status)
-			if status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
-				refused = append(refused, c)
+			if status/100 == 4 && status != http.StatusRequestTimeout {
+				refused, h.rests[id] = append(refused, c), restRounds
 				continue
 			}
 			return failure

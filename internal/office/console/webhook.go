@@ -34,7 +34,9 @@ type webhook struct {
 	changes   changeQueue // see announce.go
 	started   time.Time
 
-	accepted int // posts, since it started
+	accepted int            // posts, since it started
+	limited  bool           // some post of this round has got a 429
+	rests    map[string]int // by a refused change's post, what is left of its restRounds
 
 	unread      uint64    // how many epochs the snapshot lacked when deliver last looked
 	unreadSince time.Time // when that number last changed
@@ -50,7 +52,7 @@ func newWebhook(c *console) (*webhook, error) {
 	if u, err := url.Parse(c.Webhook); err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the webhook must be an http or https URL")
 	}
-	h := &webhook{console: c, path: filepath.Join(c.self.Dir, "delivered.v1"), delivered: map[string]bool{}, started: time.Now()}
+	h := &webhook{console: c, path: filepath.Join(c.self.Dir, "delivered.v1"), delivered: map[string]bool{}, rests: map[string]int{}, started: time.Now()}
 	h.client = newWebhookClient(c.self.Machine)
 	data, err := os.ReadFile(h.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -198,6 +200,7 @@ func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
 		return 0, errors.Unwrap(err) // without the URL, which is often a secret
 	}
 	response.Body.Close()
+	h.limited = h.limited || response.StatusCode == http.StatusTooManyRequests
 	if response.StatusCode/100 == 2 {
 		h.accepted++
 	}

@@ -184,3 +184,37 @@ func TestOnlyALaterStandingReplacesAChangeThatWasRefused(t *testing.T) {
 		}
 	}
 }
+
+// The receiver counts every call towards its limit, and never takes a post about a witness.
+func TestAPostThatIsRefusedForGoodDoesNotUseUpARateLimit(t *testing.T) {
+	for _, every := range []time.Duration{time.Second, 10 * time.Second} {
+		w := newWorld(4)
+		w.find(evidence.TapSilent, "tap-0", 1, time.Hour)
+		hook, err := newWebhook(w.console(t, Options{Webhook: "http://receiver"}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		hook.changes.waiting = []change{{"", []byte(`{"id":"witness"}`)}, {"line", []byte(`{"id":"standing"}`)}}
+		var got []string
+		var last time.Time
+		hook.client.Transport = receiving(func(id string) int {
+			if time.Since(last) < every {
+				return http.StatusTooManyRequests
+			}
+			last = time.Now()
+			if id == "witness" {
+				return http.StatusBadRequest
+			}
+			got = append(got, id)
+			return http.StatusOK
+		})
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			hook.run(ctx)
+		})
+		if strings.Join(got, " ") != "standing tap-silent/tap-0/1" || len(hook.changes.waiting) != 1 {
+			t.Errorf("with one call in %v, it took %v, and %d changes wait", every, got, len(hook.changes.waiting))
+		}
+	}
+}
