@@ -138,7 +138,7 @@ func firstAccount(a *wire.Accord, epochs []*evidence.Summary) (c ComputeAccount,
 }
 
 // ComputeFindings returns the accounts that make an [UnexplainedCompute] finding: those of closed epochs that suggest
-// training. They never change. The epochs are as for [ComputeAccounts].
+// training. They can change only if every tap stops just after the epoch (see leadIn). The epochs are as for [ComputeAccounts].
 func ComputeFindings(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
 	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.SuggestsTraining() })
 }

@@ -1,6 +1,7 @@
 package standing_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -66,4 +67,24 @@ func TestAFindingKeepsTheDateWithWhichItWasListed(t *testing.T) {
 		broken = fmt.Errorf("its date moved by %v, and from epoch %d to %d", later.Time.Sub(first.Time), first.Epoch, later.Epoch)
 	}
 	knownbug.Shows(t, broken, "its date moved")
+}
+
+// The watches first show a second more as recorded, and then that every tap is silent.
+func TestAFindingOfComputeStaysListedWhenEveryTapStopsJustAfterItsEpoch(t *testing.T) {
+	in := newInspectionOf(busyAccord(t, 4))
+	in.busy(3)
+	earn(in.Epochs[2], 9*time.Second)
+	in.run(1)
+	listed := func() int {
+		return len(standing.ComputeFindings(in.accord, standing.TimeEpochs(in.accord, in.CoverageEvidence)[:3]))
+	}
+	if n := listed(); n != 1 {
+		t.Fatalf("a tenth of an epoch is unexplained, and that gives %d findings", n)
+	}
+	in.run(2, "tap-0", "tap-1")
+	var broken error
+	if listed() == 0 {
+		broken = errors.New("the finding is no longer listed")
+	}
+	knownbug.Shows(t, broken, "no longer listed")
 }

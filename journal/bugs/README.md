@@ -18,6 +18,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
 - [Replicas on old copies can publish second roots before the vaults are heard (open)](old-copies-known-only-to-vaults.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends (open)](opening-gone-from-every-replica.md)
+- [An outage of every tap can take a finding of unexplained compute off the list (open)](outage-withdraws-a-compute-finding.md)
 - [Under overload or a flood, other clients time out or are kept out (open)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
 - [With the Python package, a steady but slow program lost the end of its answer (open for one that stops)](python-cuts-slow-readers.md)
