@@ -12,7 +12,10 @@ These runs had eight cores of a busy Intel Xeon VM, for three hours and at three
 |---|---|---|---|---|---|---|---|---|
 | fc00a28b | Passed | 554 | 30 | 22 | 364,561 | 1,583 | 34,444, all matched | 0 |
 
-Two earlier starts were given up, because [fixes had outdated the soak](bugs/soak-outdated-by-two-fixes.md).
+It ran again at a0bc5406, alone on eight cores. Its 42 rounds took the hour, with 825 faults, 337,957 exchanges, 1,359 epochs and 30,736 challenges, and **no violation**.
+Its closing checks, which read the whole history again, had found none after four minutes, but had not ended when this was written. So that run is not recorded as a pass.
+
+Two starts before fc00a28b's run were given up, because [fixes had outdated the soak](bugs/soak-outdated-by-two-fixes.md).
 
 **Four cores are too few.** Two scenarios wait for a standing that takes under 5 s. After 800 epochs with wrong clocks, one costs 1.5 s of processor time, and the command got a seventh of a core.
 So the run at fc00a28b was given eight from its 38th minute, of which other tests used two. Four of those waits still took about three minutes each, of the five that are allowed.
