@@ -9,7 +9,7 @@
 **Fix.** In part. Each vault keeps [the latest seal](unsettled-epochs-get-second-roots.md). A tap that finds a majority of the replicas behind a permit stops serving at once, asks the vaults for that seal, and passes it on.
 It bears a majority's cosignatures, so the replicas need trust nobody. They stop for good, as when the office shows them one. The tap sends none unless they are behind, so the operator gains no way to signal.
 
-What is left is the time until a vault reaches a tap, about a second if both run. An epoch that is due may be sealed again in it. If the vaults stay away until the replicas have passed their permit, nobody finds out, unless [an amendment was lost too](amendment-hides-old-copies.md).
+What is left is the time until a vault reaches a tap, about a second if both run. An epoch that is due may be sealed again in it. If the vaults stay away until the replicas have reached their latest seal, nobody finds out, unless [an amendment was lost too](amendment-hides-old-copies.md).
 The replicas cannot wait for the vaults, as they do for the office. The operator could then stop all sealing, and with it every finding, by keeping its vaults away after a restart.
 Nor can a tap pass on every seal that it is shown. The operator would choose among them, and so signal to the replicas.
 

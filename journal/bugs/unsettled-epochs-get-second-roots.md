@@ -10,4 +10,4 @@
 
 **Cost.** A tap fetches each seal once more, and a vault syncs its file `seal` when an epoch is published, not when it is settled. The protocol has a new field, and the tap about 40 more lines. A lying replica that got a seal to the operator before publishing it could let that send a bit in each epoch, by making a tap stop for a moment. The limits of [the first fix](old-copies-known-only-to-vaults.md) remain.
 
-**Test.** `TestASealThatWasNeverDrawnStopsReplicasOnOldCopies`, in `test/replicas`.
+**Test.** `TestASealThatWasNeverDrawnStopsReplicasOnOldCopies`, `TestEpochsThatWereNeverDrawnGetNoSecondRootsFromOldCopies` and `TestReplicasOnOldCopiesSealNoEpochAgainThatWasPublishedButNotSettled`, in `test/replicas`.

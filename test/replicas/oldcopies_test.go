@@ -450,3 +450,44 @@ func TestASealThatWasNeverDrawnStopsReplicasOnOldCopies(t *testing.T) {
 		c.wantSilentUntilStopped()
 	})
 }
+
+// The disks go back at once, so the vaults may have only the first of the two lost seals.
+func TestEpochsThatWereNeverDrawnGetNoSecondRootsFromOldCopies(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
+		c.AllowHalt()
+		c.WaitClosed(1)
+		c.Kill("office")
+		time.Sleep(5 * time.Second) // for any draw that it had made to be settled
+		inspection := []string{"replica", "tap", "office", "checker"}
+		restore := c.backUpAll(inspection...)
+		lost := c.Progress().Sealed + 2
+		c.WaitSealed(lost)
+		restore()
+		c.Restart(inspection...)
+		if bubble.Within(30*time.Second, func() bool { return c.Metric("replica-0", "replica_published_epoch") >= float64(lost) }) {
+			t.Error("an epoch is published a second time")
+		}
+	})
+}
+
+// The same from the first epoch, with answers in the lost time.
+func TestReplicasOnOldCopiesSealNoEpochAgainThatWasPublishedButNotSettled(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=3s", "--policy=probe=1000h")
+		c.Kill("office")
+		restore := c.backUpAll("replica", "tap", "office", "checker")
+		c.Chat(3)
+		self := c.As("checker-0")
+		published := func() uint64 { status, _ := ledger.New(self).Status(t.Context()); return status.Published }
+		lost := published() + 2
+		bubble.Eventually(t, "two more seals", func() bool { return published() >= lost })
+		restore()
+		c.Restart("replica", "tap", "office", "checker")
+		if bubble.Within(30*time.Second, func() bool { return published() >= lost }) {
+			t.Error("an epoch is published a second time")
+		}
+	})
+}
