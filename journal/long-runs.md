@@ -11,9 +11,7 @@ These runs had eight cores of a busy Intel Xeon VM, for three hours and at three
 | Commit | Result | Faults | Scenarios | Amendments | Exchanges | Epochs | Challenges | Violations |
 |---|---|---|---|---|---|---|---|---|
 | fc00a28b | Passed | 554 | 30 | 22 | 364,561 | 1,583 | 34,444, all matched | 0 |
-
-It ran again at a0bc5406, alone on eight cores. Its 42 rounds took the hour, with 825 faults, 337,957 exchanges, 1,359 epochs and 30,736 challenges, and **no violation**.
-Its closing checks, which read the whole history again, had found none after four minutes, but had not ended when this was written. So that run is not recorded as a pass.
+| a0bc5406 | Passed, on eight cores | 826 | 43 | 33 | 342,116 | 1,501 | 33,587, all matched | 0 |
 
 Two starts before fc00a28b's run were given up, because [fixes had outdated the soak](bugs/soak-outdated-by-two-fixes.md).
 
