@@ -39,12 +39,12 @@ The test of 64 real taps with wild clocks passed on eight cores, and kept five b
 
 ## What failed in `processes`
 
-No failure was a wrong verdict or a loss. Two tests have not passed.
+No failure was a wrong verdict or a loss. One test has not passed.
 
 | Test | Cause | Since then |
 |---|---|---|
 | `TestThreeThousandSamplesCatchOneInAThousand` | It draws 1,500 samples a second, and eight cores judged about 500. So [the overloaded audit stopped service](bugs/overloaded-audit-stops-service.md), and the drill gave up after 16 minutes, over half of whose epochs were empty | **Not passed.** It had caught the cheat in 66 epochs of 70. Those were stretched, and most had more than 3,000 samples |
-| `TestSixtyFourLinksShowTheirOutagesAndConcealment` | On eight cores its epochs of 5 s took up to 30 s, and service stopped. We ended it after 270 s, while it waited for the console to say that the answers had passed | **Not passed.** It had shown the 64 links and three outages, and had not come to the concealment. A cause other than overload is not ruled out |
+| `TestSixtyFourLinksShowTheirOutagesAndConcealment` | On eight cores its epochs of 5 s took up to 30 s, and service stopped. We ended it after 270 s, while it waited for the console to say that the answers had passed | Passed in 52 s on the sixteen cores that the long tier asks for, at ea129f83 |
 | Two tests of pruning | They waited for disks with no byte on them, but a vault now always keeps three small notes | They allow just those, and pass |
 | The planted `ack-before-sync`, and the tests of silent tokens and of a stock witness | [Fixes had outdated them](bugs/long-tests-outdated-by-fixes.md) | Mended, and passed |
 | The planted `prune-before-the-reveal` | The vaults' permits told the taps of the early pruning, so no deadline ran | Caught once the taps ignored the permit. The patch now leaves the permit empty instead, and is caught as P7 |
