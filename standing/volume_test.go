@@ -154,3 +154,31 @@ func TestAnEpochsServiceIsWhatItAddsToTheCounters(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestOneDensityIsNeverThinnerAtAnySite(t *testing.T) {
+	a := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy = accord.DefaultPolicy(time.Hour, 200, 10*time.Minute)
+		terms.Policy.VolumeSamples, terms.Policy.VolumeRequests, terms.Policy.VolumeBytes = 3000, 144e6, 150e9
+	}).Accord
+	for name, c := range map[string]struct {
+		wire.Totals
+		each, byWork, byCredit int
+	}{
+		"one request":          {wire.Totals{Exchanges: 1, Bytes: 32}, 1, 0, 0},
+		"exactly one share":    {wire.Totals{Exchanges: 96000, Bytes: 1e8}, 1, 0, 0},
+		"one request more":     {wire.Totals{Exchanges: 96001, Bytes: 1e8}, 2, 0, 0},
+		"padded with bytes":    {wire.Totals{Exchanges: 96000, Bytes: 4e8}, 4, 0, 0},
+		"padded with prompts":  {wire.Totals{Exchanges: 960000, Bytes: 1e8, Work: 1e12}, 10, 9, 0},
+		"credit has its floor": {wire.Totals{Exchanges: 1, Bytes: 32, Credit: 1}, 1, 0, 200},
+	} {
+		seal := wire.Seal{Epoch: 1, Length: time.Hour, Cut: []wire.Entry{entry("tap-0", wire.Counters{Totals: c.Totals})}}
+		n := map[wire.Basis]int{}
+		for _, by := range seal.Bases(a) {
+			n[by]++
+		}
+		if n[wire.ByRequest] != c.each || n[wire.ByByte] != c.each || n[wire.ByWork] != c.byWork ||
+			n[wire.ByCredit] != c.byCredit {
+			t.Errorf("%s: the samples are %v", name, n)
+		}
+	}
+}

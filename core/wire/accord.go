@@ -70,6 +70,9 @@ type Policy struct {
 	VolumeRequests uint64 `toml:"volume_requests"`
 	VolumeBytes    uint64 `toml:"volume_bytes"`
 	MaxSamples     uint32 `toml:"max_samples"`
+	// VolumeSamples, if set, takes the place of Samples as the number that the volume gets. It is then a density with no
+	// floor, which sites of any size can share. Samples still sets the samples by credit, and what Deadline is for.
+	VolumeSamples int64 `toml:"volume_samples,omitempty"`
 	// Headroom is how many times MaxSamples are drawn, if need be, from an epoch that the taps could not keep within it.
 	// Zero means once.
 	Headroom int64 `toml:"headroom,omitempty"`
@@ -209,6 +212,8 @@ func (a *Accord) check() error {
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
 	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
 	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
+	want(p.VolumeSamples == 0 || p.DeclaresVolume() && 2 <= p.VolumeSamples && p.VolumeSamples <= 1<<20 &&
+		p.VolumeSamples%2 == 0, "volume_samples needs a volume, and must be an even number from 2 to %d", 1<<20)
 	want(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)

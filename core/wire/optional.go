@@ -14,9 +14,10 @@ import (
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
 	return map[string]*int64{
-		"give_up":     (*int64)(&p.GiveUp.Duration),
-		"headroom":    &p.Headroom,
-		"keep_failed": (*int64)(&p.KeepFailed.Duration),
+		"give_up":        (*int64)(&p.GiveUp.Duration),
+		"headroom":       &p.Headroom,
+		"keep_failed":    (*int64)(&p.KeepFailed.Duration),
+		"volume_samples": &p.VolumeSamples,
 	}
 }
 

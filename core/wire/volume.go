@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -24,7 +25,7 @@ func (s *Seal) SampleCount(a *Accord) int { return s.answerSamples(a) + s.credit
 
 // answerSamples returns how many samples the epoch's answers get: none if it has no output, and otherwise the policy's
 // number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
-// See [Seal.baseSamples] for an epoch that ended early.
+// See [Seal.baseSamples] for an epoch that ended early. With [Policy.VolumeSamples], only the traffic counts.
 func (s *Seal) answerSamples(a *Accord) int {
 	p, t := a.TermsAt(s.Epoch).Policy, s.Totals()
 	switch {
@@ -32,6 +33,8 @@ func (s *Seal) answerSamples(a *Accord) int {
 		return 0
 	case !p.DeclaresVolume():
 		return int(s.baseSamples(p))
+	case p.VolumeSamples > 0:
+		return int(min(p.ForVolume(t), p.MostSamples(s.Length)))
 	}
 	return int(min(max(s.baseSamples(p), p.ForVolume(t)), p.MostSamples(s.Length)))
 }
@@ -59,9 +62,32 @@ func (p Policy) MostSamples(length time.Duration) uint64 {
 	return p.ForLength(uint32(min(int64(p.MaxSamples)*max(p.Headroom, 1), 1<<20)), length)
 }
 
+// SamplesPerVolume returns how many samples of answers the declared volume gets, of which half are by request.
+func (p Policy) SamplesPerVolume() uint32 { return cmp.Or(uint32(p.VolumeSamples), p.Samples) }
+
 // ForVolume returns how many samples some traffic calls for. The policy must declare a volume.
 func (p Policy) ForVolume(t Totals) uint64 {
-	return max(scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
+	if p.VolumeSamples == 0 {
+		return max(scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
+	}
+	// Each half is rounded up, and samples by work come on top, so that no site is sampled more thinly than agreed.
+	half := uint32(p.VolumeSamples / 2)
+	each := max(scaleUp(half, t.Exchanges, p.VolumeRequests), scaleUp(half, t.Bytes, p.VolumeBytes))
+	both := 2 * min(each, maxSampleMultiple<<20)
+	all := both
+	for all < both+t.WorkSamples(uint32(all)) {
+		all = both + t.WorkSamples(uint32(all))
+	}
+	return all
+}
+
+// scaleUp is like [scale], but rounds up.
+func scaleUp(samples uint32, amount, per uint64) uint64 {
+	n := scale(samples, amount, per)
+	if n < math.MaxUint64 && n*per != uint64(samples)*amount { // They differ by less than per, so they may wrap.
+		n++
+	}
+	return n
 }
 
 // scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.
@@ -76,7 +102,8 @@ func scale(samples uint32, amount, per uint64) uint64 {
 
 // covered returns how many requests or padded bytes the ceiling on samples covers in an epoch. The policy must declare a volume.
 func (p *Policy) covered(by Basis) float64 {
-	return float64(by.Population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+	volume := by.Population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})
+	return float64(volume) * float64(p.MaxSamples) / float64(p.SamplesPerVolume())
 }
 
 // VolumePolicy returns the policy that covers the least traffic in a second, among those of the epochs after a seal, or nil if

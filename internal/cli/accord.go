@@ -190,7 +190,10 @@ func (c accordCheckCmd) checkBudgets(a *wire.Accord) error {
 func describe(a *wire.Accord) {
 	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
 	fmt.Printf("policy    %d samples every %v, revealed within %v\n", a.Latest().Policy.Samples, a.Latest().Policy.Epoch, a.Latest().Policy.Deadline)
-	if p := a.Latest().Policy; p.DeclaresVolume() {
+	if p := a.Latest().Policy; p.VolumeSamples > 0 {
+		fmt.Printf("volume    answers instead get %d samples for each %d requests or %d bytes, up to %d\n",
+			p.VolumeSamples, p.VolumeRequests, p.VolumeBytes, p.MostSamples(p.Epoch.Duration))
+	} else if p.DeclaresVolume() {
 		fmt.Printf("volume    %d requests and %d bytes an epoch; beyond that, up to %d samples\n",
 			p.VolumeRequests, p.VolumeBytes, p.MostSamples(p.Epoch.Duration))
 	} else {

@@ -77,6 +77,12 @@ func rules(p *wire.Policy) []Rule {
 		volume.Means = fmt.Sprintf("An epoch with more traffic gets more samples in proportion, up to %s.",
 			number(p.MostSamples(p.Epoch.Duration)))
 	}
+	samples := Rule{"Samples", number(p.Samples),
+		"At least this many challenges are drawn from an epoch of that length, if it had traffic."}
+	if p.VolumeSamples > 0 {
+		samples.Value = number(p.SamplesPerVolume())
+		samples.Means = "This many challenges are drawn from the declared volume of traffic, and fewer from less."
+	}
 	capacity := Rule{"Capacity", "None declared", "Compute is not checked, so training would not be seen."}
 	if c := p.Compute; c.Declared() {
 		capacity.Value = count(c.Accelerators, standing.AcceleratorNoun(c))
@@ -90,8 +96,7 @@ func rules(p *wire.Policy) []Rule {
 	}
 	return []Rule{
 		{"Epoch", exact(p.Epoch), "Traffic is sealed this often."},
-		{"Samples", number(p.Samples), "At least this many challenges are drawn from an epoch of that length, if it had traffic."},
-		volume, capacity, schedule,
+		samples, volume, capacity, schedule,
 		{"Deadline", exact(p.Deadline), "If the operator reveals nothing for this long, all that it still owes count as missed."},
 		{"Overdue", exact(p.Overdue), "A stage of the audit may be this late. A later seal or later reveals stop the service."},
 		{"Grace", exact(p.Grace), "The replicas wait this long for the third checker's votes."},

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+	"sort"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 )
@@ -381,7 +382,21 @@ func (a *Accord) answerSamples(s Seal) uint64 {
 		return n
 	}
 	n = max(n, scaled(t.samples, all.Exchanges, t.volume.Exchanges), scaled(t.samples, all.Bytes, t.volume.Bytes))
-	return min(n, scaled(t.maxSamples, length, t.epoch))
+	most := scaled(t.maxSamples, length, t.epoch)
+	if t.volumeSamples == 0 {
+		return min(n, most)
+	}
+	product := func(x, y uint64) *big.Int {
+		return new(big.Int).Mul(new(big.Int).SetUint64(x), new(big.Int).SetUint64(y))
+	}
+	return uint64(sort.Search(int(most), func(m int) bool {
+		h := uint64(m)
+		if all.Work > 0 {
+			h -= scaled(uint32(m), all.Work, all.Work+all.Exchanges) / 3
+		}
+		return product(h/2, t.volume.Exchanges).Cmp(product(t.volumeSamples/2, all.Exchanges)) >= 0 &&
+			product(h/2, t.volume.Bytes).Cmp(product(t.volumeSamples/2, all.Bytes)) >= 0
+	}))
 }
 
 // prove works out sample i, and reads the proof of the record that holds it.

@@ -26,7 +26,7 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		b = []byte{0}
 	}
 	var keys [][]byte
-	for _, key := range []string{"give_up", "headroom", "keep_failed"} {
+	for _, key := range []string{"give_up", "headroom", "keep_failed", "volume_samples"} {
 		if number(key) != 0 {
 			keys = append(keys, slices.Concat(name(key), u64(number(key))))
 		}
@@ -38,8 +38,9 @@ func encodeSchedule(number func(field string) uint64) []byte {
 	return b
 }
 
-// schedule reads the policy's optional parts, and returns its schedule or nil, and its headroom.
-func (r *reader) schedule() (s *schedule, headroom uint64) {
+// schedule reads the policy's optional parts, and returns its schedule or nil, and its optional keys.
+func (r *reader) schedule() (s *schedule, keys map[string]uint64) {
+	keys = map[string]uint64{}
 	parts := r.u8()
 	r.require(parts < 4, "the policy has unknown parts")
 	if from := r.at; parts&1 != 0 {
@@ -50,12 +51,11 @@ func (r *reader) schedule() (s *schedule, headroom uint64) {
 	}
 	if parts&2 != 0 {
 		r.each(func() {
-			if key, value := r.name(), r.u64(); key == "headroom" {
-				headroom = value
-			}
+			key := r.name()
+			keys[key] = r.u64()
 		})
 	}
-	return s, headroom
+	return s, keys
 }
 
 // Choices are a lane's counts under a release schedule.

@@ -23,6 +23,7 @@ type terms struct {
 	epoch              uint64
 	samples, maxTokens uint32
 	volume             Totals
+	volumeSamples      uint64
 	maxSamples         uint32
 	restartBudget      uint32
 
@@ -62,9 +63,10 @@ func (r *reader) terms() terms {
 	if accelerators > 0 {
 		r.take(8 + 1)
 	}
-	var headroom uint64
-	t.schedule, headroom = r.schedule()
-	t.maxSamples = uint32(min(uint64(t.maxSamples)*max(headroom, 1), 1<<20))
+	var keys map[string]uint64
+	t.schedule, keys = r.schedule()
+	t.volumeSamples = keys["volume_samples"]
+	t.maxSamples = uint32(min(uint64(t.maxSamples)*max(keys["headroom"], 1), 1<<20))
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
 	r.require(t.epoch > 0, "the epoch has no length")
 	r.each(func() { t.modelList = append(t.modelList, declaration{r.name(), r.profile()}) })
