@@ -32,6 +32,10 @@ var factConstructors = []func() wire.Fact{
 	func() wire.Fact { return new(wire.Published) },
 	func() wire.Fact { return new(Endorsement) },
 	func() wire.Fact { return new(Certificate) },
+	func() wire.Fact { return new(Question) },
+	func() wire.Fact { return new(Reply) },
+	func() wire.Fact { return new(Opinion) },
+	func() wire.Fact { return new(Closure) },
 }
 
 // ParseFact decodes a fact of any kind, which it does not verify.

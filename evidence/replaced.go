@@ -25,8 +25,12 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		}
 	}
 	switch f := f.(type) {
-	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note:
+	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure:
 		check(f)
+	case *Reply:
+		if f.verifySince(a, epoch) != nil {
+			parts = append(parts, HashOf(f))
+		}
 	case *Measurement, *Incident:
 		for _, m := range IncidentOf(f).Measurements() {
 			check(&m)

@@ -67,15 +67,16 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uin
 	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
-// Incidents returns the incidents, exhibits, dates and late votes that a replica saved after a cursor, and the cursor
-// for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists
-// everything again.
+// Incidents returns the incidents, exhibits, dates, late votes and cases that a replica saved after a cursor, and the
+// cursor for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
+// lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []wire.Fact, cursor uint64, err error) {
 	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f wire.Fact) bool {
 		_, exhibit := f.(*evidence.Exhibit)
 		_, vote := f.(*evidence.Vote)
 		dating, _ := f.(*evidence.Certificate)
-		return exhibit || vote || dating != nil && dating.Dated() != nil || evidence.IncidentOf(f) != nil
+		_, ofCase := f.(evidence.CaseFact)
+		return exhibit || vote || ofCase || dating != nil && dating.Dated() != nil || evidence.IncidentOf(f) != nil
 	})
 	return all.Facts, all.Cursor, err
 }

@@ -49,6 +49,7 @@ func forget(f wire.Fact) bool {
 			return false
 		}
 	case *evidence.Exhibit, *evidence.Incident, *evidence.Measurement, *evidence.Probe, *evidence.ProbeReport, *evidence.Watch, *evidence.Note:
+	case evidence.CaseFact:
 	default:
 		return false
 	}

@@ -34,16 +34,19 @@ func (r *Reader) dropUnvouched(listings []*listing) {
 	}
 }
 
-// deriveFindings gives r the incidents of the last reading and all that any replica listed, and then the findings that
+// deriveFindings gives r the incidents and cases of the last reading and of every listing, and then the findings that
 // follow from those and from its epochs. It passes over what only one replica has measured, of which a liar could list any amount.
 func (r *Reading) deriveFindings(last *Reading, listings []*listing, quorum int) {
 	r.incidents, r.cursors, r.scarce = last.incidents, map[string]uint64{}, map[string]bool{}
 	maps.Copy(r.cursors, last.cursors)
 	maps.Copy(r.scarce, last.scarce)
+	r.Cases = last.Cases
 	for _, l := range listings {
+		r.Cases = r.Cases.With(l.incidents...)
 		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool {
+			_, ofCase := f.(evidence.CaseFact)
 			in := evidence.IncidentOf(f)
-			return in != nil && !in.Corroborated()
+			return ofCase || in != nil && !in.Corroborated()
 		})
 		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
 	}

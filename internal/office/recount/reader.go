@@ -42,6 +42,7 @@ type Reading struct {
 	Epochs   []*evidence.Summary // those of them that are published, in order, with verdicts counted from their votes
 	Archived int                 // how many of the first of Epochs are archived
 	Findings []*evidence.Finding // oldest first
+	Cases    evidence.Cases      // all of them, whatever the Range
 	Links    []quorum.Link
 	Observed Observed
 

@@ -13,7 +13,7 @@ import (
 )
 
 // This file decides on the facts that other roles send to every replica: a tap's claim to a new lane, a checker's votes,
-// attestations, probes and probe reports, and inspectors' notes. It bounds how many of them a caller can have saved.
+// attestations, probes and probe reports, and cases and their notes. It bounds how many a caller can have saved.
 
 const (
 	// maxProbeReports is how many reports one checker may make on one epoch. A checker begins a new report whenever it
@@ -67,6 +67,13 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer = f.Signer
 		if !s.HasSaved(f.Key()) && notes.count(s) >= evidence.MaxNotes {
 			err = fmt.Errorf("this replica holds %d notes, which is the limit", evidence.MaxNotes)
+		}
+	case evidence.CaseFact: // The office passes on those of the operator and the checkers.
+		signer = caller
+		if n, _ := s.Accord.Node(caller); n.Role != wire.Office {
+			err = errors.New("only the office files the statements of cases")
+		} else if !s.HasSaved(f.Key()) && caseFacts.count(s) >= evidence.MaxCaseFacts {
+			err = fmt.Errorf("this replica holds %d statements of cases, which is the limit", evidence.MaxCaseFacts)
 		}
 	case *evidence.Incident, *evidence.Exhibit: // A reader passes on what it is about to show.
 		signer = caller

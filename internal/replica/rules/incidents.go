@@ -25,12 +25,13 @@ func isIncident(key string) bool {
 	return measurements.contains(key) || exhibits.contains(key) || datings.contains(key)
 }
 
-// IncidentsPage is like [State.SavedPage], for the measurements, exhibits and dates. It also has the votes that came
-// too late for their epoch's bundle, since those can give a finding too.
+// IncidentsPage is like [State.SavedPage], for the measurements, exhibits, dates and cases. It also has the votes that
+// came too late for their epoch's bundle, since those can give a finding too.
 func (s State) IncidentsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
 	archived := s.LastArchived()
 	return s.page(after, limit, func(e kv.Entry) bool {
-		return isIncident(e.Key) || drawnEpochs.contains(e.Key) && drawnEpochs.numberIn(e.Key) <= archived && strings.Contains(e.Key, "/vote/")
+		return isIncident(e.Key) || caseFacts.contains(e.Key) ||
+			drawnEpochs.contains(e.Key) && drawnEpochs.numberIn(e.Key) <= archived && strings.Contains(e.Key, "/vote/")
 	})
 }
 

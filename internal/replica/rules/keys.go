@@ -57,6 +57,9 @@ var (
 
 	// note/HASH holds an inspector's note, which no rule looks at.
 	notes = prefix[*evidence.Note]{"note/", statement[evidence.Note]()}
+
+	// case/HASH holds a question, a reply, an opinion or a closure. No rule looks at those either.
+	caseFacts = prefix[[]byte]{"case/", raw}
 )
 
 // watches returns the keys watched/REPLICA/EPOCH, which hold the latest version of each watch until its epoch has a
