@@ -8,6 +8,11 @@
 
 **Fix.** Vaults save their highest floor, and each excuses only its own shard.
 
-**What is left.** The alarm is still silent if the pack has no end mark, or if it would be readable with the shards of vaults whose floors have once passed it, as a newly wiped one's may have. Vaults do not know which packs a recipe names.
+**A second fix.** The alarm was still silent if the pack had no end mark, or if a vault's floor had once passed it, as a newly wiped one's may have. Vaults did not know which packs a recipe names.
+Now a vault that cannot rebuild such a pack reads the confirmed, unexpired recipes that could name it, oldest first. A source of one has no excuse. Nothing more is stored, and nothing is read while no pack is in doubt.
 
-**Test.** `TestTheLossOfAnOldSourceRaisesTheAlarm`. The vaults' simulation now demands that alarm too.
+Two other ways lost. Trusting a wiped vault's own floor would call a pack lost that its old disk had rightly pruned. Refusing each recipe that reaches below a vault's highest floor would not cover a missing end mark.
+
+**Cost.** A vault reads up to 64 recipes a round, so with many the alarm is later. That is why the floors still give it at once where they can.
+
+**Tests.** `TestTheLossOfAnOldSourceRaisesTheAlarm`, and the same `AfterAWipe`. The vaults' simulation demands the alarm for every lost source of a recipe that has an end mark.

@@ -19,7 +19,6 @@ import (
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -356,5 +355,5 @@ func TestTheLossOfAnOldSourceRaisesTheAlarm(t *testing.T) {
 }
 
 func TestTheLossOfAnOldSourceRaisesTheAlarmAfterAWipe(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) { knownbug.Shows(t, rotAnOldSource(t, vault(0)), "no alarm, and 0 KB") })
+	bubble.Test(t, func(t *testing.T) { check(t, rotAnOldSource(t, vault(0))) })
 }

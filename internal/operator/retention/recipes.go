@@ -2,10 +2,12 @@ package retention
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/operator/chunk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -70,6 +72,19 @@ func (r *reader) fromRecipe(block uint64) (*decodedSegment, error) {
 		return nil, errMalformed
 	}
 	return s, nil
+}
+
+// Sources reads a recipe from the vaults, and returns the other segments that it names.
+func Sources(ctx context.Context, self *node.Self, segment shard.Segment) ([]shard.Segment, error) {
+	r := &reader{&Opener{Cache: new(Cache)}, ctx, self, segment.Stream.Conn}
+	run, err := r.read(segment.Stream, segment.Start)
+	if err != nil {
+		return nil, err
+	}
+	c := shard.Cursor{Rest: run.data}
+	c.Field() // its own text
+	recipe, err := chunk.ParseRecipe(c.Field())
+	return slices.DeleteFunc(recipe.Packs, func(pack shard.Segment) bool { return pack == segment }), err
 }
 
 // packs returns the text of each of some packs. It asks for all those of one stream together.

@@ -50,6 +50,7 @@ func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
 		{"3 rebuild no expired source", "repair/planner.go", "|| h.Born < p.floor)", "|| true)"},
 		{"list no expired source", "store/read.go", "shared && h.Born >= floor", "floor < 0"},
 		{"take a pruned pack for lost", "repair/planner.go", "h.Born < p.pages[home].GetSwept() || ", ""},
+		{"believe a refused recipe", "repair/sources.go", "return e.End != 0 ||", "return true ||"},
 		{"never free a pack", "store/prune.go", " && span.born >= s.floor.born", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {

@@ -48,6 +48,10 @@ func (w *world) writeRecipe() {
 		}
 	}
 	encoded := shard.NewCoder([]byte("key"), header.Segment).Split(header, make([]byte, header.Shape.Data*12<<10))
+	if w.named == nil {
+		w.named = map[shard.Segment][]shard.Segment{}
+	}
+	w.named[header.Segment] = names
 	accepts := func(v *simVault) bool { return !v.refuses(shard.AppendSources(nil, names)) }
 	if w.sendIf(header, encoded, accepts) < header.Shape.Quorum() {
 		w.torn = max(w.torn, header.Limit)
@@ -65,6 +69,11 @@ func (w *world) writeRecipe() {
 	if !w.chance(0.1) { // Otherwise the gateway dies.
 		w.send(header, shard.EndMarks(header))
 	}
+}
+
+// readSources returns what a recipe names, even one that was refused.
+func (w *world) readSources(recipe shard.Segment) ([]shard.Segment, error) {
+	return w.named[recipe], nil
 }
 
 // usersOf returns the recipes that a draw may need, and that need a stripe, oldest first.

@@ -57,6 +57,7 @@ type repairer struct {
 	mu      sync.Mutex
 	planner *repair.Planner
 	began   time.Time // of the round in progress
+	search  sourceSearch
 
 	// known has each peer's fitness, if the last round read all the inventories to their ends and rebuilt nothing.
 	known map[string]*vaultpb.InventoryPage
@@ -105,6 +106,7 @@ func (r *repairer) run(ctx context.Context) {
 		if thorough {
 			r.rounds.Add(1)
 		}
+		r.readRecipes(ctx)
 
 		var pause time.Duration
 		if idle && r.report().Ready() == nil {
@@ -116,6 +118,15 @@ func (r *repairer) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// readRecipes tells the planner which segments some recipes name, if it has doubts.
+func (r *repairer) readRecipes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout/2) // The next round must still end within repair.MaxLag.
+	defer cancel()
+	r.search.advance(r.store, r.planner, func(recipe shard.Segment) ([]shard.Segment, error) {
+		return retention.Sources(ctx, r.self, recipe)
+	})
 }
 
 // publish makes the planner's state the one that readiness, metrics and peers see.

@@ -383,6 +383,10 @@ func (s *schedule) recover() {
 			continue
 		}
 		lost = true
+		for _, user := range s.usersOf(stripe) {
+			marked := func(v *simVault) bool { return v.marks[user.header.Segment] }
+			provablyLost = provablyLost || slices.ContainsFunc(s.vaults, marked)
+		}
 		mayHavePruned := func(v *simVault) bool { return stripe.header.Born < v.noted }
 		if stripe.needed <= s.settled && slices.ContainsFunc(s.vaults, mayHavePruned) {
 			continue

@@ -31,10 +31,11 @@ type world struct {
 	vaults      []*simVault        // those of the current ring
 	partitioned map[[2]string]bool // by caller and callee
 	stripes     []*simStripe
-	late        []func()     // shards that the gateway has sent, and that are still on their way
-	settled     uint64       // no draw needs an exchange below this
-	epoch       uint64       // the last that is settled
-	packs       []*simStripe // those of stripes that are shared
+	late        []func()                          // shards that the gateway has sent, and that are still on their way
+	settled     uint64                            // no draw needs an exchange below this
+	epoch       uint64                            // the last that is settled
+	named       map[shard.Segment][]shard.Segment // the sources of each recipe
+	packs       []*simStripe                      // those of stripes that are shared
 
 	extents map[uint32]shard.Extent // the tap's latest of each connection, or nil if no vault reaches the tap
 
@@ -70,6 +71,7 @@ type simStripe struct {
 func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Stream, s.header.Block} }
 
 type simVault struct {
+	search    sourceSearch
 	name, dir string
 	knows     int  // the latest version of world.history that it has heard of
 	paused    bool // it neither acts nor answers
@@ -119,6 +121,7 @@ func (w *world) start(v *simVault) {
 	v.noted, _ = binary.Uvarint(note)
 	v.sweptEarlier.Store(v.noted)
 	v.uninformed.Store(true)
+	v.search = sourceSearch{}
 	v.planner, v.state, v.steps, v.paused = repair.New(v.name, v.localStore), repair.State{}, nil, false
 	w.scan(v)
 }
@@ -221,6 +224,7 @@ func (w *world) beginRound(v *simVault, ended func()) {
 			v.planner.End()
 			v.state = v.planner.State()
 			v.noteRound(w.conditions(v), w.report(v))
+			v.search.advance(v.store, v.planner, w.readSources)
 			ended()
 		})
 	}

@@ -37,6 +37,10 @@ type repairItem struct {
 	listed bool // a peer has listed the segment
 	swept  uint // see Planner.noteSwept
 
+	// These are of shared segments: see sources.go.
+	doubted bool
+	users   map[shard.Segment]uint64 // the unexpired recipes that are known to name it, with their limits
+
 	// These come from the taps: see committed.go.
 	confirmed   uint64 // an extent covers the blocks below this one
 	needed      uint64 // of that extent
@@ -56,7 +60,12 @@ func (item *repairItem) torn() bool { return !item.waiting && item.missing == 0 
 
 // certain reports whether some block that the item lacks is known to have been confirmed.
 func (item *repairItem) certain() bool {
-	return len(item.blocks) > 0 && (item.end != 0 || item.header.Segment.Start+uint64(slices.Min(item.blocks)) < item.confirmed)
+	return len(item.blocks) > 0 && item.wasConfirmed(item.header.Segment.Start+uint64(slices.Min(item.blocks)))
+}
+
+// wasConfirmed reports whether one of the segment's blocks is known to have been confirmed.
+func (item *repairItem) wasConfirmed(block uint64) bool {
+	return item.end != 0 || block < item.confirmed || len(item.users) > 0
 }
 
 // stuck reports whether the last attempt fell short although most peers answered.
@@ -76,6 +85,9 @@ func addItem(items map[shard.Segment]*repairItem, item *repairItem) {
 
 // merge adds what another inventory entry says about the same segment.
 func (item *repairItem) merge(other *repairItem) {
+	if other.listed {
+		item.header.Born, item.header.Needs = other.header.Born, other.header.Needs
+	}
 	item.header.Limit, item.end = min(item.header.Limit, other.header.Limit), max(item.end, other.end)
 	item.confirmed, item.needed, item.listed = max(item.confirmed, other.confirmed), max(item.needed, other.needed), item.listed || other.listed
 	if !slices.Equal(item.blocks, other.blocks) {
@@ -255,7 +267,7 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 			}
 			o.short = append(o.short, block)
 			number, possible := item.header.Segment.Start+uint64(block), distinct(stripe)+absent
-			confirmed := item.end != 0 || number < item.confirmed
+			confirmed := item.wasConfirmed(number)
 			if possible >= item.header.Shape.Data && (confirmed || number < item.uncommitted) {
 				continue
 			}

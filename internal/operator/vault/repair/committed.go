@@ -33,7 +33,7 @@ func (p *Planner) addExtents() {
 			continue
 		}
 		item.confirmed, item.missing, item.lost = 0, 0, 0
-		if !item.listed {
+		if !item.listed && len(item.users) == 0 {
 			delete(p.incomplete, segment)
 		}
 	}

@@ -1,6 +1,7 @@
 // Package repair decides what a vault must rebuild, and what it may say about the stored data. It does no I/O and
 // reads no clock: package vault sends its requests to the peers, and brings the answers back. Read planner.go
-// first. committed.go adds what the taps know, batch.go rebuilds shards, and state.go turns a round's findings into readiness.
+// first. committed.go adds what the taps know, and sources.go what the recipes know. batch.go rebuilds shards, and
+// state.go turns a round's findings into readiness.
 //
 // Repair works in rounds. In each round a vault reads its peers' inventories, which list what they have stored, from
 // where it stopped in the last round. It then rebuilds the shards that belong on it and that it does not have. The
@@ -90,6 +91,8 @@ type Planner struct {
 	oldSegments  map[oldStream]shard.Shard     // the header of each oldStream's latest segment, until that is prunable
 	retried      time.Time                     // when the incomplete segments were last retried
 	state        State
+	doubts       uint64                     // see Doubts
+	doubtedBorn  map[shard.Placement]uint64 // the highest Born of the doubted segments
 
 	// These describe the round in progress.
 	began          time.Time
@@ -111,7 +114,10 @@ type oldStream struct {
 
 // New returns the planner of the named vault.
 func New(self string, store Store) *Planner {
-	return &Planner{self: self, store: store, incomplete: map[shard.Segment]*repairItem{}, state: State{self: self}}
+	return &Planner{
+		self: self, store: store, state: State{self: self},
+		incomplete: map[shard.Segment]*repairItem{}, doubtedBorn: map[shard.Placement]uint64{},
+	}
 }
 
 // Begin starts a round, and returns the peers to ask.
@@ -153,14 +159,20 @@ func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 	}
 }
 
-// addEntry adds a peer's index entry to the round's items, if this vault is the home of one of the segment's
-// shards.
-func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
+// headerOf returns the header that an index entry stands for.
+func headerOf(e *vaultpb.IndexEntry) (shard.Shard, error) {
 	stream, err := shard.ParseStream(e.Stream)
 	header := shard.Shard{
 		Segment: shard.Segment{Stream: stream, Start: e.Start}, Limit: e.Limit, Born: e.Born, Needs: e.Needs,
 		Shape: shard.Shape{Data: int(e.Data), Parity: int(e.Parity)}, Placement: shard.Placement{Ring: e.Ring, First: e.First},
 	}
+	return header, err
+}
+
+// addEntry adds a peer's index entry to the round's items, if this vault is the home of one of the segment's
+// shards.
+func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
+	header, err := headerOf(e)
 	tooLong := e.End != 0 && e.End-e.Start > shard.MaxBlocks
 	if err != nil || !header.Shape.Valid() || tooLong {
 		return
@@ -178,7 +190,7 @@ func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
 	}
 	addItem(p.items, item)
 	if e.Ring < rings.Current() {
-		name := oldStream{layout{header.Placement, header.Shape}, stream}
+		name := oldStream{layout{header.Placement, header.Shape}, header.Segment.Stream}
 		latest, ok := p.oldSegments[name]
 		lowerLimit := e.Start == latest.Segment.Start && e.Limit < latest.Limit
 		if !ok || e.Start > latest.Segment.Start || lowerLimit {
@@ -208,6 +220,7 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 		p.retried = now
 	}
 	p.floor, p.swept = p.store.Floor()
+	p.expireUsers()
 	p.addExtents()
 	for segment, item := range p.incomplete {
 		if listed := p.items[segment]; listed != nil {
@@ -251,10 +264,13 @@ func (p *Planner) prunable(item *repairItem) bool {
 
 // noteSwept gives an expired shared segment a bit in swept for each shard whose absence is no proof of a loss. Floors
 // differ, and keep more than recipes need, so those are the shards whose homes may rightly have pruned them. They are
-// all, if nothing shows that the segment was confirmed.
+// all, if nothing shows that the segment was confirmed, and none, if a recipe is known to need it.
 func (p *Planner) noteSwept(item *repairItem) {
 	h := &item.header
-	if h.Segment.Stream.Kind != shard.Shared || !p.expired(h.Segment, h.Limit) {
+	if len(item.users) > 0 {
+		item.swept = 0
+		return
+	} else if h.Segment.Stream.Kind != shard.Shared || !p.expired(h.Segment, h.Limit) {
 		return
 	}
 	var swept uint
@@ -302,6 +318,9 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 			p.state.Stuck, p.state.Missing = p.state.Stuck || item.stuck(), p.state.Missing || item.missing > 0 && item.certain()
 		} else {
 			item.waiting = true
+		}
+		if len(item.blocks) > 0 && item.torn() && item.swept != 0 {
+			p.doubt(item)
 		}
 		// A gateway that dies can leave thousands of copies of long answers torn, each in a segment of its own.
 		// Remembering them all would overflow the list, and the vault would not be ready until their epoch was

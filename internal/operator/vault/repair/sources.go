@@ -1,0 +1,81 @@
+package repair
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// This file brings in what the recipes know. A shared segment is doubted if it cannot be rebuilt, and yet may have been
+// pruned, or never confirmed (see noteSwept). The vault then reads the recipes that could name it. One that was
+// confirmed, and that a draw may need, proves that its sources were confirmed and are needed too.
+
+// doubt notes a segment that an attempt has left doubted.
+func (p *Planner) doubt(item *repairItem) {
+	if h := &item.header; !item.doubted {
+		item.doubted, p.doubts = true, p.doubts+1
+		p.doubtedBorn[h.Placement] = max(p.doubtedBorn[h.Placement], h.Born)
+	}
+}
+
+// Doubts reports whether any segment is doubted, and counts those that ever were. Whenever the count grows, the vault
+// should go through its recipes again, and pass to AddSources those that WantsSources picks.
+func (p *Planner) Doubts() (count uint64, open bool) { return p.doubts, len(p.doubtedBorn) > 0 }
+
+// WantsSources reports whether an entry of the vault's own index is of a recipe that could settle a doubt.
+func (p *Planner) WantsSources(e *vaultpb.IndexEntry) bool {
+	h, err := headerOf(e)
+	if err != nil || h.Needs == 0 || h.Needs > p.doubtedBorn[h.Placement] || p.expired(h.Segment, h.Limit) {
+		return false
+	}
+	// A recipe that the vaults refused can be read too, and may name what was rightly pruned.
+	committed := func(x shard.Extent) bool { return x.Header.Segment == h.Segment }
+	return e.End != 0 || slices.ContainsFunc(p.committed.Extents, committed)
+}
+
+// AddSources gives the planner the sources of such a recipe, between two rounds.
+func (p *Planner) AddSources(e *vaultpb.IndexEntry, sources []shard.Segment) {
+	recipe, _ := headerOf(e) // WantsSources has checked it.
+	index := slices.Index(p.conditions.Rings.Homes(recipe.Placement, recipe.Shape), p.self)
+	if index < 0 {
+		return
+	}
+	for _, source := range sources {
+		item := p.incomplete[source]
+		if item == nil {
+			if held, _ := p.store.Held(source, index); len(held) > 0 || len(p.incomplete) >= maxIncomplete {
+				continue
+			}
+			// Finish has forgotten it, or no peer has a trace of it. Its Limit and Born are only bounds.
+			item = &repairItem{blocks: []uint32{0}, header: shard.Shard{
+				Segment: source, Limit: math.MaxUint64, Born: recipe.Needs,
+				Placement: recipe.Placement, Shape: recipe.Shape, Index: index,
+			}}
+			p.incomplete[source] = item
+		}
+		if item.users == nil {
+			item.users = map[shard.Segment]uint64{}
+		}
+		item.users[recipe.Segment] = recipe.Limit
+	}
+}
+
+// expireUsers forgets the recipes that no draw can need any more, and the doubts that are below the floor.
+func (p *Planner) expireUsers() {
+	maps.DeleteFunc(p.doubtedBorn, func(_ shard.Placement, born uint64) bool { return born < p.floor })
+	for segment, item := range p.incomplete {
+		if len(item.users) == 0 {
+			continue
+		}
+		if maps.DeleteFunc(item.users, p.expired); len(item.users) > 0 {
+			continue
+		}
+		item.missing, item.lost = 0, 0
+		if !item.listed && item.confirmed == 0 {
+			delete(p.incomplete, segment)
+		}
+	}
+}
