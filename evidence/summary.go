@@ -166,8 +166,8 @@ type Summary struct {
 	// and not in idle work.
 	FailedAnswersByCredit Verdicts
 
-	// FailedLinks is neither encoded nor signed. It has each link on which a challenge did not match.
-	FailedLinks []LinkVerdicts
+	// Where is neither encoded nor signed. It divides the challenges by link and by model, and lists those that failed.
+	Where Breakdown
 
 	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
 	Findings []*Finding
@@ -279,7 +279,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 		prev = &b.Previous.Seal
 	}
 	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
-	s.FailedLinks = b.failedLinks(a)
+	s.Where = b.breakdown(a)
 	s.Timesheet = b.Timing.Timesheet()
 	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})

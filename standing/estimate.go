@@ -31,9 +31,9 @@ func EstimateIn(epochs []*evidence.Summary, by wire.Basis) (e Estimate) {
 			checked += float64(s.Population)
 			bad += float64(s.Population) * float64(failed) / float64(n)
 		}
-		for _, l := range epoch.FailedLinks {
-			if by == wire.ByRequest {
-				known += float64(l.Answers)
+		for _, f := range epoch.Where.Failed {
+			if by == wire.ByRequest && f.NewAnswer {
+				known++
 			}
 		}
 		if s.Samples > 0 {
@@ -81,14 +81,16 @@ func leastBad(epochs []Sampled, expected float64) (bad float64) {
 // failedAnswers returns the fewest different answers that the epochs' violations can be about. A link's failed bytes
 // could all lie in one answer, which may also have been drawn by request.
 func failedAnswers(epochs []*evidence.Summary) (n uint64) {
-	whole, byByte := map[string]bool{}, map[string]bool{}
+	whole, inAnswer := map[string]bool{}, map[string]bool{}
 	for _, e := range epochs {
-		for _, l := range e.FailedLinks {
-			n += uint64(l.Answers)
-			whole[l.Tap], byByte[l.Tap] = whole[l.Tap] || l.Answers > 0, byByte[l.Tap] || l.ByByte
+		for _, f := range e.Where.Failed {
+			if f.NewAnswer {
+				n, whole[f.Tap] = n+1, true
+			}
+			inAnswer[f.Tap] = inAnswer[f.Tap] || f.InAnswer
 		}
 	}
-	for tap, failed := range byByte {
+	for tap, failed := range inAnswer {
 		if failed && !whole[tap] {
 			n++
 		}

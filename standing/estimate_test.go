@@ -3,6 +3,7 @@ package standing
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -18,7 +19,7 @@ func TestAnEstimateWeighsEpochsBySizeAndAccusesOnlyWithViolations(t *testing.T) 
 	busy := sampledByRequest(9000, evidence.Verdicts{Challenges: 200, Match: 200})
 	doubtful := sampledByRequest(1000, evidence.Verdicts{Challenges: 200, Match: 100, Unreplayed: 50})
 	small := sampledByRequest(100, bad.ByRequest)
-	small.FailedLinks = []evidence.LinkVerdicts{{Answers: 4}}
+	small.Where.Failed = slices.Repeat([]evidence.Failure{{InAnswer: true, NewAnswer: true}}, 4)
 	for _, c := range []struct {
 		epochs []*evidence.Summary
 		want   Estimate
@@ -65,10 +66,16 @@ func TestTheLowerBoundHoldsAtEveryLook(t *testing.T) {
 
 func TestFailedBytesAddAnAnswerOnlyWhereTheyMustBeAnother(t *testing.T) {
 	epochs := []*evidence.Summary{
-		{FailedLinks: []evidence.LinkVerdicts{{Tap: "tap-0", ByByte: true}, {Tap: "tap-1", ByByte: true}}},
-		{FailedLinks: []evidence.LinkVerdicts{{Tap: "tap-0", Answers: 3}, {Tap: "tap-1", ByByte: true}}},
+		{Where: evidence.Breakdown{Failed: []evidence.Failure{byteOn("tap-0"), byteOn("tap-1")}}},
+		{Where: evidence.Breakdown{Failed: []evidence.Failure{wholeAnswer, wholeAnswer, wholeAnswer, byteOn("tap-1")}}},
 	}
 	if n := failedAnswers(epochs); n != 4 {
 		t.Errorf("%d answers, want 4", n)
 	}
+}
+
+var wholeAnswer = evidence.Failure{Tap: "tap-0", InAnswer: true, NewAnswer: true}
+
+func byteOn(tap string) evidence.Failure {
+	return evidence.Failure{Tap: tap, By: wire.ByByte, InAnswer: true}
 }

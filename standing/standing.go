@@ -138,6 +138,11 @@ type Standing struct {
 	Claims     Claims     `json:"claims"`
 	Range      Period     `json:"epochs"` // that were judged
 
+	// These two are set only if the grade is [GradeViolation] or [GradeOverBudget]. Open counts the failed challenges, and
+	// the epochs over budget, that no explained case lists. Explained says that the office has closed them all.
+	Open      uint64 `json:"open,omitempty"`
+	Explained bool   `json:"explained,omitempty"`
+
 	// UnreadThrough is 0 unless the period needs epochs that have not been read yet. It is then the last of those. No claim
 	// holds, and the figures are only those of the later epochs.
 	UnreadThrough uint64 `json:"unread_through_epoch,omitempty"`
@@ -160,6 +165,9 @@ type Evidence struct {
 
 	// Coverage is the coverage claim for the period.
 	Coverage CoverageClaim
+
+	// Cases may lack some statements, which can only leave more open.
+	Cases evidence.Cases
 
 	// Doubt is empty, or a sentence that says why the evidence may be incomplete or out of date. With a
 	// doubt, a claim that would hold is unconfirmed instead. A violated claim stays violated.
@@ -219,6 +227,7 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	}
 	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
 	s.Grade = s.grade()
+	s.countExplained(a, e)
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
@@ -57,15 +58,9 @@ func (q *query) links(c standing.CoverageClaim, from time.Time) []Link {
 // links returns how many samples each link has in a finding that was made from the verdicts of the epoch e.
 func (f *Finding) links(e *evidence.Summary) map[string]uint32 {
 	samples := map[string]uint32{}
-	for _, l := range e.FailedLinks {
-		n := l.Mismatch
-		if f.Cause == evidence.NotReplayable.String() {
-			n = l.Unreplayed
-		} else if f.Kind == evidence.RevealMissed.String() {
-			n = l.Missed
-		}
-		if n > 0 {
-			samples[l.Tap] = n
+	for _, failure := range e.Where.Failed {
+		if strings.HasPrefix(f.ID, failure.Cause()+"/") {
+			samples[failure.Tap]++
 		}
 	}
 	return samples

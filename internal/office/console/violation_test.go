@@ -19,8 +19,15 @@ import (
 func (w *world) fail(epoch int, n uint32) *world {
 	e := &w.epochs[epoch-1]
 	e.ByRequest = evidence.Verdicts{Challenges: 200, Match: 200 - n, Mismatch: n}
-	failed := evidence.Verdicts{Challenges: n, Mismatch: n}
-	e.FailedLinks = []evidence.LinkVerdicts{{Tap: "tap-2", Verdicts: failed, Answers: max(n-1, 1)}}
+	e.Where = evidence.Breakdown{
+		Links:  []evidence.Part{{Name: "tap-1", Requests: 1e6, Match: 100}, {Name: "tap-2", Requests: 1e9, Match: 100 - n}},
+		Models: []evidence.Part{{Name: "nano", Match: 200 - n}},
+	}
+	for i := range n {
+		e.Where.Failed = append(e.Where.Failed, evidence.Failure{
+			Index: i, Reason: evidence.TextDiffers, Tap: "tap-2", Model: "nano", InAnswer: true, NewAnswer: i != 1,
+		})
+	}
 	return w
 }
 

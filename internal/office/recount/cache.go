@@ -68,9 +68,7 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 			c.U32(&failed.Mismatch)
 			c.U32(&failed.Missed)
 		}
-		if s.Failures()+s.Verdicts().Unreplayed > 0 {
-			canon.List(c, &s.FailedLinks, (*evidence.LinkVerdicts).Code)
-		}
+		s.Where.Code(c)
 	}
 }
 

@@ -262,6 +262,7 @@ func (r *Reading) assess(a *wire.Accord, p standing.Period, doubt string) standi
 	})
 	return standing.Assess(a, standing.Evidence{
 		Period: p, Age: r.Age(r.Last()), Epochs: r.Epochs, Doubt: doubt, Coverage: coverage, Probes: r.probes(a),
+		Cases: r.Cases,
 	})
 }
 

@@ -1,0 +1,41 @@
+package standing
+
+import (
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file says whether all that is wrong in a period has been explained. That changes no claim, bound or grade. It
+// lets a new failure stand out from one that the office has dealt with.
+
+// countExplained fills in the standing's Open and Explained, once the rest of it is known.
+//
+// Concealment is never explained, since one finding also stands for any later concealment in its lane. Nor is anything
+// while verdicts are overdue or the evidence is in doubt, which could hide a new failure.
+func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
+	if s.Grade != GradeViolation && s.Grade != GradeOverBudget {
+		return
+	}
+	var items []evidence.CaseItem
+	for _, epoch := range e.Period.Of(e.Epochs) {
+		items = append(items, epoch.FailedItems()...)
+	}
+	if failed := len(items); s.Claims.Compute.EpochsOverBudget > 0 || s.Claims.Compute.OverBudgetAt > 0 {
+		for _, over := range ComputeFindings(a, e.Epochs) {
+			if e.Period.Includes(over.LastEpoch) {
+				item := evidence.CaseItem{Cause: UnexplainedCompute, Subject: evidence.Operator, Number: over.LastEpoch}
+				items = append(items, item)
+			}
+		}
+		if len(items) == failed && s.Claims.Compute.OverBudgetAt > 0 { // only as a whole, which no case can list
+			s.Open++
+		}
+	}
+	for _, item := range items {
+		if rest, open := e.Cases.Outside(item, (*evidence.Case).Explained); open {
+			s.Open += uint64(max(len(rest.Challenges), 1))
+		}
+	}
+	unseen := e.Doubt != "" || s.UnreadThrough > 0 || e.stalled(a) != ""
+	s.Explained = len(items) > 0 && s.Open == 0 && s.Claims.Coverage.State != Violated && !unseen
+}
