@@ -56,6 +56,7 @@ type Node struct {
 	Public   string   `toml:"public,omitempty"`   // URL of a tap's link or the office's console
 	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
 	Party    string   `toml:"party"`              // who runs it, for people to read
+	Rack     string   `toml:"rack,omitempty"`     // names the vaults and gateways that may be lost together
 }
 
 // Policy holds the numbers that the parties agreed on.
@@ -147,7 +148,12 @@ func (t *Terms) Code(c *canon.Coder) {
 
 func (n *Node) code(c *canon.Coder) {
 	c.Name(&n.Name)
-	c.Name((*string)(&n.Role))
+	role := strings.TrimSuffix(string(n.Role)+"/"+n.Rack, "/") // So a node with no rack adds nothing to the encoding.
+	c.Name(&role)
+	c.Require(!strings.HasSuffix(role, "/"), "a node's rack is empty")
+	if name, rack, _ := strings.Cut(role, "/"); c.Reading() {
+		n.Role, n.Rack = Role(name), rack
+	}
 	c.Fixed(n.Key[:])
 	c.Name(&n.Addr)
 	c.Name(&n.Public)
@@ -218,7 +224,7 @@ func (a *Accord) check() error {
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
 	errs = append(errs, p.Compute.check(p))
-	errs = append(errs, a.checkModels())
+	errs = append(errs, a.checkModels(), a.checkRacks())
 	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
 	listeners := map[string]string{}
 	listen := func(name, addr string) {

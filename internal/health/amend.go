@@ -31,7 +31,7 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) erro
 	// for one fault more, if the erasure code has that much.
 	needed := 0
 	if answers[displaced[0]].GetCaughtUp() {
-		needed = min(2, shard.ShapeFor(len(rings.Vaults())).Parity)
+		needed = min(2, rings.Shape(shard.Placement{Ring: rings.Current()}).Parity)
 	}
 	if dataMargin(rings, answers) >= needed {
 		return nil
@@ -55,28 +55,30 @@ func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wi
 	if !slices.ContainsFunc(is, func(name string) bool { return !slices.Contains(was, name) }) {
 		return nil
 	}
-	running := was
+	running, before := was, shard.RingsOf(a)
+	after := before.Next(is, shard.RacksOf(next))
 	if self != nil {
 		_, answers := askVaults(ctx, self)
 		// If too few answer even now, they may only be out of reach. And if they are down, there is no service to spare.
-		if answering := slices.Collect(maps.Keys(answers)); canConfirm(was, answering) {
+		if answering := slices.Collect(maps.Keys(answers)); canConfirm(before, answering) {
 			running = answering
 		}
 	}
 	displaced := a.Displaced(t, wire.Vault)
-	if canConfirm(is, slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(displaced, name) })) {
+	if canConfirm(after, slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(displaced, name) })) {
 		return nil
 	}
-	shape := shard.ShapeFor(len(is))
+	shape := after.Sturdiest(shard.Placement{Ring: after.Current()})
 	return fmt.Errorf("every link would stop until the new vaults run, since a write needs %d running vaults among %d neighbours in the list: "+
 		"add fewer at a time, and start each before you add more", shape.Quorum(), shape.Width())
 }
 
-// canConfirm reports whether some stripe of a ring of vaults has a quorum among those that are running.
-func canConfirm(ring, running []string) bool {
-	shape, twice := shard.ShapeFor(len(ring)), slices.Concat(ring, ring)
-	for first := range ring {
-		stripe := slices.Clone(twice[first:][:shape.Width()])
+// canConfirm reports whether some stripe of the latest ring has a quorum among those that are running.
+func canConfirm(rings *shard.Rings, running []string) bool {
+	for first := range rings.Vaults() {
+		placement := shard.Placement{Ring: rings.Current(), First: uint32(first)}
+		shape := rings.Sturdiest(placement)
+		stripe := slices.Clone(rings.Homes(placement, shape))
 		if len(slices.DeleteFunc(stripe, func(name string) bool { return !slices.Contains(running, name) })) >= shape.Quorum() {
 			return true
 		}

@@ -22,9 +22,6 @@ import (
 // storedData is the name of the [Line] that reports on the data in all the vaults together.
 const storedData = "stored-data"
 
-// surveyData asks every vault about the stored data.
-func surveyData(ctx context.Context, self *node.Self) Line { return judgeData(askVaults(ctx, self)) }
-
 // askVaults returns the accord's vaults, and the status of each that answers. A vault counts as caught up only if it knows
 // that list of vaults, and has compared its shards with its peers' since it was asked. So the margin is true of every write
 // that was confirmed before the call, although the newest are at first on only a quorum of vaults.
@@ -69,7 +66,7 @@ func askVault(ctx context.Context, vault vaultpb.VaultClient, fresh bool, limit 
 // computed here, from which vaults have just answered that they are caught up. It is up to date, but covers
 // only stripes that are placed according to the accord's current list of vaults, and not an earlier list.
 func dataMargin(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) int {
-	shape := shard.ShapeFor(len(rings.Vaults()))
+	shape := rings.Shape(shard.Placement{Ring: rings.Current()})
 	margin := shape.Parity
 	for first, name := range rings.Vaults() {
 		homes := rings.Homes(shard.Placement{Ring: rings.Current(), First: uint32(first)}, shape)
@@ -83,7 +80,7 @@ func dataMargin(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) int
 
 // judgeData reports the margin of the worst stripe, and any data that is lost.
 func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line {
-	shape, margin := shard.ShapeFor(len(rings.Vaults())), dataMargin(rings, answers)
+	shape, margin := rings.Shape(shard.Placement{Ring: rings.Current()}), dataMargin(rings, answers)
 	var lost []string
 	var maybeLost bool
 	for _, name := range rings.Vaults() {

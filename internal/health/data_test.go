@@ -32,7 +32,7 @@ func TestTheWorstStripeDecidesWhatTheStoredDataCanBear(t *testing.T) {
 			vaults = append(vaults, fmt.Sprint("vault-", i))
 			answers[vaults[i]] = answer
 		}
-		line := judgeData(new(shard.Rings).Next(vaults), answers)
+		line := judgeData(new(shard.Rings).Next(vaults, nil), answers)
 		if got := fmt.Sprint(line.State, ": ", line.Detail); !strings.HasPrefix(got, c.want) || (line.State == OK) != (line.Advice == "") {
 			t.Errorf("%s: %+v", name, line)
 		}

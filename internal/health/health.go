@@ -28,6 +28,8 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 // timeout is how long a node has to answer before it counts as down.
@@ -114,7 +116,7 @@ const witnessAdvice = "save the console's /checkpoint, and compare roots with th
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
 // Survey returns a line for the ledger, one for each node of the accord, one for the data that the vaults store, and those of
-// [surveyModels] and [surveyEngines]. inside has one of the operator's keys, and outside any other.
+// [judgeRacks], [surveyModels] and [surveyEngines]. inside has one of the operator's keys, and outside any other.
 // One of them may be nil.
 func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	// Read the ledger first, because doing so fetches any amendments to the list of nodes.
@@ -133,12 +135,17 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
 	data := Line{Name: storedData, State: NotChecked}
+	var rings *shard.Rings
+	var vaults map[string]*vaultpb.StatusReply
 	if inside != nil {
 		inside.SetAccord(self.Accord())
 		if err == nil {
 			inside.Advance(reached)
 		}
-		wg.Go(func() { data = surveyData(ctx, inside) })
+		wg.Go(func() {
+			rings, vaults = askVaults(ctx, inside)
+			data = judgeData(rings, vaults)
+		})
 	}
 	var models, kept, slow []Line
 	if inside != nil {
@@ -188,6 +195,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		})
 	}
 	wg.Wait()
+	if inside != nil && len(rings.Racks()) > 0 {
+		lines = append(lines, judgeRacks(rings, vaults, nodes, lines))
+	}
 	for i, n := range nodes {
 		if stoppedByCheckers && n.Role == wire.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
 			lines[i].Detail, lines[i].Advice = "the checkers cannot replay its models", checkersAdvice

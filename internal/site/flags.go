@@ -63,7 +63,7 @@ func countTaps(hosts []Host) (n int) {
 
 // DeploymentFlags describe a new cluster on several hosts.
 type DeploymentFlags struct {
-	Hosts     string `required:"" type:"existingfile" placeholder:"FILE" help:"One host a line: its address, then its nodes, as in \"10.0.0.1 replica-0 tap-0..15\". A line such as \"[Example AI]\" names the party that runs the hosts below it."`
+	Hosts     string `required:"" type:"existingfile" placeholder:"FILE" help:"One host a line: its address, then its nodes, as in \"10.0.0.1 replica-0 tap-0..15\". A line such as \"[Example AI]\" names the party that runs the hosts below it. Add rack=NAME to each host of vaults or gateways, to bear the loss of a rack."`
 	FirstPort uint16 `default:"7000" help:"Where each host's ports start. A node takes two: its service, then its monitor."`
 	PlanFlags
 }

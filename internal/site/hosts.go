@@ -28,6 +28,7 @@ type Host struct {
 	Nodes   []string // names of the form ROLE-N
 	Prefix  []string // words to put before each node's command; the prefix must exec that command
 	Party   string   // who runs them, or ""
+	Rack    string   // of its vaults and gateways, or ""
 }
 
 // bracketedHost matches a line that starts with an IPv6 address as a URL has it.
@@ -35,10 +36,11 @@ var bracketedHost = regexp.MustCompile(`^\[([[:xdigit:].]*:[[:xdigit:].]*:[[:xdi
 
 // ParseHosts reads a list of hosts, one a line: an address, its nodes or ranges
 // of them, and optionally "--" and a command prefix. A name in brackets says who runs the hosts below it.
+// "rack=NAME" among the nodes says where the host stands.
 //
 //	# a comment
 //	[Example AI]
-//	10.0.0.1  gateway-0 vault-0..2
+//	10.0.0.1  gateway-0 vault-0..2 rack=a
 //	10.0.0.2  tap-0..15 -- ip netns exec taps
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
@@ -67,7 +69,8 @@ func ParseHosts(text string) ([]Host, error) {
 			at := slices.Index(words, "--")
 			words, host.Prefix = words[:at], words[at+1:]
 		}
-		if err := accord.CheckHost(host.Address); err != nil {
+		words, err := host.takeRack(words)
+		if err := errors.Join(err, accord.CheckHost(host.Address)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 		if len(words) == 0 {
@@ -86,9 +89,32 @@ func ParseHosts(text string) ([]Host, error) {
 			}
 			host.Nodes = append(host.Nodes, names...)
 		}
+		if at := slices.IndexFunc(hosts, host.inAnotherRack); at >= 0 {
+			return nil, fmt.Errorf("line %d: %s is already in the rack %s", i+1, host.Address, hosts[at].Rack)
+		}
 		hosts = append(hosts, host)
 	}
 	return hosts, nil
+}
+
+var rackSetting = regexp.MustCompile(`(?i)(?:^| )rack ?= ?(\S*)`)
+
+// takeRack sets the host's rack if some words of its line name one, and returns the other words.
+func (h *Host) takeRack(words []string) ([]string, error) {
+	line := strings.Join(words, " ")
+	for i, setting := range rackSetting.FindAllStringSubmatch(line, -1) {
+		h.Rack = strings.ToLower(strings.Trim(setting[1], `"'“”‘’`))
+		if i > 0 || h.Rack == "" {
+			return nil, errors.New("give a host one rack, as in rack=a")
+		}
+	}
+	return strings.Fields(rackSetting.ReplaceAllString(line, "")), nil
+}
+
+// inAnotherRack reports whether two lines put one machine in different racks. A trial on loopback may.
+func (h *Host) inAnotherRack(other Host) bool {
+	differ := h.Rack != other.Rack && h.Rack != "" && other.Rack != ""
+	return differ && h.Address == other.Address && !accord.IsLoopback(h.Address)
 }
 
 // parseHeading returns the name in the brackets that start a line. It may hold "#", and brackets in pairs.

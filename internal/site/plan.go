@@ -44,6 +44,7 @@ type Assignment struct {
 	service string // host:port
 	inner   string // a tap's host:port for the operator's nodes
 	party   string
+	rack    string
 }
 
 // assign gives every node its addresses, and returns the nodes sorted by role and number. Each role's
@@ -63,7 +64,8 @@ func (p Plan) assign() ([]Assignment, error) {
 			}
 			used[host.Address] += need
 			addr := func(i int) string { return net.JoinHostPort(host.Address, strconv.Itoa(ports[i])) }
-			assigned = append(assigned, Assignment{name, host.Address, addr(1), host.Prefix, addr(0), addr(need - 1), host.Party})
+			assigned = append(assigned,
+				Assignment{name, host.Address, addr(1), host.Prefix, addr(0), addr(need - 1), host.Party, host.Rack})
 		}
 	}
 	slices.SortFunc(assigned, func(a, b Assignment) int {
@@ -108,9 +110,13 @@ func (p Plan) Resolve() (wire.Terms, []Assignment, error) {
 
 func (p Plan) terms(assigned []Assignment) wire.Terms {
 	count := map[wire.Role]int{}
+	var gatewayRacks []string
 	for _, at := range assigned {
 		role, _ := SplitName(at.Name)
 		count[wire.Role(role)]++
+		if wire.Role(role) == wire.Gateway {
+			gatewayRacks = append(gatewayRacks, at.rack)
+		}
 	}
 	terms := wire.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
 	for _, at := range assigned {
@@ -121,9 +127,11 @@ func (p Plan) terms(assigned []Assignment) wire.Terms {
 			continue
 		case wire.Tap:
 			n.Addr, n.Public = at.inner, p.publicURL(at)
-			n.Gateways = gatewaysBehind(number, count[wire.Tap], count[wire.Gateway])
+			n.Gateways = inTwoRacks(gatewaysBehind(number, count[wire.Tap], count[wire.Gateway]), gatewayRacks)
 		case wire.Office:
 			n.Public = p.publicURL(at)
+		case wire.Vault, wire.Gateway:
+			n.Addr, n.Rack = at.service, at.rack
 		default:
 			n.Addr = at.service
 		}
@@ -147,6 +155,23 @@ func gatewaysBehind(tap, taps, gateways int) []string {
 	var names []string
 	for i := range min(gateways, max(2, (tap+1)*gateways/taps-first)) {
 		names = append(names, fmt.Sprint("gateway-", (first+i)%gateways))
+	}
+	return names
+}
+
+// inTwoRacks adds the next gateway of another rack to a tap's gateways, if those all share one. racks has each gateway's.
+func inTwoRacks(names, racks []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	_, first := SplitName(names[0])
+	for i := range racks {
+		if other := (first + i) % len(racks); racks[other] != racks[first] {
+			if i >= len(names) {
+				names = append(names, fmt.Sprint("gateway-", other))
+			}
+			break
+		}
 	}
 	return names
 }

@@ -49,6 +49,9 @@ type Node struct {
 	Argv    []string `json:"argv"`
 	Monitor string   `json:"monitor"` // the URL under which are /metrics, /healthz and /readyz
 
+	// Rack is the name of its rack, if it has one. A name such as "0" is given as a number.
+	Rack any `json:"rack,omitempty"`
+
 	// BypassPID is the pid of the bare server that took a dead tap's address, under the bypass cheat.
 	// Killing that process lets the tap start again.
 	BypassPID int `json:"bypass_pid,omitempty"`

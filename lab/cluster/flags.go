@@ -32,6 +32,7 @@ type ShapeFlags struct {
 	Replicas  int    `default:"4" help:"Replicas: from 3 to 6. With 4 or 6, one that lies can lose no record."`
 	Vaults    int    `default:"9" help:"Vaults."`
 	Gateways  int    `help:"Gateways (default: one for every four taps, and at least two)."`
+	Racks     uint   `placeholder:"N" help:"Deal the vaults and gateways to this many racks in turn, so that the cluster bears the loss of one. It takes three racks and nine vaults, or more."`
 	Replayers int    `default:"1" help:"Replayers for each checker."`
 	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
 	site.PlanFlags
@@ -67,6 +68,27 @@ func (f StandInFlags) Declare() (models []wire.Model, compute wire.Compute, err 
 }
 
 func (f ShapeFlags) Plan() (site.Plan, error) {
+	plan, err := f.planHosts()
+	if err != nil || f.Racks == 0 {
+		return plan, err
+	}
+	var dealt []site.Host
+	for _, host := range plan.Hosts {
+		if host.Rack != "" {
+			return plan, fmt.Errorf("%s names racks already: leave out --racks", f.Hosts)
+		}
+		for _, name := range host.Nodes {
+			_, number := site.SplitName(name)
+			host.Nodes, host.Rack = []string{name}, fmt.Sprint(uint(number)%f.Racks)
+			dealt = append(dealt, host)
+		}
+	}
+	plan.Hosts = dealt
+	return plan, nil
+}
+
+// planHosts is Plan without --racks.
+func (f ShapeFlags) planHosts() (site.Plan, error) {
 	models, compute, err := f.Declare()
 	if err != nil {
 		return site.Plan{}, err

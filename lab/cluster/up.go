@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -115,6 +116,12 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		role, _ := site.SplitName(at.Name)
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
 		_, n.retired = a.Retirement(n.Name)
+		listed, _ := a.Node(n.Name)
+		if number, err := strconv.Atoi(listed.Rack); err == nil {
+			n.Rack = number
+		} else if listed.Rack != "" {
+			n.Rack = listed.Rack
+		}
 		// The prefix, if there is one, is a wrapper command such as taskset.
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},

@@ -259,7 +259,9 @@ type StatusReply struct {
 	// It knows of data that cannot be rebuilt, and nobody can tell it whether that was confirmed.
 	MaybeLost bool `protobuf:"varint,6,opt,name=maybe_lost,json=maybeLost,proto3" json:"maybe_lost,omitempty"`
 	// The fingerprints of the retention keys that its kept samples are under.
-	DrawnKeys     []uint64 `protobuf:"fixed64,7,rep,packed,name=drawn_keys,json=drawnKeys,proto3" json:"drawn_keys,omitempty"`
+	DrawnKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=drawn_keys,json=drawnKeys,proto3" json:"drawn_keys,omitempty"`
+	// The racks without any one of which some of its stripes could not be read.
+	NeededRacks   []string `protobuf:"bytes,8,rep,name=needed_racks,json=neededRacks,proto3" json:"needed_racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *StatusReply) GetMaybeLost() bool {
 func (x *StatusReply) GetDrawnKeys() []uint64 {
 	if x != nil {
 		return x.DrawnKeys
+	}
+	return nil
+}
+
+func (x *StatusReply) GetNeededRacks() []string {
+	if x != nil {
+		return x.NeededRacks
 	}
 	return nil
 }
@@ -1551,7 +1560,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\rR\x05sizes\x12\x18\n" +
 	"\acallers\x18\a \x01(\bR\acallers\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xc6\x01\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xe9\x01\n" +
 	"\vStatusReply\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06margin\x18\x02 \x01(\x11R\x06margin\x12\x12\n" +
@@ -1561,7 +1570,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
 	"maybe_lost\x18\x06 \x01(\bR\tmaybeLost\x12\x1d\n" +
 	"\n" +
-	"drawn_keys\x18\a \x03(\x06R\tdrawnKeys\":\n" +
+	"drawn_keys\x18\a \x03(\x06R\tdrawnKeys\x12!\n" +
+	"\fneeded_racks\x18\b \x03(\tR\vneededRacks\":\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x0f\n" +

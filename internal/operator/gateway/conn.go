@@ -397,7 +397,7 @@ func (c *conn) send(ctx context.Context) error {
 		}
 		select {
 		case f := <-c.frames:
-			err := c.awaitVaults(ctx, f.confirmed)
+			err := c.awaitVaults(ctx, f.confirmed, refusing)
 			c.retaining.Add(-1)
 			if err != nil {
 				return err
@@ -442,15 +442,20 @@ func (c *conn) tooLate(due time.Time) bool {
 
 // awaitVaults waits for the outcome of a frame's write. Meanwhile it sends heartbeats just often enough that
 // the tap keeps the connection, and so seldom that the tap finds it quiet, and prefers another gateway for new requests.
-func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation) error {
-	for {
+// It says at once if the gateway begins or ceases to refuse them, since its own refusals would wait behind this frame.
+func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation, refusing bool) error {
+	for sent := time.Now(); ; {
 		select {
 		case <-write.Done():
 			return write.Wait(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(link.SilenceLimit / 3):
-			if err := c.stream.Send(&linkpb.Message{Refusing: c.ready() != nil, Capacity: c.capacity, Lacks: c.engines.lacks()}); err != nil {
+		case <-time.After(link.HeartbeatInterval):
+		}
+		if now := c.ready() != nil; now != refusing || time.Since(sent) >= link.SilenceLimit/3 {
+			refusing, sent = now, time.Now()
+			m := &linkpb.Message{Refusing: now, Capacity: c.capacity, Lacks: c.engines.lacks()}
+			if err := c.stream.Send(m); err != nil {
 				return err
 			}
 		}

@@ -1,12 +1,12 @@
 // Package retention writes exchanges to the operator's vaults, and reads them back. For writing, read writer.go
-// first, and then large.go, segment.go, client.go, queue.go and hedge.go.
+// first, and then large.go, segment.go, client.go, queue.go, hedge.go and racks.go.
 // For reading, start with reader.go. Package shard defines the
 // words stream, segment, block, stripe and limit.
 //
 // A gateway has one [Client], and a [Writer] for each connection from a tap. The writer compresses, encrypts and
 // erasure-codes each block. The block is confirmed once a quorum of vaults has fsynced its shards, which is enough
-// to lose one more vault and still read it. The gateway never waits for the remaining vaults, which repair
-// themselves if they miss a shard.
+// to lose one more vault, or a rack if the accord names racks, and still read it. The gateway never waits for the
+// remaining vaults, which repair themselves if they miss a shard.
 //
 // The package guarantees that once a frame is confirmed, an [Opener] can open every exchange in it, as far as that
 // frame, whatever becomes of the gateway. Only confirmed frames are sent to a tap, so nothing else can be drawn.
@@ -33,10 +33,10 @@ import (
 // no ticks pass, so the gateway does not blame the vaults for its own absence.
 const (
 	tick        = 250 * time.Millisecond
-	idleTicks   = 4  // A writer that has had no call for this long ends its segments.
-	stallTicks  = 8  // A vault that acknowledges nothing for this long is unavailable.
-	rotateTicks = 40 // New segments move to another run of vaults this often.
-	failTicks   = 24 // A write that has no quorum after this long fails.
+	idleTicks   = 4   // A writer that has had no call for this long ends its segments.
+	stallTicks  = 4   // A vault that acknowledges nothing for this long is unavailable.
+	rotateTicks = 40  // New segments move to another run of vaults this often.
+	failTicks   = 120 // A write that has no quorum after this long fails. Until then, its streams wait.
 )
 
 var (
@@ -162,12 +162,13 @@ func (c *Client) run() {
 }
 
 // A ring is the vaults of one version of the accord, in the accord's order. A segment's shards go to consecutive
-// vaults on it. A ring never changes.
+// vaults on it, unless it has racks. A ring never changes.
 type ring struct {
 	accord *wire.Accord
-	number uint32 // in the accord's history of rings
-	shape  shard.Shape
+	number uint32      // in the accord's history of rings
+	shape  shard.Shape // the usual one
 	vaults []*vaultQueue
+	homes  [][]*vaultQueue // with racks, the vaults of each placement; otherwise nil
 }
 
 // currentRing returns the ring of the accord as the node now has it. After an amendment, it first connects to the vaults
@@ -187,7 +188,8 @@ func (c *Client) currentRing() *ring {
 	for _, v := range old.vaults {
 		unlisted[v.vaultID] = v
 	}
-	r := &ring{accord: accord, number: shard.RingsOf(accord).Current()}
+	rings := shard.RingsOf(accord)
+	r := &ring{accord: accord, number: rings.Current()}
 	for _, name := range accord.Names(wire.Vault) {
 		n, _ := accord.Node(name)
 		id := vaultID{n.Name, n.Addr, n.Key}
@@ -199,6 +201,9 @@ func (c *Client) currentRing() *ring {
 		r.vaults = append(r.vaults, v)
 	}
 	r.shape = c.shapeFor(len(r.vaults))
+	if accord.HasRacks() {
+		r.placeInRacks(rings)
+	}
 	for _, v := range unlisted {
 		v.retire()
 	}
@@ -232,6 +237,9 @@ func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best 
 	for i := 0; i < n && healthy < min(enough, width); i++ {
 		start := (first + i) % n
 		vaults := twice[start:][:width]
+		if r.racked() {
+			vaults = r.homes[start]
+		}
 		if found := countFunc(vaults, good); found > healthy {
 			recorded := shard.Placement{Ring: r.number, First: uint32(start)}
 			best, healthy = placement{recorded: recorded, shape: r.shape, vaults: vaults}, found
@@ -256,11 +264,14 @@ func (c *Client) choosePlacement() placement {
 	return r.chooseStoring(first)
 }
 
-// chooseStoring is like choose, but makes do with nearly full vaults if it must.
+// chooseStoring is like choose, but makes do with nearly full vaults, or a sturdier code, if it must.
 func (r *ring) chooseStoring(first int) placement {
 	p, healthy := r.choose(first, hasSpace)
 	if healthy < r.shape.Quorum() {
 		p, _ = r.choose(first, nearlyFull)
+	}
+	if other, ok := r.aroundSilence(p); ok {
+		return other
 	}
 	return p
 }
@@ -271,15 +282,22 @@ func (c *Client) updateRefusal() {
 	defer c.refusalMu.Unlock()
 	r := c.currentRing()
 	var refusal error
-	quorum := func(good func(*vaultQueue) bool) bool {
-		_, found := r.chooseFunc(0, r.shape.Quorum(), good)
-		return found >= r.shape.Quorum()
+	// Each vault is looked at once, or one that failed between two counts would pass for full.
+	running, storing, roomy := map[*vaultQueue]bool{}, map[*vaultQueue]bool{}, map[*vaultQueue]bool{}
+	for _, v := range r.vaults {
+		health, out := v.overall(), v.outOfSpace.Load()
+		running[v], storing[v], roomy[v] = health >= nearlyFull || out, health >= nearlyFull && !out, health == hasSpace
 	}
-	working := quorum(func(v *vaultQueue) bool { return nearlyFull.reachedBy(v) || v.outOfSpace.Load() })
-	c.outOfSpace.Store(working && !quorum(func(v *vaultQueue) bool { return nearlyFull.reachedBy(v) && !v.outOfSpace.Load() }))
+	most := func(good map[*vaultQueue]bool) int {
+		_, found := r.chooseFunc(0, r.shape.Quorum(), func(v *vaultQueue) bool { return good[v] })
+		return found
+	}
+	quorum := r.shapeOn(most(running)).Quorum() // Lack of space is no reason for a sturdier code, which takes more.
+	working := most(running) >= quorum
+	c.outOfSpace.Store(working && most(storing) < quorum)
 	if !working {
 		refusal = ErrTooFewVaults
-	} else if _, withSpace := r.choose(0, hasSpace); withSpace < r.shape.Quorum() {
+	} else if most(roomy) < quorum {
 		refusal = ErrNearlyFull
 	}
 	if was := *c.refusal.Swap(&refusal); was != refusal && refusal != nil && c.ctx.Err() == nil {

@@ -19,7 +19,7 @@ func (w *Writer) ConnClosed(e link.ClosedConn) {
 	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} {
 		stream := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
 		streams = append(streams, stream)
-		if everWide(r.accord) {
+		if everHedged(r.accord) {
 			streams = append(streams, stream.Twin())
 		}
 	}

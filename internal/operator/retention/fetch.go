@@ -46,7 +46,7 @@ const wholeSegment = math.MaxUint64
 // fetch returns the segment that holds a block, through that block and as many later ones as came with it. Those cost
 // little more, and other samples may need them.
 func (r *reader) fetch(ctx context.Context, stream shard.Stream, block uint64) blockRun {
-	if stream.Kind == shard.Copies || stream.Kind == shard.Shared || !everWide(r.self.Accord()) {
+	if stream.Kind == shard.Copies || stream.Kind == shard.Shared || !everHedged(r.self.Accord()) {
 		return r.fetchSide(ctx, stream, block, wholeSegment)
 	}
 	run, err := either(ctx, func(ctx context.Context) (blockRun, error) {
@@ -94,10 +94,10 @@ func either[T any](ctx context.Context, usual, rare func(context.Context) (T, er
 	return none, failure
 }
 
-// everWide reports whether any version of the accord had enough vaults for a gateway to write a twin.
-func everWide(a *wire.Accord) bool {
+// everHedged reports whether any version of the accord had racks, or enough vaults, for a gateway to write a twin.
+func everHedged(a *wire.Accord) bool {
 	for terms := range a.Since(0) {
-		if len(terms.Names(wire.Vault)) > shard.Widest {
+		if len(terms.Names(wire.Vault)) > shard.Widest || terms.HasRacks() {
 			return true
 		}
 	}

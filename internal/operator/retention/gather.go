@@ -169,8 +169,8 @@ func (s Stripes) readable(block uint64) bool {
 
 // gone reports whether a block could not be read even if some more vaults each had their shards of its segment.
 func (s Stripes) gone(rings *shard.Rings, block uint64, more []string) bool {
-	if len(s[block]) == 0 { // Nothing says where it was stored. No amendment makes the stripes narrower than they first were.
-		return len(more) < rings.Shape(shard.Placement{}).Data
+	if len(s[block]) == 0 { // Nothing says where it was stored.
+		return len(more) < rings.FewestShards()
 	}
 	known := s[block][0]
 	var possible uint // the indexes of the shards that those vaults may have

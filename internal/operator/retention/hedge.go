@@ -13,7 +13,7 @@ import (
 
 // This file hedges a segment's writes. If too many of its vaults are late, it writes the waiting blocks to other vaults
 // as well, and whichever write has a quorum first confirms them. [shard.Tally] has the rules, and this adds the clock
-// and the queues. A ring that is no wider than a stripe has no other vaults, and its segments are not hedged.
+// and the queues. A ring that is no wider than a stripe has no other vaults, and is hedged only if it has racks.
 
 const (
 	// A vault is late once it has left a shard unacknowledged for lateFactor times as long as a confirmation usually
@@ -141,8 +141,24 @@ func (h *hedge) check() {
 	h.watch()
 }
 
-// insteadOf returns a placement that has a quorum of prompt vaults, if the original lacks one.
-func (r *ring) insteadOf(original placement) (_ placement, ok bool) {
+// insteadOf returns where to write a twin, if the original's vaults are late and that would help.
+//
+// A segment gets only one twin, and the gateway may have seen only the start of a rack's failure. So with racks a twin
+// has the sturdiest code. That is too dear for a large request whose vaults are merely late.
+func (r *ring) insteadOf(original placement) (p placement, ok bool) {
+	if !r.racked() {
+		return r.aroundLateness(original)
+	}
+	p, ok = r.aroundSilence(original)
+	if !ok && !original.large {
+		p, ok = r.aroundLateness(original)
+	}
+	p.shape = shard.Sturdiest
+	return p, ok
+}
+
+// aroundLateness returns a placement that has a quorum of prompt vaults, if the original lacks one.
+func (r *ring) aroundLateness(original placement) (_ placement, ok bool) {
 	prompt := func(v *vaultQueue) bool { return v.prompt() && v.queueFor(original.large).prompt() }
 	if !r.wide() || countFunc(original.vaults, prompt) >= original.shape.Quorum() {
 		return placement{}, false

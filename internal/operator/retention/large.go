@@ -109,7 +109,7 @@ func (l *largeWrite) run(size int64) error {
 		packs, err := recipe.await()
 		l.exchange.packs.Store(&packs)
 		l.exchange.offerPacks(c.index)
-		if err == nil || c.ctx.Err() != nil || c.Err() == ErrTooFewVaults {
+		if err == nil || c.ctx.Err() != nil || c.now.Load()-recipe.stripe.queuedAt > failTicks {
 			return err
 		}
 		c.unshared.Add(1)

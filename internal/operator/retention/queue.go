@@ -52,8 +52,14 @@ const (
 // count returns how many vaults have at least the given health.
 func count(vaults []*vaultQueue, least health) int { return countFunc(vaults, least.reachedBy) }
 
-func (h health) reachedBy(v *vaultQueue) bool {
-	return health(min(v.health.Load(), v.queueFor(true).health.Load())) >= h && !v.retired()
+func (h health) reachedBy(v *vaultQueue) bool { return v.overall() >= h }
+
+// overall returns the health of the worse of the vault's two queues.
+func (v *vaultQueue) overall() health {
+	if v.retired() {
+		return unavailable
+	}
+	return health(min(v.health.Load(), v.queueFor(true).health.Load()))
 }
 
 func countFunc(vaults []*vaultQueue, good func(*vaultQueue) bool) (n int) {
@@ -102,6 +108,7 @@ type vaultQueue struct {
 	sentBytes   int           // the size of sent
 	behind      bool          // the last flush could not send everything
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
+	ackedAt     time.Time     // when it last acknowledged shards
 }
 
 // connect starts the queue to a vault.
@@ -179,6 +186,14 @@ func (v *vaultQueue) expire(now int64) {
 			p.stripe.resolve(ErrTooFewVaults)
 		}
 	}
+	// enqueue drops nothing from behind a waiting write, and one whose twin was confirmed may wait for long.
+	v.queued = slices.DeleteFunc(v.queued, func(p queuedShard) bool {
+		drop := v.queuedBytes > maxBacklog && p.stripe.resolved.Load()
+		if drop {
+			v.queuedBytes -= len(p.shard)
+		}
+		return drop
+	})
 }
 
 // run keeps a stream to the vault open until the queue is stopped.
@@ -276,6 +291,9 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
 	v.progress = v.client.now.Load()
+	if n > 0 {
+		v.ackedAt = time.Now()
+	}
 	now := hasSpace
 	if ack.NearlyFull {
 		now = nearlyFull

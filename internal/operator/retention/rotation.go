@@ -162,7 +162,8 @@ func countUnderOtherKeys(ctx context.Context, self *node.Self, keys []wire.Key, 
 			silent = append(silent, fmt.Errorf("%s cannot list its shards: %w", name, err))
 		}
 	}
-	if strict && len(silent) > 0 || len(silent) >= shard.ShapeFor(len(current)).Quorum() {
+	rings := shard.RingsOf(self.Accord())
+	if strict && len(silent) > 0 || len(silent) >= rings.Sturdiest(shard.Placement{Ring: rings.Current()}).Quorum() {
 		return 0, errors.Join(silent...)
 	}
 	for _, blocks := range stored {

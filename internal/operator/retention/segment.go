@@ -33,7 +33,7 @@ type segmentState struct {
 	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
-	hedge     *hedge // nil unless the ring has vaults to spare
+	hedge     *hedge // nil unless the ring has racks, or vaults to spare
 }
 
 // shouldEnd reports whether the segment should end. Its size and age are no reason to end it until it has at least
@@ -41,8 +41,9 @@ type segmentState struct {
 func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Policy().Epoch.Duration/4)
 	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
-	c.currentRing() // A placement stops being usable as soon as the gateway knows that too many of its vaults are retired.
-	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice {
+	r := c.currentRing() // A placement is unusable as soon as the gateway knows that too many of its vaults are retired.
+	otherRacks := r.racked() && e.placement.recorded.Ring != r.number
+	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice || otherRacks {
 		return true
 	}
 	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.
@@ -112,7 +113,7 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	}
 	s.encoder = s.pool.Get().(compressor)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
-	if c.ring.Load().wide() && !apart {
+	if r := c.ring.Load(); (r.wide() || r.racked()) && !apart {
 		s.hedge = c.newHedge(s.header, p)
 	}
 	s.encoder.Reset(&s.block)

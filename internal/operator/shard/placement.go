@@ -2,6 +2,7 @@ package shard
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -9,19 +10,21 @@ import (
 
 // A Placement records where a gateway sent a stripe. A ring is one version of the accord's list of vaults, read as a
 // circle (see [Rings]). Shard i went to the vault at position First+i of the ring with the number Ring. For example,
-// on a ring of twelve with First at 10, the nine shards go to positions 10, 11, and 0 to 6.
+// on a ring of twelve with First at 10, the nine shards go to positions 10, 11, and 0 to 6. Racks change the
+// order, and make a stripe pass over some vaults: see [Racks].
 //
 // Every shard carries its placement, so no vault has to infer which shard belongs where.
 type Placement struct{ Ring, First uint32 }
 
 // Rings is the history of the accord's list of vaults. Ring 0 is the first list, and each amendment that changes
-// the list begins the next ring. A Rings never changes, and the zero value has no ring.
+// the list, or its racks, begins the next ring. A Rings never changes, and the zero value has no ring.
 //
 // Rings gives every shard exactly one home, which is the vault that should hold it. A shard's home changes only when
 // that vault is retired, which means that an amendment takes it off the list. So two vaults that know different
 // numbers of amendments never disagree about a shard whose home is still in the accord.
 type Rings struct {
 	vaults []string     // of the current ring
+	racks  Racks        // likewise
 	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
 	before *Rings       // the history without its latest ring, or nil
 }
@@ -30,31 +33,27 @@ type Rings struct {
 func RingsOf(a *wire.Accord) *Rings {
 	r := new(Rings)
 	for _, terms := range slices.Backward(slices.Collect(a.Since(0))) {
-		r = r.Next(terms.Names(wire.Vault))
+		r = r.Next(terms.Names(wire.Vault), RacksOf(terms))
 	}
 	return r
 }
 
 // Next returns the history with one more list of vaults, or r itself if the list has not changed.
 // The list must have a vault for each shard of the earlier stripes, as the rules for amendments ensure.
-func (r *Rings) Next(vaults []string) *Rings {
-	if slices.Equal(vaults, r.vaults) {
+func (r *Rings) Next(vaults []string, racks Racks) *Rings {
+	if slices.Equal(vaults, r.vaults) && maps.Equal(racks, r.racks) {
 		return r
 	}
-	next := &Rings{vaults: slices.Clone(vaults), before: r}
+	next := &Rings{vaults: slices.Clone(vaults), racks: maps.Clone(racks), before: r}
 	added := slices.DeleteFunc(slices.Clone(vaults), func(name string) bool { return slices.Contains(r.vaults, name) })
 	for _, ring := range r.homes {
 		moved := make([][]string, len(ring))
 		for first, homes := range ring {
-			moved[first] = rehome(homes, vaults, added)
+			moved[first] = rehome(homes, vaults, added, racks)
 		}
 		next.homes = append(next.homes, moved)
 	}
-	twice, ring := slices.Concat(vaults, vaults), make([][]string, len(vaults))
-	for first := range ring {
-		ring[first] = twice[first:][:min(len(vaults), Widest)]
-	}
-	next.homes = append(next.homes, ring)
+	next.homes = append(next.homes, racks.spread(vaults))
 	return next
 }
 
@@ -64,8 +63,8 @@ func (r *Rings) Next(vaults []string) *Rings {
 // The shard of each retired vault goes to a vault that has no other shard of the stripe. A vault that the same
 // amendment added is preferred. That way one new vault takes over all of the retired vault's shards, and once it
 // reports that it is ready, all of them have been rebuilt. Otherwise the shard goes to the nearest vault on the ring,
-// which keeps the number of each vault's peers small.
-func rehome(homes, vaults, added []string) []string {
+// which keeps the number of each vault's peers small. A vault whose rack has no room comes last.
+func rehome(homes, vaults, added []string, racks Racks) []string {
 	homes = slices.Clone(homes)
 	after := slices.Index(vaults, homes[len(homes)-1])
 	if after < 0 {
@@ -76,7 +75,11 @@ func rehome(homes, vaults, added []string) []string {
 		if slices.Contains(vaults, name) {
 			continue
 		}
-		successor := slices.IndexFunc(candidates, func(name string) bool { return !slices.Contains(homes, name) })
+		free := func(name string) bool { return !slices.Contains(homes, name) }
+		successor := slices.IndexFunc(candidates, func(v string) bool { return free(v) && racks.hasRoom(homes, v) })
+		if successor < 0 {
+			successor = slices.IndexFunc(candidates, free)
+		}
 		if successor >= 0 {
 			homes[index] = candidates[successor]
 		}
@@ -89,6 +92,9 @@ func (r *Rings) Current() uint32 { return uint32(len(r.homes) - 1) }
 
 // Vaults returns the latest ring. The caller must not change it.
 func (r *Rings) Vaults() []string { return r.vaults }
+
+// Racks returns those of the latest ring. The caller must not change them.
+func (r *Rings) Racks() Racks { return r.racks }
 
 // Homes returns the vault that should now hold each shard of a stripe, by index. The caller must not
 // change the list. It is nil if the placement is of a later ring than r knows, or does not fit its ring.
@@ -155,5 +161,31 @@ func (r *Rings) Placements() iter.Seq[Placement] {
 	}
 }
 
-// Shape returns the erasure code that gateways use on a placement's ring, which must be one that r knows.
-func (r *Rings) Shape(p Placement) Shape { return ShapeFor(len(r.homes[p.Ring])) }
+// Shape returns the usual erasure code of a placement's ring, which must be one that r knows. No other code on that
+// ring needs more shards to be read.
+func (r *Rings) Shape(p Placement) Shape {
+	for r.Current() > p.Ring {
+		r = r.before
+	}
+	if len(r.racks) > 0 {
+		return rackShape
+	}
+	return ShapeFor(len(r.vaults))
+}
+
+// Sturdiest is like Shape, for the code that needs fewest shards.
+func (r *Rings) Sturdiest(p Placement) Shape {
+	if usual := r.Shape(p); usual != rackShape {
+		return usual
+	}
+	return Sturdiest
+}
+
+// FewestShards returns how many shards may be enough to read a stripe of any ring.
+func (r *Rings) FewestShards() int {
+	fewest := Widest
+	for ring := range r.Current() + 1 {
+		fewest = min(fewest, r.Sturdiest(Placement{Ring: ring}).Data)
+	}
+	return fewest
+}

@@ -14,7 +14,7 @@ func TestAShardKeepsItsHomeUntilThatVaultIsRetired(t *testing.T) {
 		for i := range size {
 			vaults = append(vaults, fmt.Sprint("vault-", i))
 		}
-		before := new(Rings).Next(vaults)
+		before := new(Rings).Next(vaults, nil)
 		for amendment := range 30 {
 			added, grow := fmt.Sprint("new-", amendment), random.IntN(3) == 0
 			if !grow {
@@ -24,7 +24,7 @@ func TestAShardKeepsItsHomeUntilThatVaultIsRetired(t *testing.T) {
 			if grow || len(vaults) < Widest || random.IntN(2) == 0 {
 				vaults = slices.Insert(vaults, random.IntN(len(vaults)+1), added)
 			}
-			after := before.Next(vaults)
+			after := before.Next(vaults, nil)
 			for p := range before.Placements() {
 				was, is := before.Homes(p, before.Shape(p)), after.Homes(p, after.Shape(p))
 				for i, home := range is {
@@ -41,8 +41,8 @@ func TestAShardKeepsItsHomeUntilThatVaultIsRetired(t *testing.T) {
 }
 
 func TestAPlacementThatIsNotKnownHasNoHomes(t *testing.T) {
-	rings := new(Rings).Next([]string{"a", "b", "c"})
-	if rings.Next([]string{"a", "b", "c"}).Current() != 0 {
+	rings := new(Rings).Next([]string{"a", "b", "c"}, nil)
+	if rings.Next([]string{"a", "b", "c"}, nil).Current() != 0 {
 		t.Error("an amendment that left the vaults alone began a ring")
 	}
 	for p, shape := range map[Placement]Shape{{Ring: 1}: ShapeFor(3), {First: 3}: ShapeFor(3), {}: ShapeFor(4)} {

@@ -1,7 +1,8 @@
 // Package shard defines the form in which the operator's data is sent to the vaults and stored on their disks. It
 // does no I/O. Read shard.go first, for the names and the encoding. stripe.go has the encryption and the erasure
 // code, placement.go says which vault holds which shard, twin.go how a write gets past late vaults, shared.go how
-// requests share text, and header.go shortens the headers of small shards on disk.
+// requests share text, racks.go how data bears the loss of a rack,
+// and header.go shortens the headers of small shards on disk.
 //
 // What a gateway retains for one connection from a tap is split into streams, one for each [Kind]. A stream is a
 // series of numbered blocks. Consecutive blocks are compressed together as a segment, so a block can be read only

@@ -24,8 +24,8 @@ type Shape struct{ Data, Parity int }
 // Widest is the most vaults that ShapeFor spreads a stripe over.
 const Widest = wire.WidestStripe
 
-// ShapeFor returns the erasure code for an accord with that many vaults. With four vaults or more it has three parity
-// shards, so that three vaults can be missing:
+// ShapeFor returns the erasure code for an accord with that many vaults and no racks. With four vaults or more it has
+// three parity shards, so that three vaults can be missing:
 //
 //   - one that is down during the write;
 //   - the slowest of the rest, which the gateway does not wait for;
@@ -40,8 +40,14 @@ func ShapeFor(vaults int) Shape {
 func (s Shape) Width() int { return s.Data + s.Parity }
 
 // Quorum returns how many shards must be on disk before a block is confirmed. That is one more than is needed to
-// read the block, unless the code has no parity at all.
-func (s Shape) Quorum() int { return min(s.Data+1, s.Width()) }
+// read the block, unless the code has no parity at all. Only the codes of racks.go have over three parity shards, and
+// they wait for a whole rack's shards more.
+func (s Shape) Quorum() int {
+	if s.Parity > wire.RackShards {
+		return s.Data + wire.RackShards
+	}
+	return min(s.Data+1, s.Width())
+}
 
 // maxWidth is what the four bits of a shard's index allow.
 const maxWidth = 15

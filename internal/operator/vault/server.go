@@ -240,6 +240,6 @@ func (s server) Status(ctx context.Context, request *vaultpb.StatusRequest) (*va
 	ring, r := s.conditions().Rings.Current(), s.report()
 	return &vaultpb.StatusReply{
 		Ring: ring, CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0 && !r.Guessed, MaybeLost: r.Guessed,
-		DrawnKeys: s.drawn.Keys(), Revealing: s.revealing != nil && s.revealing(),
+		DrawnKeys: s.drawn.Keys(), Revealing: s.revealing != nil && s.revealing(), NeededRacks: r.NeededRacks,
 	}, nil
 }

@@ -428,7 +428,7 @@ func (w *world) amend(retire, add int) (added []*simVault) {
 	if len(w.history) > 0 {
 		previous = w.rings()
 	}
-	w.history = append(w.history, previous.Next(names))
+	w.history = append(w.history, previous.Next(names, nil))
 	w.logf("the ring is %v", names)
 	for _, v := range added {
 		w.start(v)

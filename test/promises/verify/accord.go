@@ -42,7 +42,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		Node                  []struct {
 			Name, Role, Key, Addr, Public string
 			Gateways                      []string
-			Party                         string
+			Party, Rack                   string
 		}
 	}
 	err := toml.Unmarshal(text, &file)
@@ -108,6 +108,9 @@ func ParseAccord(text []byte) (*Accord, error) {
 	}
 	terms = append(terms, u32(uint32(len(file.Node)))...)
 	for _, n := range file.Node {
+		if n.Rack != "" {
+			n.Role += "/" + n.Rack
+		}
 		terms = slices.Concat(terms, name(n.Name), name(n.Role), key(n.Key), name(n.Addr), name(n.Public), u32(uint32(len(n.Gateways))))
 		for _, gateway := range n.Gateways {
 			terms = append(terms, name(gateway)...)

@@ -390,7 +390,8 @@ func (p *Planner) layouts() []layout {
 	rings := p.conditions.Rings
 	found := map[layout]bool{}
 	for first := range rings.Vaults() {
-		l := layout{shard.Placement{Ring: rings.Current(), First: uint32(first)}, shard.ShapeFor(len(rings.Vaults()))}
+		placement := shard.Placement{Ring: rings.Current(), First: uint32(first)}
+		l := layout{placement, rings.Shape(placement)}
 		if slices.Contains(l.homes(rings), p.self) {
 			found[l] = true
 		}
@@ -431,20 +432,29 @@ func (p *Planner) whyBehind() error {
 // With four vaults or fewer, each shard alone is enough to read its block, so a single silent peer would keep every
 // other vault from being caught up. A vault that has been caught up without a break may therefore ignore one silent
 // peer: any write that the vault missed was confirmed on two others. A vault that has just started may not.
+//
+// With racks, a stripe of a sturdier code may be readable from one silent rack alone. But it was confirmed on more vaults
+// than that, so it can be hidden only if all the others have lost their shards, and those would be refilling.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
 	// An old placement may be in use without this vault having heard of it, so every ring counts.
 	rings := p.conditions.Rings
 	for placement := range rings.Placements() {
 		shape := rings.Shape(placement)
-		homes, unheard := rings.Homes(placement, shape), 0
+		homes, unheard, refilling := rings.Homes(placement, shape), 0, 0
 		if !slices.Contains(homes, p.self) {
 			continue
 		}
 		for _, name := range homes {
 			if page := p.pages[name]; name != p.self && (page == nil || page.More) {
 				unheard++
+			} else if page.GetRefilling() || name == p.self && p.store.Refilling() {
+				refilling++
 			}
+		}
+		sturdiest := rings.Sturdiest(placement)
+		if sturdiest != shape && unheard >= sturdiest.Data && unheard+refilling >= sturdiest.Quorum() {
+			return false
 		}
 		if unheard >= shape.Data && (unheard > 1 || !keptUp) {
 			return false

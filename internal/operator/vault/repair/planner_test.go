@@ -18,7 +18,7 @@ func (disk) Prunable(shard.Segment, uint64) bool      { return false }
 func (d disk) Floor() (uint64, uint64)                { return 0, 0 }
 func (d disk) Refilling() bool                        { return d.refilling }
 
-var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"})}
+var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}, nil)}
 
 // A scene is the planner of vault "a", among eight peers that all answer. Only the last five peers have shards: one
 // of each of some segments, which have one block each. That is one shard too few to rebuild them.

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -64,6 +65,8 @@ type Report struct {
 	// unreadable, or -1 if one may be unreadable already. It is a lower bound, because a vault that is absent or
 	// not caught up is counted as holding nothing.
 	Margin int
+	// NeededRacks are those without any one of which such a stripe would be unreadable, by the same count.
+	NeededRacks []string
 	// Lost counts the confirmed blocks that should have a shard on this vault and can no longer be rebuilt.
 	Lost int
 	// Guessed means that none of those blocks is known for certain to have been confirmed: see [Committed].
@@ -87,7 +90,10 @@ func (s State) Report(now time.Time, c Conditions) Report {
 		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {
 			r.Margin = margin
 		}
+		r.NeededRacks = append(r.NeededRacks, c.Rings.Racks().Needed(l.shape, l.homes(c.Rings), holds)...)
 	}
+	slices.Sort(r.NeededRacks)
+	r.NeededRacks = slices.Compact(r.NeededRacks)
 	if r.Lost > 0 {
 		r.Margin = -1
 	}

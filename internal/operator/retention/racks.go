@@ -1,0 +1,58 @@
+package retention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// This file keeps writes going while a rack is out. shard/racks.go has the rules, and says why it does no harm to take
+// a slow vault for a lost one.
+
+// silentAfter is how long a vault may acknowledge nothing before a sturdier code is used without it. That costs space,
+// so it is much longer than a hedge waits.
+const silentAfter = 250 * time.Millisecond
+
+// placeInRacks gives a new ring the code and the placements of its racks.
+func (r *ring) placeInRacks(rings *shard.Rings) {
+	r.shape, r.homes = rings.Shape(shard.Placement{Ring: r.number}), make([][]*vaultQueue, len(r.vaults))
+	for first := range r.homes {
+		for _, name := range rings.Homes(shard.Placement{Ring: r.number, First: uint32(first)}, r.shape) {
+			r.homes[first] = append(r.homes[first], r.vaults[slices.Index(rings.Vaults(), name)])
+		}
+	}
+}
+
+// racked reports whether the ring's vaults are in racks.
+func (r *ring) racked() bool { return r.homes != nil }
+
+// shapeOn returns the code for a placement of which so many vaults can be counted on.
+func (r *ring) shapeOn(vaults int) shard.Shape {
+	if r.racked() {
+		return shard.RackShapeOn(vaults)
+	}
+	return r.shape
+}
+
+// answering reports whether the vault is storing shards, and is silent on neither of its streams.
+func (v *vaultQueue) answering() bool {
+	return nearlyFull.reachedBy(v) && !v.silent() && !v.queueFor(true).silent()
+}
+
+// silent is false of a vault that is working through a backlog, which larger shards would only lengthen.
+func (v *vaultQueue) silent() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.sent) > 0 && min(time.Since(v.sent[0].sentAt), time.Since(v.ackedAt)) > silentAfter
+}
+
+// aroundSilence returns a placement and a code whose quorum is answering, if the ring has racks and p's quorum is not.
+func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {
+	if !r.racked() || countFunc(p.vaults, (*vaultQueue).answering) >= p.shape.Quorum() {
+		return placement{}, false
+	}
+	other, answering := r.chooseFunc(int(p.recorded.First), r.shape.Width(), (*vaultQueue).answering)
+	other.shape, other.large = r.shapeOn(answering), p.large
+	return other, answering >= other.shape.Quorum()
+}
