@@ -172,7 +172,11 @@ func (c *conn) receive(ctx context.Context) error {
 			return errGone
 		}
 		c.awaited.Store(notListening)
-		c.heard.Store(int64(time.Since(c.session.started)))
+		heard := time.Since(c.session.started)
+		if msg.Stuck { // Like a dead gateway, it then gets no new exchanges. But it keeps those that it has.
+			heard -= deadAfter
+		}
+		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)
 		c.setLacks(c.session.self.Accord(), msg.Lacks)
 		if first {

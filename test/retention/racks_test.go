@@ -164,17 +164,21 @@ func TestStreamsWaitTwentySecondsForVaults(t *testing.T) {
 				harm(away...)
 				time.Sleep(20 * time.Second)
 				mend(away...)
-				history := stop()
-				for _, a := range history {
+				var served bubble.History
+				for _, a := range stop() {
 					sent, took := a.Sent.Sub(began), a.Ended.Sub(a.Sent)
-					refused := a.Status == http.StatusServiceUnavailable
+					whole := strings.HasSuffix(string(a.Response), "data: [DONE]\n\n")
+					refusedAtOnce := a.Status == http.StatusServiceUnavailable && took < time.Second/10
 					mustRefuse := sent > 1400*time.Millisecond && sent < 20*time.Second
-					if !a.Whole() && (!refused || sent < -50*time.Millisecond) || mustRefuse && took > time.Second/10 {
+					if !whole && (sent < 0 || !refusedAtOnce) || mustRefuse && !refusedAtOnce {
 						t.Errorf("a request that was sent at %v got %d after %v", sent, a.Status, took)
+					}
+					if whole {
+						served = append(served, a)
 					}
 				}
 				c.WantClean()
-				c.WantSealed(history.Whole()...)
+				c.WantSealed(served...)
 			})
 		})
 	}

@@ -397,7 +397,7 @@ func (c *conn) send(ctx context.Context) error {
 		}
 		select {
 		case f := <-c.frames:
-			err := c.awaitVaults(ctx, f.confirmed, refusing)
+			err := c.awaitVaults(ctx, f.confirmed)
 			c.retaining.Add(-1)
 			if err != nil {
 				return err
@@ -442,9 +442,9 @@ func (c *conn) tooLate(due time.Time) bool {
 
 // awaitVaults waits for the outcome of a frame's write. Meanwhile it sends heartbeats just often enough that
 // the tap keeps the connection, and so seldom that the tap finds it quiet, and prefers another gateway for new requests.
-// It says at once if the gateway begins or ceases to refuse them, since its own refusals would wait behind this frame.
-func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation, refusing bool) error {
-	for sent := time.Now(); ; {
+// If the vaults are too few it says so at once, and the tap then turns new requests away itself.
+func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation) error {
+	for sent, wasStuck := time.Now(), false; ; {
 		select {
 		case <-write.Done():
 			return write.Wait(ctx)
@@ -452,9 +452,10 @@ func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation, r
 			return ctx.Err()
 		case <-time.After(link.HeartbeatInterval):
 		}
-		if now := c.ready() != nil; now != refusing || time.Since(sent) >= link.SilenceLimit/3 {
-			refusing, sent = now, time.Now()
-			m := &linkpb.Message{Refusing: now, Capacity: c.capacity, Lacks: c.engines.lacks()}
+		stuck := c.retention.Err() == retention.ErrTooFewVaults
+		if stuck != wasStuck || time.Since(sent) >= link.SilenceLimit/3 {
+			sent, wasStuck = time.Now(), stuck
+			m := &linkpb.Message{Refusing: c.ready() != nil, Stuck: stuck, Capacity: c.capacity, Lacks: c.engines.lacks()}
 			if err := c.stream.Send(m); err != nil {
 				return err
 			}

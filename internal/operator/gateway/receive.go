@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
 // receive handles the tap's messages until the connection breaks.
@@ -109,11 +110,20 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 
 	switch retained := c.writer.Request(x); {
 	case retained == nil:
-		c.line.join(c, func() { c.start(x, e, c.retention.Err()) })
+		c.line.join(c, func() { c.start(x, e, c.lacksSpace()) })
 	case retained.Pending():
 		c.holdUntil(ctx, x.Number, retained, true)
 		go c.start(x, e, nil) // The engine's adapter may take long over a large prompt.
 	default:
 		go c.start(x, e, retained.Wait(ctx))
 	}
+}
+
+// lacksSpace returns an error if the vaults have no space for another answer. If they are only too few, a request that
+// has been retained waits for them with the others.
+func (c *conn) lacksSpace() error {
+	if err := c.retention.Err(); err != retention.ErrTooFewVaults {
+		return err
+	}
+	return nil
 }

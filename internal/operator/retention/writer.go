@@ -57,6 +57,9 @@ type Writer struct {
 	extents  extents
 	lost     chan struct{} // see Lost
 
+	lastFrame atomic.Pointer[Confirmation] // of the latest frame that was stored
+	streaming atomic.Bool                  // that frame left exchanges open, and some still are
+
 	// requestsMu guards the fields of this group. It may be taken while framesMu is held, but not the other way
 	// round.
 	requestsMu    sync.Mutex
@@ -181,7 +184,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	x := &exchange{number: request.Number, request: request}
 	w.arrived = append(w.arrived, x)
 	large, backlog := w.client.sizeUp(request)
-	if err := cmp.Or(w.client.Err(), backlog); err != nil {
+	if err := cmp.Or(w.refusal(), backlog); err != nil {
 		return resolvedWith(err)
 	}
 	w.client.textBytes.Add(int64(len(request.Prompt)))
@@ -199,6 +202,17 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 		w.endRequests()
 	}
 	return nil
+}
+
+// refusal returns why the vaults cannot take a new request. While they are too few, a refusal would wait for them
+// behind the connection's other answers, if it has any. The request may then as well be served. Few come, since the tap
+// is told.
+func (w *Writer) refusal() error {
+	err, last := w.client.Err(), w.lastFrame.Load()
+	if err == ErrTooFewVaults && last != nil && (last.Pending() || w.streaming.Load()) {
+		return nil
+	}
+	return err
 }
 
 func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
@@ -238,6 +252,9 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		for i := range f.Pieces {
 			delete(w.open, f.Pieces[i].Exchange)
 		}
+		if len(w.open) == 0 {
+			w.streaming.Store(false)
+		}
 		return resolvedWith(nil)
 	}
 
@@ -268,6 +285,8 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.frames.frame(&w.encoder.columns)
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
 	w.frames.flushBlock(conf)
+	w.lastFrame.Store(conf)
+	w.streaming.Store(len(w.open) > 0)
 	for _, queued := range requests {
 		<-queued
 	}
