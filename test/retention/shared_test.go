@@ -272,6 +272,10 @@ func TestOnlyALargeRequestsOwnAnswerWaitsForItsRetention(t *testing.T) {
 		}
 
 		begin() // for so long that the write fails
+		one.Timeout = time.Minute
+		one.Body = func(n int) string { // A stream would have had its status by then, with a keep-alive.
+			return strings.Replace(bubble.Conversation(n), `"stream":true`, `"stream":false`, 1)
+		}
 		wait = c.StartLoad(one)
 		time.Sleep(time.Second)
 		if a := wait()[0]; a.Status != http.StatusServiceUnavailable {

@@ -32,7 +32,7 @@ func (c *Confirmation) Pending() bool {
 	}
 }
 
-// Wait returns nil once a quorum of vaults has the write on disk. It fails within seconds if too few vaults store
+// Wait returns nil once a quorum of vaults has the write on disk. It fails after failTicks if too few vaults store
 // it.
 func (c *Confirmation) Wait(ctx context.Context) error {
 	select {

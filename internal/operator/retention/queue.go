@@ -173,9 +173,13 @@ func (v *vaultQueue) abandon(p queuedShard) {
 func (v *vaultQueue) expire(now int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	stall := int64(stallTicks)
+	if v.large == nil { // This is the queue of large requests, whose syncs take longer.
+		stall *= 2
+	}
 	if len(v.sent)+len(v.queued) == 0 {
 		v.progress = now
-	} else if now-v.progress > stallTicks {
+	} else if now-v.progress > stall {
 		v.health.Store(int32(unavailable))
 	}
 	for _, shards := range [][]queuedShard{v.sent, v.queued} {
