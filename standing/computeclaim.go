@@ -56,7 +56,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		case !over.FallsShort():
 			why = "The samples that matched are too few for so small a budget"
 		case over.Unearned > over.Excused:
-			why = "Repeatable answers, tasks and answers cut short cannot show that their work was done"
+			why = "Unpriced prompts, repeatable answers, tasks and answers cut short cannot show that their work was done"
 		case over.Excused > 0:
 			why = "No work can earn while the inspection is down or no tap is recording"
 		}

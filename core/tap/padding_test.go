@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -64,6 +62,9 @@ func TestUnearnedTimeCoversWorkThatTheTapNeverSaw(t *testing.T) {
 			x := &exchange{input: 40_000, admitted: time.Now().Add(-time.Second)}
 			x.call = &api.Call{Shape: c.shape, Request: link.Request{MaxTokens: 3000}}
 			x.counts.model = &wire.Profile{Context: 4096, MetadataPerToken: 1, TokenWork: c.work}
+			if !c.shape.OnlyNumbers {
+				x.counts.model.PromptWork = 1
+			}
 			got := x.unearned(terms, &link.Piece{Finish: c.finish, Usage: wire.Usage{Prompt: 9000}})
 			if got < c.cost || got >= 2*c.cost {
 				t.Errorf("%s: %d counts as %d", name, c.cost, got)
@@ -76,9 +77,27 @@ func TestUnearnedTimeCoversAChatsPromptWithoutPromptWork(t *testing.T) {
 	x := &exchange{call: new(api.Call), input: 16_000}
 	x.counts.model = &wire.Profile{Context: 4096, MetadataPerToken: 1, TokenWork: 100}
 	last := &link.Piece{Finish: wire.Length, Usage: wire.Usage{Prompt: 4000, Completion: 1}}
-	var broken error
-	if got := x.unearned(wire.Compute{Accelerators: 1, Rate: 1e6}, last); got < 4000*50 {
-		broken = fmt.Errorf("a long prompt counts as only %d", got)
+	if got := x.unearned(wire.Compute{Accelerators: 1, Rate: 1e6}, last); got < 4000*100 {
+		t.Errorf("a long prompt counts as only %d", got)
 	}
-	knownbug.Shows(t, broken, "counts as only")
+}
+
+func TestAnUnpricedPromptExcusesNoMoreThanItsSizeAndItsWaitAllow(t *testing.T) {
+	for name, c := range map[string]struct {
+		model wire.Profile
+		want  uint64
+	}{
+		"priced":       {wire.Profile{TokenWork: 10, PromptWork: 1}, 0},
+		"a small one":  {wire.Profile{TokenWork: 10}, 1 << 20},
+		"a large one":  {wire.Profile{TokenWork: 1e9}, 1 << 24},
+		"without work": {wire.Profile{}, 1 << 24},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			x := &exchange{call: new(api.Call), input: 1000, admitted: time.Now().Add(-time.Second)}
+			x.counts.model = &c.model
+			if got := x.unpricedReading(wire.Compute{Accelerators: 1000, Rate: 1e6}); got != c.want {
+				t.Errorf("%s: got %d, want %d", name, got, c.want)
+			}
+		})
+	}
 }

@@ -93,6 +93,7 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 		credit := terms.ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
 		credit = s.rounding.round(credit, terms.Credit(wire.CreditedTokens, x.earns.TokenWork))
 		s.servedCredit.Add(credit)
+		x.length.unearned = x.unpricedReading(terms)
 		return credit
 	case last.Finish.Complete(), last.Finish == wire.Rejected, // as when its choices do not fit in one answer
 		x.cancelled.By() == wire.ByClient, x.cancelled == wire.OverAge:
@@ -103,6 +104,25 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 
 // widest is the most accelerators that one exchange is taken to keep at their full rate.
 const widest = 16
+
+// slowest is how many times longer than at the peak rate an engine is taken to need, at worst (see docs/compute.md).
+const slowest = 100
+
+// unpricedReading returns about the most that a prompt can have cost, if the profile puts no price on it. It takes none
+// of the operator's counts, so it shows only the request's size or its wait, as a power of two.
+func (x *exchange) unpricedReading(terms wire.Compute) uint64 {
+	model, wait := x.counts.model, time.Since(x.admitted)
+	if !terms.Declared() || model.PromptWork > 0 {
+		return 0
+	} else if x.call.Streamed() && !x.call.Shape.Several && !x.length.began.IsZero() {
+		wait = x.length.began.Sub(x.admitted)
+	}
+	most := float64(wait.Microseconds()) * float64(min(terms.Accelerators, widest))
+	if model.TokenWork > 0 { // A token is at least a byte, and takes no more to read than to generate.
+		most = min(most, slowest*float64(x.input)*float64(model.TokenWork)*1e6/float64(terms.Rate))
+	}
+	return wire.PowerOfTwo(uint64(most))
+}
 
 // unearned returns about the most that an answer can have cost, if its client may be why it earned nothing. That is
 // rounded up to a power of two, so as to hide its number of tokens.
@@ -134,7 +154,7 @@ func (x *exchange) unearned(terms wire.Compute, last *link.Piece) uint64 {
 	default: // The tap sees nothing of an unstreamed answer until its end, nor of a choice until its turn.
 		read, generated = uint64(x.input), uint64(x.call.Request.MaxTokens)
 	}
-	reading := price(read*(1+uint64(shape.Repeats)), model.PromptWork)
+	reading := price(read*(1+uint64(shape.Repeats)), model.PromptWork) + float64(x.unpricedReading(terms))
 	if x.length.padded { // A second rounding, with other steps, would say more than the padded length does.
 		generated = max(min(x.paddedTokens(), uint64(model.Context)), wire.PowerOfTwo(generated))
 		return uint64(min(reading+price(generated, model.TokenWork), wire.MaxCredit))

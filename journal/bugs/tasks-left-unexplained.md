@@ -11,6 +11,15 @@ That limit is often the whole context, so the estimate is capped by how long the
 Embeddings and reranking under a profile with no `prompt_work` counted as nothing. They now take `token_work`, or else that cap.
 A chat whose only task is to note its stop string now has a nonce, and earns like any other.
 
-**What remains.** A profile with no `prompt_work` puts no price on reading a chat's prompt. Pricing each would show the office every prompt's size on a quiet link. It would also excuse the same time twice, since the budget must cover ordinary prompts for the claim to hold.
+**A third fix.** A profile with no `prompt_work` put no price on reading a chat's prompt, so long uncached prompts gave a finding. Now every such prompt counts as unearned, also if its answer earns.
+It counts for its wait until the first output, on up to 16 accelerators, and for at most 100 times `token_work` a byte. Unearned time stays unexplained, so no claim holds that did not, and no accord changes.
 
-**Tests.** `TestUnearnedTimeCoversManyChoicesAndInputs` and `TestUnearnedTimeCoversWorkThatTheTapNeverSaw`, in `core/tap`. `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`.
+| Other way | Why it lost |
+|---|---|
+| A default for `prompt_work` | It is credit, so it needs the early nonce, which defeats the prefix cache |
+| `token_work` for each token | [A real engine](../real-cores.md) ran at about 1% of the peak, so the finding would stay |
+| The wait alone | An unstreamed probe of a few seconds would excuse a small site's whole capacity |
+
+The cost is that training beside much traffic may be unconfirmed with no finding. A cheat could already get that, by sending itself seeded requests.
+
+**Tests.** `TestUnearnedTimeCoversManyChoicesAndInputs`, `TestUnearnedTimeCoversAChatsPromptWithoutPromptWork` and `TestUnearnedTimeCoversWorkThatTheTapNeverSaw`, in `core/tap`. `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`.

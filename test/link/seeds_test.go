@@ -140,6 +140,28 @@ func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) 
 	})
 }
 
+func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withCompute, func(terms *wire.Terms) {
+			m := &terms.Models[0]
+			m.TokenWork, m.PromptWork = terms.Policy.Compute.Rate/1000, 0
+			m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
+			terms.Policy.Compute.Accelerators = 1
+		})
+		x := r.post("")
+		time.Sleep(200 * time.Millisecond) // in which the prompt is read
+		_ = x.conn.send(x.conn.frame(x.piece("text", wire.Open)))
+		time.Sleep(500 * time.Millisecond)
+		p := x.piece("", wire.Stop)
+		p.Metadata, p.Usage.Completion = make([]byte, wire.MaxMetadata(4, 1)), 4
+		_ = x.conn.send(x.conn.frame(p))
+		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 && c.Unearned > 0 }).Counters
+		if got.Credit != 4*millisecond || got.Unearned < 200*millisecond || got.Unearned > 600*millisecond {
+			t.Errorf("it earned %d, and %d is unearned", got.Credit, got.Unearned)
+		}
+	})
+}
+
 func TestWithoutTheTermNoSeedIsHandedOut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
