@@ -1,3 +1,5 @@
+**Partly replaced:** missing lines now [go to `OUT.proofs` too](bugs/save-split-a-line-begun-meanwhile.md).
+
 # Saving proofs without rewriting a file
 
 **The problem.** `receipt verify --save FILE FILE` replaced a file to which the user's program was appending. Losing no line took leases, hard links, `RENAME_EXCHANGE`, a lock, and files of stragglers. That bred 18 bugs, and worked only on Linux.

@@ -31,7 +31,7 @@ type receiptCmd struct {
 type receiptVerifyCmd struct {
 	Console string `xor:"console" placeholder:"URL" help:"Ask the office's console. No key and no token is needed."`
 	Accord  string `xor:"accord" placeholder:"ID|FILE" help:"Trust only this accord, given by its identity or its file. Without --console, check saved proofs offline."`
-	Save    string `type:"path" placeholder:"OUT" help:"With --console: fetch proofs. Append to OUT the lines that it lacks, and to OUT.proofs the proofs of those that it has. OUT may be FILE."`
+	Save    string `type:"path" placeholder:"OUT" help:"With --console: fetch proofs. Create OUT, or append to OUT.proofs the lines and proofs that it lacks. OUT may be FILE."`
 	Dir     string `xor:"console,accord" type:"path" placeholder:"D" help:"Ask the replicas, with a key from the folder that holds accord.toml and keys/."`
 	As      string `placeholder:"NAME" help:"With --dir: use this node's key (default: the office's, or else any usable key in keys/)."`
 	File    string `arg:"" help:"One JSON object a line: request and response in base64, and receipt. \"-\" is standard input."`
@@ -51,6 +51,7 @@ type receiptRow struct {
 	Detail string        `json:"detail,omitempty"` // why it is invalid, or what its status rests on
 
 	proved     bool      // it was read with a valid proof
+	unfinished bool      // it is the last line, has no newline, and is not whole
 	unknownKey bool      // it is invalid, unless an amendment has added its key
 	sent       time.Time // as in [receipt.Exchange]
 	release    int       // an index into history.releases, if the status has to be asked for
@@ -96,10 +97,8 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	}
 	defer file.Close()
 	inPlace := isAt(file, c.Save)
-	if c.Save != "" && !inPlace {
-		if err := checkSavable(c.Save); err != nil {
-			return err
-		}
+	if info, err := os.Stat(c.Save); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("--save needs an ordinary file, and %s is none", c.Save)
 	}
 	connect := c.asUser
 	if c.Dir != "" {
@@ -109,7 +108,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lines, _, err := asLines(file)
+	lines, err := asLines(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,23 +21,19 @@ var laidOut = regexp.MustCompile(`^\s*(\[\s*(\{|\]\s*$)|\{[ \t]*[\r\n]\s*")`)
 // pasted matches a comment or a Markdown fence at the start.
 var pasted = regexp.MustCompile("^\\s*(```|#|//)")
 
-// asLines returns the exchanges as lines of UTF-8, and whether those differ from the file's own bytes.
-func asLines(file io.Reader) (lines io.Reader, converted bool, err error) {
-	raw := bufio.NewReader(file)
-	first, _ := raw.Peek(2) // An error comes again when the lines are read.
-	savedStart := string(first)
-	text := bufio.NewReader(config.Text(raw))
+// asLines returns the exchanges as lines of UTF-8.
+func asLines(file io.Reader) (io.Reader, error) {
+	text := bufio.NewReader(config.Text(file))
 	start, _ := text.Peek(512)
 	switch {
 	case len(start) >= 4 && start[0] != start[1] && (start[0]|start[2] == 0 || start[1]|start[3] == 0):
-		return nil, true, errors.New("it is UTF-16 with no byte-order mark: save it as UTF-8")
+		return nil, errors.New("it is UTF-16 with no byte-order mark: save it as UTF-8")
 	case pasted.Match(start):
-		return nil, true, errors.New("it starts with a comment or a code fence, which JSON does not have: take them out")
+		return nil, errors.New("it starts with a comment or a code fence, which JSON does not have: take them out")
 	case laidOut.Match(start):
-		lines, err = unfold(text)
-		return lines, true, err
+		return unfold(text)
 	}
-	return text, !bytes.HasPrefix(start, []byte(savedStart)), nil
+	return text, nil
 }
 
 // unfold puts each JSON value, or each element of an array, on one line. That is the line on which it began, unless an
@@ -97,24 +92,4 @@ func scanAnyLines(data []byte, atEOF bool) (int, []byte, error) {
 		return i + 1, data[:i], nil
 	}
 	return n, line, err
-}
-
-// checkSavable refuses to save into a file of another form than plain lines. Its program may add to it at any moment,
-// in that form, and the mixture could not be read.
-func checkSavable(path string) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("--save needs an ordinary file, and %s is none", path)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil // Saving creates it, or reports why it cannot.
-	}
-	defer file.Close()
-	if _, converted, err := asLines(file); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	} else if converted {
-		return fmt.Errorf("%s has a byte-order mark, or is UTF-16, an array or indented, "+
-			"and --save adds only to plain lines: save to a new file", path)
-	}
-	return nil
 }

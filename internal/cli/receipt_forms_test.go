@@ -30,7 +30,7 @@ func TestReceiptsReadAlikeHoweverTheyWereSaved(t *testing.T) {
 	} {
 		saved.Each(t, text, func(t *testing.T, path string) {
 			data, _ := os.ReadFile(path)
-			lines, converted, err := asLines(strings.NewReader(string(data)))
+			lines, err := asLines(strings.NewReader(string(data)))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -48,8 +48,12 @@ func TestReceiptsReadAlikeHoweverTheyWereSaved(t *testing.T) {
 			if !slices.Equal(got, want) {
 				t.Errorf("the lines are %v, want %v", got, want)
 			}
-			if converted == (checkSavable(path) == nil) {
-				t.Errorf("converted is %t, and saving gives %v", converted, checkSavable(path))
+			more := &history{lines: [][]byte{[]byte("{}")}, rows: make([]receiptRow, 1)}
+			if err := more.addTo(path, new(history), nil); err != nil {
+				t.Fatal(err)
+			}
+			if h, err = readSaved(path, verifier); err != nil || len(h.rows) != 3 {
+				t.Errorf("after saving another line, got %+v, %v", h, err)
 			}
 		})
 	}
@@ -62,7 +66,7 @@ func TestAFileOfReceiptsThatCannotBeReadAccusesNobody(t *testing.T) {
 		"```json\n[" + oneExchange:                     "code fence",
 		"{\x00\"\x00r\x00":                             "UTF-16",
 	} {
-		if _, _, err := asLines(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := asLines(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)
 		}
 	}
@@ -72,7 +76,9 @@ func FuzzFormsOfReceipts(f *testing.F) {
 	f.Add("[\n" + indentedExchange + ",{}]")
 	f.Add(oneExchange + "\r")
 	f.Fuzz(func(t *testing.T, text string) {
-		if lines, converted, _ := asLines(strings.NewReader(text)); !converted {
+		begins := func(mark string) bool { return strings.HasPrefix(text, mark) }
+		plain := !begins("\ufeff") && !begins("\xff\xfe") && !begins("\xfe\xff") && !laidOut.MatchString(text)
+		if lines, err := asLines(strings.NewReader(text)); err == nil && plain {
 			if read, _ := io.ReadAll(lines); string(read) != text {
 				t.Fatalf("%q became %q", text, read)
 			}

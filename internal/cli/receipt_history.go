@@ -23,8 +23,6 @@ type history struct {
 	lines    [][]byte       // the rows' lines, only if they are to be saved again
 	proofs   map[int][]byte // the proofs that have just been fetched, by row
 
-	unfinished bool  // the last line has no newline, and is not whole
-	size       int64 // how many bytes were read
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -43,29 +41,25 @@ func openHistory(name string) (*os.File, error) {
 }
 
 // readHistory checks, without the network, that each line's receipt covers its exchange. Only the rows that are invalid,
-// cannot be checked, or have a proof get a status. The proofs may be beside the file's path.
+// cannot be checked, or have a proof get a status. Proofs and more lines may be beside the file's path.
 func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLines bool) (*history, error) {
-	beside, err := readProofs(path)
+	beside, added, err := readProofs(path)
 	if err != nil {
 		return nil, err
 	}
 	h, seen := &history{proofs: map[int][]byte{}}, map[wire.Release]int{}
 	lines := bufio.NewScanner(file)
 	lines.Buffer(nil, maxHistoryLine)
+	var unfinished bool
 	lines.Split(func(data []byte, atEOF bool) (n int, line []byte, err error) {
 		n, line, err = scanAnyLines(data, atEOF)
-		h.size += int64(n)
 		if len(bytes.TrimSpace(line)) > 0 && n == len(data) && data[n-1] != '\n' {
-			h.unfinished = !json.Valid(trimLine(line))
+			unfinished = !json.Valid(trimLine(line))
 		}
 		return n, line, err
 	})
-	for number := 1; lines.Scan(); number++ {
-		line := trimLine(lines.Bytes())
-		if len(line) == 0 {
-			continue
-		}
-		row := receiptRow{Line: number}
+	check := func(number int, line []byte, unfinished bool) {
+		row := receiptRow{Line: number, unfinished: unfinished}
 		var e receipt.Exchange
 		result, err := checkLine(verifier, line, &e)
 		for _, p := range beside[e.Receipt] {
@@ -81,7 +75,7 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			h.lines = append(h.lines, bytes.Clone(line))
 		}
 		switch {
-		case err != nil && h.unfinished:
+		case err != nil && unfinished:
 			row.Status, row.Detail = unproven, "not checked, since the last line is unfinished: if it is still being written, run this again"
 		case errors.Is(err, errNoAccord), errors.Is(err, receipt.ErrEarlierAccord):
 			row.Status, row.Detail = unproven, err.Error()
@@ -102,6 +96,15 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			row.release, row.sent = seen[result.Release], e.Sent
 		}
 		h.rows = append(h.rows, row)
+	}
+	number := 1
+	for ; lines.Scan(); number++ {
+		if line := trimLine(lines.Bytes()); len(line) > 0 {
+			check(number, line, unfinished)
+		}
+	}
+	for i, line := range added {
+		check(number+i, line, false)
 	}
 	return h, lines.Err()
 }

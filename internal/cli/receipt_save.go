@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -10,39 +11,51 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
-// This file has "receipt verify --save OUT". It only ever appends, since a user's program may be adding lines to OUT
-// all the while, and neither those nor an expired proof can be had again:
+// This file has "receipt verify --save OUT". It never writes to an OUT that exists, since a user's program may be
+// adding lines to that all the while. It appends to OUT.proofs, which whoever reads OUT reads too:
 //
-//   - A line that OUT lacks is appended to OUT, with its proof if it has one.
-//   - A line that OUT has without a proof is appended, with that proof, to OUT.proofs. Whoever reads OUT reads that
-// too.
+//   - an exchange that OUT has without a proof, with that proof;
+//   - an exchange that OUT lacks, with any proof, and with "tapseal_added": true. It counts as one of OUT's own.
 //
-// A crash leaves at most an unfinished last line.
+// A new OUT appears with all its lines at once. A crash leaves at most an unfinished last line in OUT.proofs, or a
+// temporary file.
 
 const proofsSuffix = ".proofs"
 
-// readProofs returns the proofs that are saved beside a file, by their receipts. It checks none, and skips broken
-// lines.
-func readProofs(path string) (map[string][]receipt.Exchange, error) {
+// readProofs returns the proofs that are saved beside a file, by their receipts, and the lines that were added to it
+// there. It checks none, and skips broken lines.
+func readProofs(path string) (proofs map[string][]receipt.Exchange, added [][]byte, _ error) {
 	file, err := os.Open(path + proofsSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	proofs, lines := map[string][]receipt.Exchange{}, bufio.NewScanner(config.Text(file))
 	lines.Buffer(nil, maxHistoryLine)
 	var accord []byte // which most lines share
 	for lines.Scan() {
-		var e receipt.Exchange
-		if json.Unmarshal(lines.Bytes(), &e) != nil || len(e.Proof) == 0 {
+		var e struct {
+			Receipt       string
+			Proof, Accord []byte
+			Added         bool `json:"tapseal_added"`
+		}
+		if json.Unmarshal(lines.Bytes(), &e) != nil {
+			continue
+		}
+		if e.Added {
+			line, _ := markAdded(lines.Bytes(), false) // It has just been read as an object.
+			added = append(added, line)
+		}
+		if len(e.Proof) == 0 {
 			continue
 		}
 		if !bytes.Equal(accord, e.Accord) {
@@ -50,10 +63,23 @@ func readProofs(path string) (map[string][]receipt.Exchange, error) {
 		}
 		proofs[e.Receipt] = append(proofs[e.Receipt], receipt.Exchange{Proof: e.Proof, Accord: accord})
 	}
-	return proofs, lines.Err()
+	return proofs, added, lines.Err()
 }
 
-// save adds to the file at path, and to its proofs, whatever they lack of h. inPlace says that h was read from there.
+// markAdded sets or clears the mark of a line that only OUT.proofs has.
+func markAdded(line []byte, added bool) ([]byte, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(line, &fields); err != nil || fields == nil {
+		return nil, errors.New("the line is no JSON object")
+	}
+	delete(fields, "tapseal_added")
+	if added {
+		fields["tapseal_added"] = []byte("true")
+	}
+	return json.Marshal(fields)
+}
+
+// save keeps whatever the file at path and its proofs lack of h. inPlace says that h was read from there.
 func (h *history) save(path string, inPlace bool, verifier *receipt.Verifier) (err error) {
 	earlier := h
 	if !inPlace {
@@ -71,10 +97,10 @@ func (h *history) addTo(path string, earlier *history, accord []byte) (err error
 		id := identify(line)
 		isProved[id] = isProved[id] || earlier.rows[i].proved
 	}
-	var lines, proofs []byte
+	var lacking, proved [][]byte
 	for i, line := range h.lines {
-		if h.unfinished && i == len(h.lines)-1 { // A later run would keep the half beside the whole.
-			break
+		if h.rows[i].unfinished { // A later run would keep the half beside the whole.
+			continue
 		}
 		id, hasProof := identify(line), h.rows[i].proved || h.proofs[i] != nil
 		if h.proofs[i] != nil {
@@ -82,16 +108,45 @@ func (h *history) addTo(path string, earlier *history, accord []byte) (err error
 				return err
 			}
 		}
-		if proved, isThere := isProved[id]; !isThere {
-			lines, isProved[id] = append(append(lines, line...), '\n'), hasProof
-		} else if hasProof && !proved {
-			proofs, isProved[id] = append(append(proofs, line...), '\n'), true
+		if hadProof, isThere := isProved[id]; !isThere {
+			lacking, isProved[id] = append(lacking, line), hasProof
+		} else if hasProof && !hadProof {
+			proved, isProved[id] = append(proved, line), true
 		}
 	}
-	if err := appendLines(path+proofsSuffix, proofs, func(int64) bool { return true }); err != nil {
+	if filled, err := createWith(path, lacking); err != nil {
 		return err
+	} else if filled {
+		lacking = nil
 	}
-	return appendLines(path, lines, func(now int64) bool { return now == earlier.size && !earlier.unfinished })
+	var beside []byte
+	for i, line := range slices.Concat(lacking, proved) {
+		if line, err := markAdded(line, i < len(lacking)); err == nil { // Any other is no exchange, as its row says.
+			beside = append(append(beside, line...), '\n')
+		}
+	}
+	return appendLines(path+proofsSuffix, beside)
+}
+
+// createWith makes sure that a file exists, unless there are no lines. It reports whether it has put them there.
+func createWith(path string, lines [][]byte) (filled bool, _ error) {
+	if _, err := os.Stat(path); err == nil || len(lines) == 0 {
+		return false, nil
+	}
+	temporary := path + "." + rand.Text()[:6]
+	defer os.Remove(temporary)
+	if err := appendLines(temporary, append(bytes.Join(lines, []byte("\n")), '\n')); err != nil {
+		return false, err
+	}
+	if os.Link(temporary, path) == nil {
+		return true, syncFolderOf(path)
+	}
+	// Somebody has made the file meanwhile, or its file system has no links.
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return false, err
+	}
+	return false, file.Close()
 }
 
 // readSaved reads the file that --save adds to, which need not exist.
@@ -103,7 +158,11 @@ func readSaved(path string, verifier *receipt.Verifier) (*history, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return readHistory(file, path, verifier, true)
+	lines, err := asLines(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return readHistory(lines, path, verifier, true)
 }
 
 // identify returns a hash of a line's exchange, or else of the line.
@@ -116,8 +175,8 @@ func identify(line []byte) [sha256.Size]byte {
 }
 
 // appendLines appends to a file in one write, on a new line, and returns once that is on disk. Only its owner can read
-// a file that it creates. If the last line has no newline, mayEnd says from the file's size whether to give it one.
-func appendLines(path string, lines []byte, mayEnd func(size int64) bool) error {
+// a file that it creates.
+func appendLines(path string, lines []byte) error {
 	if len(lines) == 0 {
 		return nil
 	}
@@ -133,20 +192,20 @@ func appendLines(path string, lines []byte, mayEnd func(size int64) bool) error 
 	last := []byte("\n")
 	_, _ = file.ReadAt(last, info.Size()-1) // which fails if the file is empty
 	if last[0] != '\n' {
-		if !mayEnd(info.Size()) {
-			return fmt.Errorf("no lines were added to %s, since its last is unfinished: "+
-				"if no program is still writing that, delete it, and run this again", path)
-		}
 		lines = append([]byte("\n"), lines...)
 	}
 	if _, err := file.Write(lines); err != nil {
 		return err
 	}
+	return errors.Join(file.Sync(), syncFolderOf(path))
+}
+
+func syncFolderOf(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // isAt reports whether an open file is the one that path names.

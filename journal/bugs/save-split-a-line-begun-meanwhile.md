@@ -4,6 +4,9 @@
 
 **Cause.** The command noted whether OUT's last line was unfinished when it read the file. If a line had been begun since, it put a newline and its own lines in the middle, and that exchange could no longer be read.
 
-**Fix.** It ends a last line only if the file has not grown since it was read. Otherwise it adds nothing, and says so. A program that writes part of a line in the instant between that check and the append is still not noticed.
+**A first fix** ended a last line only if the file had not grown since it was read. A program could still write between that check and the append.
 
-**Test.** `TestSavingDoesNotSplitALineThatWasBegunWhileItRan`, in `internal/cli`.
+**Fix.** The command no longer writes to an OUT that exists. The lines that OUT lacks go to `OUT.proofs`, with a mark, and are read as OUT's own. A new OUT is written under another name and then linked. Without links, it is left empty.
+With no mark, a file that had been rotated would get back the lines of its old proofs.
+
+**Tests.** `TestSavingDoesNotSplitALineThatWasBegunWhileItRan` and `TestSavingBesideAProgramThatIsWritingKeepsEveryLineWhole`, in `internal/cli`. Saving beside an unfinished line, or to UTF-16 or an array, used to be refused, and must now succeed.

@@ -26,7 +26,8 @@ func TestSavingProofsOnlyAppendsAndLosesNothing(t *testing.T) {
 	wantProved := func(file string, lines int) {
 		t.Helper()
 		wantVerify(t, 0, "sealed", "--accord", user.AccordID, file)
-		if got := strings.Count(read(file), "\n"); got != lines {
+		beside, _ := os.ReadFile(file + ".proofs")
+		if got := strings.Count(read(file), "\n") + strings.Count(string(beside), `"tapseal_added"`); got != lines {
 			t.Errorf("the file has %d lines, want %d", got, lines)
 		}
 	}
@@ -39,7 +40,8 @@ func TestSavingProofsOnlyAppendsAndLosesNothing(t *testing.T) {
 	must(writer.WriteString(second[:50]))
 	before, text := must(os.Stat(file)), read(file)
 	save(1, "sealed unproven", file, file)
-	save(2, "tapseal: ", file, writeLines(t, saved[2]))
+	firstProof := decode[receipt.Exchange](read(file + ".proofs")).Proof
+	save(0, "sealed", file, writeLines(t, saved[2]))
 	if after := must(os.Stat(file)); !os.SameFile(before, after) || after.Mode() != before.Mode() || read(file) != text {
 		t.Error("the program's file was changed")
 	}
@@ -48,11 +50,11 @@ func TestSavingProofsOnlyAppendsAndLosesNothing(t *testing.T) {
 	// A run was killed as it wrote, and somebody has added a proof of another receipt. The next run reads a copy of the
 	// file.
 	forged := *saved[1]
-	forged.Proof = decode[receipt.Exchange](read(file + ".proofs")).Proof
+	forged.Proof = firstProof
 	check(t, os.WriteFile(file+".proofs", []byte(read(file+".proofs")+read(writeLines(t, &forged))+`{"request":"e3`),
 		0o600))
 	save(0, "sealed", file, writeLines(t, saved[:2]...))
-	wantProved(file, 2)
+	wantProved(file, 3)
 	proofs := read(file + ".proofs")
 	save(0, "sealed", file, file)
 	if read(file+".proofs") != proofs || must(os.Stat(file+".proofs")).Mode().Perm() != 0o600 {
