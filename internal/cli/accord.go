@@ -62,11 +62,14 @@ func (c accordAssembleCmd) Run() error {
 	if c.Accelerators > 0 {
 		compute = accord.RealCompute(c.Accelerators, c.Rate, c.ComputeBudget)
 	}
+	if c.MaxSamples == 0 {
+		c.MaxSamples = min(accord.DefaultPolicy(c.Epoch, c.Samples, c.Deadline).MaxSamples, accord.MostSamples(c.Epoch))
+	}
 	plan, err := c.Plan(models, compute)
 	if err != nil {
 		return err
 	}
-	if err := c.checkChoices(&plan.Policy); err != nil {
+	if err := errors.Join(c.checkChoices(&plan.Policy), accord.CheckSampleRate(nil, &plan.Policy)); err != nil {
 		return err
 	}
 	plan.HTTPSOffLoopback = true

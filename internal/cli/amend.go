@@ -203,6 +203,9 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if err := evidence.CheckChange(a, m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
 	}
+	if err := accord.CheckSampleRate(&a.Latest().Policy, &m.Terms.Policy); err != nil && !isRehearsal(a, &m.Terms) {
+		return fmt.Errorf("%s: %w", c.Terms, err)
+	}
 	if err := accord.CheckHeld(a, &m.Terms, accord.OperatorName, filepath.Dir(keyFile), c.NewKey); err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [One fault during probes that outlast the gap budget can leave coverage unconfirmed (open)](fault-ends-very-long-probes.md)
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [An accord with more samples than its machines can open stops the service (open)](overloaded-audit-stops-service.md)
+- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
 - [With the Python package, a steady but slow program lost the end of its answer (open for one that stops)](python-cuts-slow-readers.md)
 - [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
 - [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)

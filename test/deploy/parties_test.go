@@ -120,6 +120,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	wantFailure(t, 2, "or say with --no-schedule", assemble...)
 	assemble = append(assemble, "--no-schedule")
 	wantFailure(t, 2, "or say with --no-schedule", append(slices.Clone(assemble), "--release-tick=100ms")...)
+	wantFailure(t, 2, "may not keep up", append(slices.Clone(assemble), "--policy=max_samples=1000000")...)
 	wantFailure(t, 2, "--samples is given twice", append(slices.Clone(assemble), "--samples=30")...)
 	wantFailure(t, 2, "opening.pub", assemble...)
 	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))

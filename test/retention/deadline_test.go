@@ -2,7 +2,6 @@ package retention
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -23,7 +22,6 @@ import (
 	vaultrole "github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // These tests are about when a reveal is missed: only once its sample is known to be gone (P7).
@@ -293,7 +291,8 @@ func TestVaultsThatCannotDeliverDoNotAllOpenEverySample(t *testing.T) {
 }
 
 // The accord asks for more samples than the vaults can open in time. Their openings keep coming, one a second.
-func TestLinksServeWhileAnOverloadedAuditMoves(t *testing.T) {
+// A cheat that puts its reveals off looks the same, so it must buy no service.
+func TestLinksStopUntilAnOverloadedAuditHasCaughtUp(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, _ := startWithAnswers(t, "--vaults=3", "--samples=12")
 		slowly := func(ctx context.Context, ch vaultrole.Challenge, o *link.Opening) *link.Opening {
@@ -309,11 +308,10 @@ func TestLinksServeWhileAnOverloadedAuditMoves(t *testing.T) {
 		}
 		c.Restart("vault", "office")
 		time.Sleep(9 * time.Second)
-		var stopped error
-		if !c.Post("tap-0", greeting).Whole() {
-			stopped = errors.New("the link refuses requests")
+		if c.Post("tap-0", greeting).Whole() {
+			t.Error("the link serves, though the reveals are ever further behind")
 		}
 		c.WantClean()
-		knownbug.Shows(t, stopped, "the link refuses requests")
+		bubble.Eventually(t, "service to resume", func() bool { return c.Post("tap-0", greeting).Whole() })
 	})
 }

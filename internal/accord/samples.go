@@ -1,0 +1,32 @@
+package accord
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// sampleRate is the most samples a second that a deployment may ask for. Eight cores kept up with about so many of the
+// stand-in's (journal/long-runs.md). Links stop while an audit is far behind, since a cheat would look the same.
+const sampleRate = 500
+
+// MostSamples returns the most samples that a deployment may ask of an epoch.
+func MostSamples(epoch time.Duration) uint32 { return uint32(min(sampleRate*epoch.Seconds(), 1<<20)) }
+
+// CheckSampleRate refuses a policy that asks for more than [MostSamples], unless the one before it asked for as high a
+// rate. before may be nil.
+func CheckSampleRate(before, p *wire.Policy) error {
+	asked := func(p *wire.Policy) uint32 {
+		if p.DeclaresVolume() {
+			return max(p.Samples, p.MaxSamples)
+		}
+		return p.Samples
+	}
+	rate := func(p *wire.Policy) float64 { return float64(asked(p)) / p.Epoch.Seconds() }
+	if most := MostSamples(p.Epoch.Duration); asked(p) > most && (before == nil || rate(p) > rate(before)) {
+		return fmt.Errorf("the audit may not keep up with %d samples in %v, and links would then refuse requests: "+
+			"lengthen the epoch, or make samples and max_samples at most %d", asked(p), p.Epoch.Duration, most)
+	}
+	return nil
+}
