@@ -97,6 +97,7 @@ func (b *Bundle) breakdown(a *wire.Accord) (d Breakdown) {
 	samples, _ := b.Draw.Samples(a, &b.Published.Seal) // Verifying the bundle has shown that this succeeds.
 	for i, sample := range samples {
 		ch := &b.Challenges[i]
+		sample.By = DrawnBy(sample)
 		verdict, model := ch.Verdict(), ch.Model(a)
 		if verdict == Undecided || verdict.Outcome() == Match {
 			partNamed(&d.Links, sample.Lane.Tap).count(verdict, sample.By)
@@ -105,7 +106,7 @@ func (b *Bundle) breakdown(a *wire.Accord) (d Breakdown) {
 		}
 		f := Failure{Index: uint32(i), Reason: verdict, By: sample.By, Tap: sample.Lane.Tap, Model: model}
 		f.InAnswer = verdict != NotReplayable && !ch.Idle() && ch.Proof.Record.Size > 0
-		whole := sample.By != wire.ByByte && sample.By <= wire.ByWork // An earlier epoch may have a follow-up's answer.
+		whole := sample.By != wire.ByByte && sample.By != wire.ByFollowUp // Another epoch may have that answer.
 		if r := (record{sample.Lane, ch.Proof.Index}); f.InAnswer && whole && !seen[r] {
 			seen[r], f.NewAnswer = true, true
 		}
@@ -118,7 +119,7 @@ func (p *Part) count(verdict Reason, by wire.Basis) {
 	switch {
 	case verdict == Undecided:
 		p.Pending++
-	case by > wire.ByWork:
+	case by == wire.ByFollowUp:
 		p.FollowUpMatch++
 	default:
 		p.Match++

@@ -18,9 +18,10 @@ type Bundle struct {
 	Previous   *wire.Published  // the previous epoch's seal; nil for the first epoch
 	Published  wire.Published
 	Draw       wire.Draw
-	Challenges []Challenge   // one for each sample, in order
-	Timing     *Certificate  // of the epoch's [Timesheet]; nil until there is one, and in format 3
-	Endings    []Certificate // of the epoch's slots of [Endings], in order
+	Challenges []Challenge      // one for each sample, in order
+	Timing     *Certificate     // of the epoch's [Timesheet]; nil until there is one, and in format 3
+	Endings    []Certificate    // of the epoch's slots of [Endings], in order
+	Reopened   []wire.Published // the earlier seals that this epoch's orders name, in order
 	wire.Signed
 
 	format3 bool // it was signed in that format, and so must keep it
@@ -38,7 +39,7 @@ func (b *Bundle) Body(c *canon.Coder) {
 	}
 	c.U8(&version)
 	if c.Reading() {
-		b.format3, b.Timing, b.Endings = version == 3, nil, nil
+		b.format3, b.Timing, b.Endings, b.Reopened = version == 3, nil, nil, nil
 	}
 	c.Require(version == bundleVersion || b.format3,
 		fmt.Sprintf("a bundle of format version %d, which only a release of that version can verify", version))
@@ -50,6 +51,9 @@ func (b *Bundle) Body(c *canon.Coder) {
 	if !b.format3 {
 		canon.Optional(c, &b.Timing, wire.CodeSigned)
 		canon.List(c, &b.Endings, wire.CodeSigned)
+	}
+	if len(b.Published.Seal.Orders) > 0 {
+		canon.List(c, &b.Reopened, (*wire.Published).Code)
 	}
 	if c.Reading() {
 		b.markEnded()
@@ -86,6 +90,9 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 	}
 	if err := b.verifyTiming(a); err != nil {
 		return fmt.Errorf("the timesheet: %w", err)
+	}
+	if err := b.verifyOrders(a); err != nil {
+		return fmt.Errorf("the follow-ups: %w", err)
 	}
 	samples, err := b.Draw.Samples(a, seal)
 	if err = errors.Join(err, a.CheckSigned(&b.Draw, seal.Epoch, wire.Replica)); err != nil {

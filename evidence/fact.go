@@ -32,6 +32,7 @@ var factConstructors = []func() wire.Fact{
 	func() wire.Fact { return new(wire.Published) },
 	func() wire.Fact { return new(Endorsement) },
 	func() wire.Fact { return new(Certificate) },
+	func() wire.Fact { return new(wire.Order) },
 	func() wire.Fact { return new(Question) },
 	func() wire.Fact { return new(Reply) },
 	func() wire.Fact { return new(Opinion) },

@@ -157,6 +157,7 @@ type Summary struct {
 	ByByte        Verdicts
 	ByCredit      Verdicts
 	ByWork        Verdicts
+	FollowUps     Verdicts        // these are of earlier epochs' traffic, and never enter a bound
 	Participation []Participation // in the accord's order of checkers
 
 	Bundle wire.Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
@@ -219,13 +220,25 @@ func (s *Summary) Body(c *canon.Coder) {
 	if s.Service.Choices != (wire.Choices{}) {
 		c.U64(&s.Service.MostOwnBits)
 	}
-	c.Bool(&s.Drawn)
+	const drawn, followedUp = 1, 2
+	stage := uint8(0)
+	if s.Drawn {
+		stage = drawn + uint8(min(s.FollowUps.Challenges, 1))
+	}
+	canon.Enum(c, &stage, followedUp)
+	if c.Reading() {
+		s.Drawn, s.FollowUps = stage >= drawn, Verdicts{}
+	}
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)
 	s.ByByte.code(c)
 	s.ByCredit.code(c)
 	if s.Totals.Work > 0 {
 		s.ByWork.code(c)
+	}
+	if stage == followedUp {
+		s.FollowUps.code(c)
+		c.Require(s.FollowUps.Challenges > 0, "an empty count is not left out")
 	}
 	canon.List(c, &s.Participation, func(t *Participation, c *canon.Coder) {
 		c.Name(&t.Checker)
@@ -288,8 +301,13 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	for i := range b.Challenges {
 		ch := &b.Challenges[i]
 		verdict := ch.Verdict()
-		s.By(bases[i]).Count(verdict)
-		if outcome := verdict.Outcome(); bases[i] == wire.ByCredit && !ch.Idle() && (outcome == Mismatch || outcome == RevealMissed) {
+		counts := &s.FollowUps
+		if i < len(bases) {
+			counts = s.By(bases[i])
+		}
+		counts.Count(verdict)
+		outcome := verdict.Outcome()
+		if counts == &s.ByCredit && !ch.Idle() && (outcome == Mismatch || outcome == RevealMissed) {
 			s.FailedAnswersByCredit.Count(verdict)
 		}
 		if ch.Reveal != nil {
@@ -314,9 +332,9 @@ func (s *Summary) By(b wire.Basis) *Verdicts {
 	return [...]*Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit, &s.ByWork}[b]
 }
 
-// Verdicts adds up the challenges that were drawn on every basis.
+// Verdicts adds up the challenges that were drawn on every basis, and the follow-ups.
 func (s *Summary) Verdicts() (sum Verdicts) {
-	for _, v := range []Verdicts{s.ByRequest, s.ByByte, s.ByCredit, s.ByWork} {
+	for _, v := range []Verdicts{s.ByRequest, s.ByByte, s.ByCredit, s.ByWork, s.FollowUps} {
 		sum = Verdicts{
 			sum.Challenges + v.Challenges, sum.Match + v.Match, sum.Mismatch + v.Mismatch,
 			sum.Missed + v.Missed, sum.Unreplayed + v.Unreplayed,

@@ -281,7 +281,7 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	}
 
 	failures := describeFailures(due, "did not match the declared model", func(s *evidence.Summary) []evidence.Verdicts {
-		return []evidence.Verdicts{s.ByRequest, s.ByByte, s.ByWork, s.FailedAnswersByCredit}
+		return []evidence.Verdicts{s.ByRequest, s.ByByte, s.ByWork, s.FailedAnswersByCredit, s.FollowUps}
 	})
 	stalled := e.stalled(a)
 	switch {

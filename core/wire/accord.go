@@ -97,6 +97,10 @@ type Policy struct {
 	GiveUp Duration `toml:"give_up,omitempty"`
 	// KeepFailed is how long vaults keep a sample that did not match. Zero sets no term.
 	KeepFailed Duration `toml:"keep_failed,omitempty"`
+	// Hold is for how many further epochs an epoch's text is kept, so that the office can open its reserves: see
+	// order.go. FollowUps is the most reserves that one seal may open. Zero means 24.
+	Hold      int64 `toml:"hold,omitempty"`
+	FollowUps int64 `toml:"follow_ups,omitempty"`
 
 	MaxBody   uint32   `toml:"max_body"`   // the most bytes in a request
 	MaxTokens uint32   `toml:"max_tokens"` // the most tokens in an answer
@@ -215,6 +219,7 @@ func (a *Accord) check() error {
 		want(d.Duration > 0, "policy.%s is missing, or is not a positive length of time", durationKeys[i])
 	}
 	want(p.GiveUp.Duration >= 0 && p.KeepFailed.Duration >= 0, "give_up and keep_failed must not be negative")
+	want(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
 	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
 	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)

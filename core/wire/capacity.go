@@ -84,7 +84,7 @@ func (c Compute) ServedCredit(p *Profile, u Usage, metadata int) uint64 {
 	if committed <= 0 {
 		return 0
 	}
-	promptTokens := scale(u.Prompt, p.PromptWork, p.TokenWork) // as many generated tokens as the prompt is worth
+	promptTokens := Scale(u.Prompt, p.PromptWork, p.TokenWork) // as many generated tokens as the prompt is worth
 	tokens := uint32(committed) + uint32(promptTokens)
 	return c.Credit(tokens-tokens%CreditedTokens, p.TokenWork)
 }

@@ -107,9 +107,13 @@ const (
 
 	// BasisCount is the number of bases.
 	BasisCount = int(ByWork) + 1
+	// ByFollowUp is no population. Readers show and count follow-ups under it, whatever their own bases.
+	ByFollowUp = Basis(BasisCount)
 )
 
-func (b Basis) String() string { return [...]string{"request", "byte", "credit", "work"}[b] }
+func (b Basis) String() string {
+	return [...]string{"request", "byte", "credit", "work", "follow-up"}[b]
+}
 
 // Population returns how many exchanges, bytes, microseconds of credit or units of work there are to draw from.
 func (b Basis) Population(t Totals) uint64 {
@@ -123,9 +127,11 @@ type Sample struct {
 	By       Basis
 	Lane     LaneID
 	Position uint64 // which one, counted from 0 at the start of the lane
+
+	FollowsUp uint64 // the earlier epoch whose reserve it is from, or 0
 }
 
-// Samples checks that d is the draw for the sealed epoch s, and returns its samples.
+// Samples checks that d is the draw for the sealed epoch s, and returns its samples, with the follow-ups last.
 func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	if d.Epoch != s.Epoch || d.Root != s.Root() {
 		return nil, fmt.Errorf("the draw is not for the root of epoch %d", s.Epoch)
@@ -134,11 +140,11 @@ func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Pick(seed, s.Bases(a)), nil
+	return s.appendFollowUps(a, s.Pick(seed, s.Bases(a)))
 }
 
-// Bases returns the basis of each of the epoch's samples. Those of its answers come first. They are by request at an
-// even index and by byte at an odd one, unless the epoch has only one kind to draw from. The last of them are
+// Bases returns the basis of each of the epoch's own samples. Those of its answers come first. They are by request at
+// an even index and by byte at an odd one, unless the epoch has only one kind to draw from. The last of them are
 // by work, if it has long prompts. The rest are by credit.
 func (s *Seal) Bases(a *Accord) []Basis {
 	bases, total := make([]Basis, s.answerSamples(a)), s.Totals()
@@ -168,7 +174,8 @@ func (s *Seal) Pick(seed []byte, bases []Basis) []Sample {
 		k := uniform(seed, uint32(i), by.Population(total))
 		lane := sort.Search(len(s.Cut), func(j int) bool { return by.Population(before[j+1]) > k })
 		e := &s.Cut[lane]
-		samples[i] = Sample{s.Epoch, uint32(i), by, e.Head.Lane, by.Population(e.From) + k - by.Population(before[lane])}
+		position := by.Population(e.From) + k - by.Population(before[lane])
+		samples[i] = Sample{Epoch: s.Epoch, Index: uint32(i), By: by, Lane: e.Head.Lane, Position: position}
 	}
 	return samples
 }
@@ -233,7 +240,7 @@ func (p *Proof) Unmarshal(data []byte) error { return canon.Decode(data, p.Code)
 
 // Check verifies that the proof's record is in the sealed lane and holds the sample.
 func (p *Proof) Check(s *Seal, sample Sample) error {
-	e := s.Entry(sample.Lane)
+	e := s.EntryOf(sample)
 	if e == nil || !sample.Holds(&p.Record) {
 		return errors.New("the record is not the one that was drawn")
 	}

@@ -32,7 +32,7 @@ func (s *Seal) Closes() (n int) {
 func (s *Seal) baseSamples(p Policy) uint64 {
 	if p.DeclaresVolume() && s.Length < p.Epoch.Duration && s.Closes() >= CrowdedLanes {
 		const spare = 2 // so that rounding takes nothing away, and each basis has a sample
-		return min(scale(p.Samples, uint64(s.Length), uint64(p.Epoch.Duration))+spare, uint64(p.Samples))
+		return min(Scale(p.Samples, uint64(s.Length), uint64(p.Epoch.Duration))+spare, uint64(p.Samples))
 	}
 	return p.ForLength(p.Samples, s.Length)
 }

@@ -14,8 +14,10 @@ import (
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
 	return map[string]*int64{
+		"follow_ups":     &p.FollowUps,
 		"give_up":        (*int64)(&p.GiveUp.Duration),
 		"headroom":       &p.Headroom,
+		"hold":           &p.Hold,
 		"keep_failed":    (*int64)(&p.KeepFailed.Duration),
 		"volume_samples": &p.VolumeSamples,
 	}

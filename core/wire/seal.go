@@ -48,6 +48,7 @@ type Seal struct {
 	UnixMilli uint64        // when it ended, likewise; no verdict depends on it, but the compute claim does
 	Latest    []LaneID      // each tap's highest lane in this seal or an earlier one, in order
 	Cut       []Entry       // in the order of LaneID.Compare
+	Orders    []Order       // the reserves of earlier epochs that this one opens, in the order of their keys
 
 	// The seal's reasons, which are not part of its root.
 	Reports []HeadReport // of a majority of the replicas
@@ -59,13 +60,22 @@ func (*Seal) Kind() string  { return "seal" }
 func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
 
 func (s *Seal) header(c *canon.Coder) {
-	c.U64(&s.Epoch)
+	const hasOrders = 1 << 63 // is set in the epoch's number if they follow
+	epoch := s.Epoch | hasOrders*uint64(min(len(s.Orders), 1))
+	c.U64(&epoch)
+	if c.Reading() {
+		s.Epoch, s.Orders = epoch&^hasOrders, nil
+	}
 	s.Previous.Code(c)
 	s.Version.Code(c)
 	s.Earlier.Code(c)
 	CodeDuration(c, &s.Length)
 	c.U64(&s.UnixMilli)
 	canon.List(c, &s.Latest, (*LaneID).Code)
+	if epoch&hasOrders != 0 {
+		canon.List(c, &s.Orders, CodeSigned)
+		c.Require(len(s.Orders) > 0, "an empty list of orders is not left out")
+	}
 }
 
 func (s *Seal) Body(c *canon.Coder) {

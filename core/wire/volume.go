@@ -20,8 +20,14 @@ func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
 // stops for an overdue seal well before an epoch gets that long.
 const maxSampleMultiple = 64
 
-// SampleCount returns how many samples the epoch gets: those of its answers, and then those of its credit.
-func (s *Seal) SampleCount(a *Accord) int { return s.answerSamples(a) + s.creditSamples(a) }
+// SampleCount returns how many samples the epoch gets: those of its answers, of its credit, and of its orders.
+func (s *Seal) SampleCount(a *Accord) int {
+	n := s.answerSamples(a) + s.creditSamples(a)
+	for i := range s.Orders {
+		n += len(s.Orders[i].Bases())
+	}
+	return n
+}
 
 // answerSamples returns how many samples the epoch's answers get: none if it has no output, and otherwise the policy's
 // number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
@@ -52,7 +58,7 @@ func (s *Seal) creditSamples(a *Accord) int {
 
 // ForLength scales a number of samples up for an epoch that ran long.
 func (p Policy) ForLength(samples uint32, length time.Duration) uint64 {
-	n := scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
+	n := Scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
 	return min(n, maxSampleMultiple*uint64(samples))
 }
 
@@ -68,7 +74,7 @@ func (p Policy) SamplesPerVolume() uint32 { return cmp.Or(uint32(p.VolumeSamples
 // ForVolume returns how many samples some traffic calls for. The policy must declare a volume.
 func (p Policy) ForVolume(t Totals) uint64 {
 	if p.VolumeSamples == 0 {
-		return max(scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
+		return max(Scale(p.Samples, t.Exchanges, p.VolumeRequests), Scale(p.Samples, t.Bytes, p.VolumeBytes))
 	}
 	// Each half is rounded up, and samples by work come on top, so that no site is sampled more thinly than agreed.
 	half := uint32(p.VolumeSamples / 2)
@@ -81,17 +87,17 @@ func (p Policy) ForVolume(t Totals) uint64 {
 	return all
 }
 
-// scaleUp is like [scale], but rounds up.
+// scaleUp is like [Scale], but rounds up.
 func scaleUp(samples uint32, amount, per uint64) uint64 {
-	n := scale(samples, amount, per)
+	n := Scale(samples, amount, per)
 	if n < math.MaxUint64 && n*per != uint64(samples)*amount { // They differ by less than per, so they may wrap.
 		n++
 	}
 	return n
 }
 
-// scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.
-func scale(samples uint32, amount, per uint64) uint64 {
+// Scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.
+func Scale(samples uint32, amount, per uint64) uint64 {
 	hi, lo := bits.Mul64(uint64(samples), amount)
 	if hi >= per {
 		return math.MaxUint64

@@ -28,7 +28,7 @@ func (t Totals) WorkSamples(n uint32) uint64 {
 	if t.Work == 0 {
 		return 0
 	}
-	return scale(n, t.Work, t.AllWork()) / 3
+	return Scale(n, t.Work, t.AllWork()) / 3
 }
 
 // AllWork returns the work of the long prompts, plus a unit for each exchange.

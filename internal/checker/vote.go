@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -101,9 +102,12 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 	if opening.Answer.Finish == wire.Worked {
 		return judgeIdle(drawn, opening, replay)
 	}
-	declared := evidence.HasDeclared(a.At(epoch), opening.Exchange.Model, opening.Answer.Profile)
+	declared := func(p link.Prefix) bool { // A follow-up is judged under the terms of the epoch that it is from.
+		terms := a.At(cmp.Or(drawn.Samples[p.Index].FollowsUp, epoch))
+		return evidence.HasDeclared(terms, opening.Exchange.Model, opening.Answer.Profile)
+	}
 	var replayed result
-	if declared {
+	if slices.ContainsFunc(opening.Prefixes, declared) {
 		replayed, err = replayAndConfirm(inference.NewJob(opening), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
 		if err != nil {
 			return nil, &replayError{err, opening.Answer.Profile}
@@ -114,7 +118,7 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 	for i, p := range opening.Prefixes {
 		reason := evidence.Replayed
 		switch {
-		case !declared:
+		case !declared(p):
 			reason = evidence.UndeclaredModel
 		case replayed.impossible:
 			reason = evidence.ImpossibleMetadata

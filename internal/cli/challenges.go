@@ -26,13 +26,14 @@ type challengesCmd struct {
 type challengeRow struct {
 	Epoch   uint64            `json:"epoch"`
 	Index   int               `json:"index"`
-	By      string            `json:"by"` // whether it was drawn by request, by byte or by credit
+	By      string            `json:"by"` // request, byte, credit, work or follow-up
 	Link    string            `json:"link"`
 	Model   string            `json:"model"` // the one that two checkers name; empty until then, and for idle work
 	Verdict string            `json:"verdict"`
 	Reason  string            `json:"reason"`
 	Votes   map[string]string `json:"votes"` // by checker
 
+	FollowsUp  uint64            `json:"follows_up,omitempty"`  // the epoch whose traffic a follow-up is from
 	FirstVotes map[string]string `json:"first_votes,omitempty"` // of checkers that later gave the challenge up
 }
 
@@ -63,8 +64,9 @@ func (c challengesCmd) Run(ctx context.Context) error {
 	for i, challenge := range bundle.Challenges {
 		verdict := challenge.Verdict()
 		row := challengeRow{
-			Epoch: c.Epoch, Index: i, By: samples[i].By.String(), Link: samples[i].Lane.Tap,
-			Model: challenge.Model(self.Accord()), Verdict: verdict.Outcome().String(), Reason: verdict.String(),
+			Epoch: c.Epoch, Index: i, By: evidence.DrawnBy(samples[i]).String(), Link: samples[i].Lane.Tap,
+			FollowsUp: samples[i].FollowsUp,
+			Model:     challenge.Model(self.Accord()), Verdict: verdict.Outcome().String(), Reason: verdict.String(),
 			Votes: map[string]string{}, FirstVotes: map[string]string{},
 		}
 		for _, vote := range challenge.Votes {
@@ -83,6 +85,9 @@ func (c challengesCmd) Run(ctx context.Context) error {
 				vote += " (at first " + first + ")"
 			}
 			votes = append(votes, checker+": "+vote)
+		}
+		if r.FollowsUp > 0 {
+			r.By += fmt.Sprint(" of ", r.FollowsUp)
 		}
 		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%s\t%s",
 			r.Index, r.By, r.Link, cmp.Or(r.Model, "-"), r.Verdict, r.Reason, strings.Join(votes, ", "))

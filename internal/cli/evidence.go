@@ -218,8 +218,24 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 			fmt.Println(`          only the margin for so few samples is over the budget, and "tapseal standing" judges that over a period`)
 		}
 	}
-	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
+	printDraw(a, bundle)
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
 		counts.Match, counts.Mismatch, counts.Missed+counts.Unreplayed)
 	return failure
+}
+
+// printDraw says where a verified bundle's samples are from, and where more samples of its epoch may be.
+func printDraw(a *wire.Accord, bundle *evidence.Bundle) {
+	a, _ = a.Merge(bundle.Amendments) // Verifying the bundle has shown that this succeeds.
+	seal := &bundle.Published.Seal
+	first := len(seal.Bases(a))
+	fmt.Printf("draw      %d samples, each proved to be under the root\n", first)
+	for _, o := range seal.Orders {
+		fmt.Printf("follow-up challenges %d to %d are the reserve of %s in epoch %d, which %s ordered\n",
+			first, first+len(o.Bases())-1, o.Link, o.Draw.Epoch, o.Signer)
+		first += len(o.Bases())
+	}
+	if hold := uint64(a.TermsAt(seal.Epoch).Policy.Hold); hold > 0 {
+		fmt.Printf("later     the bundles up to epoch %d may hold follow-ups of this epoch's answers\n", seal.Epoch+hold)
+	}
 }

@@ -25,6 +25,7 @@ type Commands struct {
 	Report     reportCmd     `cmd:"" group:"Asking" help:"Write the report of a period, as one HTML page that prints."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
+	FollowUp   followUpCmd   `cmd:"" group:"Asking" help:"As the office, open further samples of a link."`
 	Explain    explainCmd    `cmd:"" group:"Asking" help:"As the operator, find the exchange behind a challenge, where it was served, and where a replay differs."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
 	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`

@@ -135,13 +135,14 @@ func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
 		// A tap sees the change a little late, and takes a little time to end an answer that is too old.
 		p := &before.LatestRules().Policy
 		last := from + 1 + uint64((max(p.MaxAge.Duration, terms.Limits().MaxAge.Duration)+wire.CancelTime+p.Silence.Duration)/shortest)
-		if s.Sealed+1 < from || s.Frozen >= last {
+		if s.Sealed+1 < from || a.Unheld(s.Frozen) >= last {
 			continue
 		}
 		kept := maps.Collect(terms.Models())
 		for profile, m := range before.Models() {
 			if kept[profile] == nil {
-				detail := fmt.Sprintf("checkers still need its engines: answers that began before epoch %d can be drawn until epoch %d", from, last)
+				detail := fmt.Sprintf("checkers still need its engines: answers that began before epoch %d can be drawn until epoch %d",
+					from, last+uint64(a.TermsAt(last).Policy.Hold))
 				lines = append(lines, Line{Name: "old-profile " + profileName(before, m.Name, profile), State: OK, Detail: detail})
 			}
 		}

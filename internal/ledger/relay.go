@@ -31,17 +31,28 @@ func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*SettledSeal, er
 			return nil, errors.New("the tap does not prove that the epoch is settled")
 		}
 		p, _, err := c.ParseSeal(ctx, tap, reply.Epoch, cmp.Or(reply.Seal, new(replicapb.Facts)))
-		if err == nil {
-			_, err = proof.Verify(c.Self.Accord())
+		if err != nil {
+			return nil, err
 		}
-		return &SettledSeal{p, proof}, err
+		a, settled := c.Self.Accord(), &SettledSeal{Published: p, Proof: proof}
+		_, err = proof.Verify(a)
+		if err := cmp.Or(err, a.CheckVersion(&p.Seal)); err != nil { // so a has the true hold of every epoch so far
+			return nil, err
+		}
+		if unheld := a.Unheld(reply.Epoch); unheld == reply.Epoch {
+			settled.Unheld = p
+		} else if unheld > 0 {
+			settled.Unheld, _, err = c.ParseSeal(ctx, tap, unheld, cmp.Or(reply.Unheld, new(replicapb.Facts)))
+		}
+		return settled, err
 	})
 }
 
 // A SettledSeal is a seal, with the proof that its epoch is settled.
 type SettledSeal struct {
 	*wire.Published
-	Proof *wire.Reminder
+	Proof  *wire.Reminder
+	Unheld *wire.Published // the seal up to which text may be pruned, or nil while every epoch is held
 }
 
 // PreferTapOf makes the client turn to an epoch's own tap, if that tap answers promptly. Each tap that holds openings posts them

@@ -9,6 +9,7 @@
 //
 // Start at the step method in office.go. Package recount gathers what the office's standing is judged
 // from, and package console displays it. Package archive keeps a copy of the evidence elsewhere.
+// Package followup opens further samples of a suspect link.
 package office
 
 import (
@@ -33,6 +34,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/followup"
 )
 
 // errRewritten means that the replicas contradict a root that the office has accepted. Honest replicas
@@ -81,6 +83,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 		g.Go(func() error { archive.Run(ctx, self, archiveAt, o.accepted.Load); return nil })
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
+	g.Go(func() error { followup.Run(ctx, self, o.accepted.Load); return nil })
 	g.Go(func() error { o.memory.Run(ctx, o.remind); return nil })
 	if self.Node().Public != "" {
 		g.Go(func() error { return console.Serve(ctx, self, options, o.alarm) })

@@ -69,7 +69,8 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 	if err := r.awaitBlobs(ctx, lanes.Permanent, a.Chunks); err != nil {
 		return err
 	}
-	room := 4*wire.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
+	seals := 4 + len(evidence.ReopenedBy(cmp.Or(state.Seal(a.Summary.Epoch), new(wire.Seal))))
+	room := seals*wire.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
 	for i, hash := range a.Chunks {
 		size := r.lanes.BlobSize(lanes.Permanent, hash)
 		if i+1 < len(a.Chunks) && size != chunkSize { // Tiny ones could make the certificate too large to copy.
@@ -116,6 +117,9 @@ func (r *replica) archivedBundle(ctx context.Context, a *rules.Archive) (*eviden
 // bundleSoFar returns the signed evidence of an epoch that is not archived.
 func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint64) (*evidence.Bundle, error) {
 	proofs, err := r.proofs(ctx, state, epoch)
+	if err == nil {
+		err = state.CheckHasReopened(state.Seal(epoch))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (r *replica) prove(ctx context.Context, s *wire.Seal, picked []wire.Sample)
 	g.SetLimit(readers())
 	for i, sample := range picked {
 		g.Go(func() (err error) {
-			if proofs[i], err = r.lanes.Find(ctx, s.Entry(sample.Lane).Head, sample.By, sample.Position); err != nil {
+			if proofs[i], err = r.lanes.Find(ctx, s.EntryOf(sample).Head, sample.By, sample.Position); err != nil {
 				return fmt.Errorf("proving challenge %d: %w", i, err)
 			}
 			return proofs[i].Check(s, sample)

@@ -50,6 +50,7 @@ var access = rpc.Access{
 	pb.Replica_Submit_FullMethodName:     {wire.Tap, wire.Office},
 	pb.Replica_Draw_FullMethodName:       {wire.Office, wire.Checker},
 	pb.Replica_Remind_FullMethodName:     {wire.Office, wire.Checker, wire.Tap},
+	pb.Replica_Orders_FullMethodName:     {wire.Office},
 	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
 	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 
@@ -340,6 +341,16 @@ func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, erro
 		reply := factsReply(state, 0)
 		for _, report := range state.LatestProbeReports() {
 			reply.Facts = append(reply.Facts, wire.Marshal(report))
+		}
+		return reply, nil
+	})
+}
+
+func (s service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
+		reply := factsReply(state, 0)
+		for _, o := range state.WaitingOrders() {
+			reply.Facts = append(reply.Facts, wire.Marshal(&o))
 		}
 		return reply, nil
 	})

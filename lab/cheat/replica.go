@@ -109,7 +109,7 @@ func (l *lyingReplica) lie(statement wire.Statement) {
 		}
 	case *evidence.Summary:
 		if l.cheats[MiscountingReplica] > 0 {
-			for _, v := range []*evidence.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit, &s.ByWork} {
+			for _, v := range []*evidence.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit, &s.ByWork, &s.FollowUps} {
 				if v.Mismatch > 0 {
 					confess("counting mismatches as matches")
 				}

@@ -373,6 +373,7 @@ type SettledSeal struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seal          *Facts                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`         // a replica's answer to Seal
 	Reminder      []byte                 `protobuf:"bytes,4,opt,name=reminder,proto3" json:"reminder,omitempty"` // a wire.Reminder, which proves that the epoch is settled
+	Unheld        *Facts                 `protobuf:"bytes,5,opt,name=unheld,proto3" json:"unheld,omitempty"`     // the seal up to which text may go, if that is an earlier one: see wire.Accord.Unheld
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +425,13 @@ func (x *SettledSeal) GetSeal() *Facts {
 func (x *SettledSeal) GetReminder() []byte {
 	if x != nil {
 		return x.Reminder
+	}
+	return nil
+}
+
+func (x *SettledSeal) GetUnheld() *Facts {
+	if x != nil {
+		return x.Unheld
 	}
 	return nil
 }
@@ -559,11 +567,12 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\x04lost\x18\x02 \x03(\v2\x1f.tapseal.replica.OpeningRequestR\x04lost\x1a;\n" +
 	"\rVerdictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\vSettledSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\x12\x1a\n" +
-	"\breminder\x18\x04 \x01(\fR\breminder\"<\n" +
+	"\breminder\x18\x04 \x01(\fR\breminder\x12.\n" +
+	"\x06unheld\x18\x05 \x01(\v2\x16.tapseal.replica.FactsR\x06unheld\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bopenings\x18\x02 \x03(\fR\bopenings\"\x92\x01\n" +
@@ -621,24 +630,25 @@ var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	10, // 3: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
 	13, // 4: tapseal.replica.JudgedReply.lost:type_name -> tapseal.replica.OpeningRequest
 	14, // 5: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	11, // 6: tapseal.replica.EncryptedOpenings.blobs:type_name -> tapseal.replica.EncryptedOpenings.BlobsEntry
-	15, // 7: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	2,  // 8: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
-	7,  // 9: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	8,  // 10: tapseal.replica.Relay.Restore:input_type -> tapseal.replica.EncryptedOpenings
-	4,  // 11: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	16, // 12: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
-	6,  // 13: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	3,  // 14: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
-	8,  // 15: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
-	17, // 16: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
-	5,  // 17: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	0,  // 18: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: tapseal.replica.SettledSeal.unheld:type_name -> tapseal.replica.Facts
+	11, // 7: tapseal.replica.EncryptedOpenings.blobs:type_name -> tapseal.replica.EncryptedOpenings.BlobsEntry
+	15, // 8: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	2,  // 9: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
+	7,  // 10: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	8,  // 11: tapseal.replica.Relay.Restore:input_type -> tapseal.replica.EncryptedOpenings
+	4,  // 12: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	16, // 13: tapseal.replica.Relay.Stored:input_type -> tapseal.replica.Data
+	6,  // 14: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	3,  // 15: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	8,  // 16: tapseal.replica.Relay.Open:output_type -> tapseal.replica.EncryptedOpenings
+	17, // 17: tapseal.replica.Relay.Restore:output_type -> tapseal.replica.Empty
+	5,  // 18: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	0,  // 19: tapseal.replica.Relay.Stored:output_type -> tapseal.replica.StoredLanes
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }

@@ -1842,7 +1842,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xf0\r\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\xab\x0e\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12D\n" +
@@ -1869,7 +1869,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
-	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x128\n" +
+	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
+	"\x06Orders\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\aEndorse\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
@@ -1956,40 +1957,42 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 32: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
 	12, // 33: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
 	24, // 34: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	12, // 35: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	12, // 36: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 37: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 38: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	14, // 39: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	17, // 40: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	13, // 41: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	20, // 42: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	20, // 43: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	13, // 44: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	11, // 45: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	13, // 46: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 47: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 48: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 49: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	22, // 50: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 51: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 52: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	13, // 53: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	23, // 54: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	13, // 55: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 56: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	13, // 57: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	13, // 58: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	13, // 59: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	13, // 60: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	13, // 61: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	26, // 62: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	13, // 63: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	13, // 64: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	13, // 65: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	13, // 66: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	39, // [39:67] is the sub-list for method output_type
-	11, // [11:39] is the sub-list for method input_type
+	12, // 35: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
+	12, // 36: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	12, // 37: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 38: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 39: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	14, // 40: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	17, // 41: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	13, // 42: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	20, // 43: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	20, // 44: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	13, // 45: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	11, // 46: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	13, // 47: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 48: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 49: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 50: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	22, // 51: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 52: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 53: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	13, // 54: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	23, // 55: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	13, // 56: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 57: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	13, // 58: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	13, // 59: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	13, // 60: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	13, // 61: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	13, // 62: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	26, // 63: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	13, // 64: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	13, // 65: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	13, // 66: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	13, // 67: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	13, // 68: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	40, // [40:69] is the sub-list for method output_type
+	11, // [11:40] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

@@ -43,6 +43,7 @@ const (
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
+	Replica_Orders_FullMethodName       = "/tapseal.replica.Replica/Orders"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
 	Replica_Endorse_FullMethodName      = "/tapseal.replica.Replica/Endorse"
@@ -115,6 +116,8 @@ type ReplicaClient interface {
 	Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Releases says, for each wire.Release, whether its lane holds the record that it names.
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
+	// Orders returns each wire.Order that waits for a seal.
+	Orders(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
@@ -392,6 +395,16 @@ func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts 
 	return out, nil
 }
 
+func (c *replicaClient) Orders(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Orders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -498,6 +511,8 @@ type ReplicaServer interface {
 	Attestations(context.Context, *Cursor) (*Facts, error)
 	// Releases says, for each wire.Release, whether its lane holds the record that it names.
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
+	// Orders returns each wire.Order that waits for a seal.
+	Orders(context.Context, *Cursor) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
@@ -588,6 +603,9 @@ func (UnimplementedReplicaServer) Attestations(context.Context, *Cursor) (*Facts
 }
 func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
+}
+func (UnimplementedReplicaServer) Orders(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Orders not implemented")
 }
 func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
@@ -1040,6 +1058,24 @@ func _Replica_Releases_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Orders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Orders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Orders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Orders(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -1206,6 +1242,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Releases",
 			Handler:    _Replica_Releases_Handler,
+		},
+		{
+			MethodName: "Orders",
+			Handler:    _Replica_Orders_Handler,
 		},
 		{
 			MethodName: "Notes",

@@ -272,20 +272,27 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 	}
 }
 
-// fetchPrunable fetches and verifies the seal that lets the vaults prune, each time that a majority has signed that
+// fetchPrunable fetches and verifies the seals that let the vaults prune, each time that a majority has signed that
 // another epoch is settled.
 func (r *Relay) fetchPrunable(ctx context.Context) {
 	for r.await(ctx, func() bool { return r.Memory.Reminder().Reach().Settled > r.prunable.GetEpoch() }) {
 		proof := r.Memory.Reminder()
 		settled := proof.Reach().Settled
 		reply, published, err := r.ledger.SealReply(ctx, settled)
+		permit := &pb.SettledSeal{Epoch: settled, Seal: reply, Reminder: canon.Encode(proof.Code)}
+		unheld := r.self.Accord().Unheld(settled)
+		if err == nil && 0 < unheld && unheld < settled {
+			permit.Unheld, published, err = r.ledger.SealReply(ctx, unheld)
+		}
 		if err != nil {
 			r.ledger.AskAnother()
 			sleep.For(ctx, wire.StandbyEvery)
 			continue
 		}
-		r.notes.forget(&published.Seal)
-		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: reply, Reminder: canon.Encode(proof.Code)} })
+		if unheld > 0 {
+			r.notes.forget(&published.Seal)
+		}
+		r.update(func() { r.prunable = permit })
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *Relay) NoteStored(conn link.ConnID, admitted uint64, data []byte, check
 	}
 }
 
-// forget drops what no draw can need, now that a seal is settled.
+// forget drops what no draw can need, now that a seal is settled and no longer held.
 func (n *notes) forget(seal *wire.Seal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -45,7 +45,7 @@ func (s server) Failed(ctx context.Context, _ *vaultpb.FailedRequest) (*vaultpb.
 	failures, waiting, erased := s.drawn.Groups()
 	return &vaultpb.FailedReply{
 		Cases:   list(failures, callers),
-		Waiting: list(waiting, func(n drawn.Name) bool { return callers(n) && n.Epoch <= s.watermarks.epoch.Load() }),
+		Waiting: list(waiting, func(n drawn.Name) bool { return callers(n) && n.Epoch <= s.watermarks.settled.Load() }),
 		Erased:  list(erased, func(drawn.Name) bool { return true }),
 	}, nil
 }
@@ -62,7 +62,7 @@ func (s server) Erase(_ context.Context, request *vaultpb.EraseRequest) (*vaultp
 // termIsOver reports whether an epoch's failed samples have been kept for as long as the parties agreed. It goes by
 // the settled seals, so that no wrong clock can erase anything.
 func (v *Vault) termIsOver(epoch uint64) bool {
-	return evidence.MustErase(v.self.Accord(), epoch, v.watermarks.epoch.Load())
+	return evidence.MustErase(v.self.Accord(), epoch, v.watermarks.settled.Load())
 }
 
 // copyFailed keeps fetching the cases that this vault should keep and lacks, and those that it cannot read, until ctx

@@ -63,8 +63,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	return v.Serve(ctx)
 }
 
-// Settled tells the vault that the reveals of a seal's epoch, and of all earlier epochs, are settled, so that it
-// may prune what the seal's cut covers.
+// Settled tells the vault that the reveals of a seal's epoch, and of all earlier epochs, are settled, and that no
+// order can reopen them. It may then prune what the seal's cut covers.
 func (v *Vault) Settled(seal *wire.Seal) { v.watermarks.advance(seal) }
 
 // followSeals applies the latest seal that the taps say is settled, each time that there is a later one. It may skip
@@ -85,7 +85,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 	afterStart := max(first.Sealed, prunedBefore) + 2 // The next cut may have been taken already.
 	v.store.OpenedBefore(afterStart)
 	for {
-		applied := v.watermarks.epoch.Load()
+		applied := v.watermarks.settled.Load()
 		_, ok := await(ctx, client, func(s quorum.Status) bool {
 			return max(s.Settled, v.saver.memory.Reminder().Reach().Settled) > applied
 		})
@@ -98,7 +98,10 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 			continue
 		}
 		v.saver.memory.Offer(published.Proof)
-		v.Settled(&published.Seal)
+		if published.Unheld != nil {
+			v.Settled(&published.Unheld.Seal)
+		}
+		v.watermarks.noteSettled(published.Seal.Epoch)
 		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
 			v.uninformed.Store(false)
 		}

@@ -26,7 +26,7 @@ func (v *Vault) codeSettled(note *settledNote) func(*canon.Coder) {
 
 // saveSettled writes the file, if there is news. Pruning goes on after a failure, since the disk may be full.
 func (v *Vault) saveSettled(swept uint64) {
-	note := settledNote{max(v.settled.epoch, v.watermarks.epoch.Load()), swept}
+	note := settledNote{max(v.settled.epoch, v.watermarks.settled.Load()), swept}
 	if note != v.settled && v.self.Save(settledFile, canon.Encode(v.codeSettled(&note))) == nil {
 		v.settled = note
 	}

@@ -17,10 +17,11 @@ import (
 // Watermarks are kept only in memory. The watermark of an unknown lane is 0, so a vault that has just started prunes
 // nothing. The zero value is ready to use, and it is safe for concurrent use.
 type watermarks struct {
-	mu     sync.Mutex
-	lanes  map[wire.LaneID]uint64
-	latest *wire.Seal    // which also knows the lanes that were closed by seals that the vault never saw
-	epoch  atomic.Uint64 // the latest epoch whose seal has been applied
+	mu      sync.Mutex
+	lanes   map[wire.LaneID]uint64
+	latest  *wire.Seal    // which also knows the lanes that were closed by seals that the vault never saw
+	epoch   atomic.Uint64 // the latest epoch whose seal has been applied
+	settled atomic.Uint64 // the latest that is settled; those after epoch are held for follow-ups
 
 	// No draw can need an exchange that had been admitted at the cut of the epoch outlived. awaited is the next cut of
 	// which that will be known. These two are saved, so that a vault which keeps restarting still gets past them.
@@ -39,8 +40,8 @@ type admitted struct {
 	count uint64
 }
 
-// advance applies the seal of an epoch whose reveals, and those of all earlier epochs, are settled. Seals may be
-// applied in any order.
+// advance applies the seal of an epoch whose reveals, and those of all earlier epochs, are settled, and which is no
+// longer held. Seals may be applied in any order.
 //
 // A lane's watermark becomes the oldest exchange that was open at the cut, and not the oldest that is open now. For
 // example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must stay.
@@ -63,6 +64,7 @@ func (w *watermarks) advance(seal *wire.Seal) {
 		w.latest = seal
 	}
 	w.epoch.Store(max(w.epoch.Load(), seal.Epoch))
+	w.noteSettled(seal.Epoch)
 	if w.outlive() {
 		w.awaited = cut{epoch: seal.Epoch}
 		for _, e := range seal.Cut {
@@ -71,6 +73,8 @@ func (w *watermarks) advance(seal *wire.Seal) {
 		w.outlive()
 	}
 }
+
+func (w *watermarks) noteSettled(epoch uint64) { w.settled.Store(max(w.settled.Load(), epoch)) }
 
 // outlive reports whether the watermarks have passed the awaited cut, and notes it if so. The caller holds mu.
 func (w *watermarks) outlive() bool {

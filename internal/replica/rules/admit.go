@@ -49,6 +49,8 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		if gaveUp(*f) && !evidence.MayGiveUp(s.Accord, f.Epoch, s.LastSealed()) {
 			err = cmp.Or(err, fmt.Errorf("%w: checkers may not give up on epoch %d", ErrNotYet, f.Epoch))
 		}
+	case *wire.Order:
+		signer, err = f.Signer, s.admitOrder(f)
 	case *wire.Attestation:
 		signer = f.Signer
 	case *evidence.Probe:

@@ -101,6 +101,9 @@ func (s State) Bundle(epoch uint64, proofs []wire.Proof) *evidence.Bundle {
 	for f := range endingLists.below(epoch).values(s) {
 		bundle.Endings = append(bundle.Endings, *f)
 	}
+	for _, earlier := range evidence.ReopenedBy(&bundle.Published.Seal) {
+		bundle.Reopened = append(bundle.Reopened, *s.Published(earlier))
+	}
 	for i := range bundle.Challenges {
 		bundle.Challenges[i].Proof = proofs[i]
 	}
@@ -200,6 +203,7 @@ func (s State) bundledKeys(epoch uint64) (keys []string) {
 // the epoch's records. It is measured by the lengths in the later seals, so all replicas agree on it, even one that has just lost its disk.
 //
 // Only archived epochs expire. The latest archived epoch never does, because the next epoch's bundle needs its seal.
+// Nor does one that the next epoch may have reopened.
 func (s State) LastExpired() (expired uint64) {
 	var since time.Duration
 	forgotten, archived := s.LastForgotten(), s.LastArchived()
@@ -212,7 +216,7 @@ func (s State) LastExpired() (expired uint64) {
 		}
 	}
 	_, staying := s.stays() // The stay of a retired vault is measured by the seals from that epoch on.
-	expired = min(expired, staying-1)
+	expired = min(expired, staying-1, s.droppable(archived))
 	if !lengths.at(expired + 1).exists(s) { // This replica is catching up, and the next seal says what may be pruned.
 		return forgotten
 	}

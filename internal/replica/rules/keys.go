@@ -35,6 +35,9 @@ var (
 	// published/EPOCH holds a seal with a majority's cosignatures, until the epoch's records have expired.
 	publishedSeals = byEpoch("published/", statement[wire.Published]())
 
+	// order/EPOCH/TAP holds the office's order for a reserve, while that epoch is held.
+	orders = byEpoch("order/", statement[wire.Order]())
+
 	// reveals/EPOCH/NUMBER holds the certificate of each batch of reveals, until the epoch is archived.
 	batches = byEpoch("reveals/", statement[evidence.Certificate]())
 
@@ -125,6 +128,9 @@ var (
 	// closed/TAP/LANE says where a seal closed the lane.
 	closedLanes = byLane(own+"closed/", record((*ClosedLane).code))
 
+	// opened/EPOCH/TAP is there if a seal has opened that reserve, while that epoch is held.
+	openedReserves = byEpoch(own+"opened/", text)
+
 	// complaint/TAP/LANE holds a tap's signed release whose record the lane lacks, until that is proved or disproved.
 	complaints = byLane(own+"complaint/", statement[wire.Release]())
 
@@ -159,6 +165,7 @@ var (
 
 	proposedAt = times.under("proposed") // SLOT: when its first proposal came
 
+	orderTimes   = byEpoch(times.name+"order/", timestamp)   // TAP: when the order for its reserve came
 	drawTimes    = byEpoch(times.name+"drawn/", timestamp)   // when the draw came
 	openingTimes = byEpoch(times.name+"opening/", timestamp) // when an opening of this epoch or an earlier one last came
 	noRoomTimes  = byEpoch(times.name+"full/", timestamp)    // when there was last no room for the epoch's openings

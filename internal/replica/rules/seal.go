@@ -82,6 +82,9 @@ func (s State) noteClosed(closed []ClosedLane) (entries []kv.Entry) {
 // notePublished returns the notes that a published seal adds.
 func (s State) notePublished(seal *wire.Seal) kv.Txn {
 	change := put(append(s.noteClosed(closedBy(seal)), lengths.at(seal.Epoch).entry(seal.Length))...)
+	for _, o := range seal.Orders {
+		change.Put = append(change.Put, openedReserves.below(o.Draw.Epoch).named(o.Link).entry(""))
+	}
 	if seal.Epoch > s.LastSealed() {
 		change.Put = append(change.Put, s.mark(sealedAt))
 	}
@@ -195,6 +198,7 @@ func (s State) NextSeal(cut Cut) (*wire.Seal, error) {
 	}
 	seal.Version, seal.Reports = s.certifiedAccord().Version(), cut.Reports
 	evidence.DeriveSeal(seal, previous)
+	s.includeOrders(seal)
 	if err := s.checkDue(seal); err != nil {
 		return nil, err
 	}
@@ -219,7 +223,7 @@ func (s State) checkSeal(seal *wire.Seal) error {
 			return fmt.Errorf("the seal has lane %s, which was never claimed", id)
 		}
 	}
-	return evidence.CheckAmendedInTime(s.Accord, previous, seal)
+	return errors.Join(s.checkOrders(seal), evidence.CheckAmendedInTime(s.Accord, previous, seal))
 }
 
 // servedAfterCut returns for how long taps went on serving between the previous seal's cut and its commit.

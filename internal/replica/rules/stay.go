@@ -31,10 +31,11 @@ func (s State) stays() (released, staying uint64) {
 	return released, math.MaxUint64
 }
 
-// outlasted reports whether every exchange that was admitted before an epoch has ended in one that is settled.
+// outlasted reports whether every exchange that was admitted before an epoch has ended in one that is settled, and
+// no longer held.
 func (s State) outlasted(from uint64) bool {
 	var since, longest time.Duration
-	for epoch, settled := from, s.LastSettled(); epoch <= settled; epoch++ {
+	for epoch, settled := from, s.droppable(s.LastSettled()); epoch <= settled; epoch++ {
 		policy := s.policy(epoch)
 		since, longest = since+s.length(epoch), max(longest, policy.LongestExchange())
 		if since > longest {

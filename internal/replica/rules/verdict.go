@@ -20,7 +20,8 @@ type VoteCount struct {
 	Reveals       uint32
 	Misses        uint32                             // how many of the reveals name no opening
 	Verdicts      [wire.BasisCount]evidence.Verdicts // indexed by wire.Basis
-	Participation []evidence.Participation           // one for each checker
+	FollowUps     evidence.Verdicts
+	Participation []evidence.Participation // one for each checker
 
 	awaited []wire.Hash // the openings that checkers have yet to fetch, for a verdict or else for a third vote
 	pairs   []uint32    // the challenges for which [restsOnTwo] holds
@@ -31,7 +32,7 @@ func (c *VoteCount) Pending() (n uint32) {
 	for _, v := range c.Verdicts {
 		n += v.Pending()
 	}
-	return n
+	return n + c.FollowUps.Pending()
 }
 
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
@@ -55,7 +56,11 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 			c.Misses++
 		}
 		verdict := ch.Verdict()
-		c.Verdicts[bases[index]].Count(verdict)
+		if index < len(bases) {
+			c.Verdicts[bases[index]].Count(verdict)
+		} else {
+			c.FollowUps.Count(verdict)
+		}
 		if restsOnTwo(&ch) {
 			c.pairs = append(c.pairs, uint32(index))
 		}
@@ -163,7 +168,7 @@ func (s State) Summary(epoch uint64, c *VoteCount) *evidence.Summary {
 	}
 	summary := evidence.SummaryOf(p)
 	summary.Service, summary.Drawn = evidence.ServiceOf(&p.Seal, s.Seal(epoch-1)), s.Draw(epoch) != nil
-	summary.Reveals, summary.Participation = c.Reveals, c.Participation
+	summary.Reveals, summary.Participation, summary.FollowUps = c.Reveals, c.Participation, c.FollowUps
 	for by, verdicts := range c.Verdicts {
 		*summary.By(wire.Basis(by)) = verdicts
 	}

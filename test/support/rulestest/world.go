@@ -260,7 +260,7 @@ func (w *World) Draw(epoch uint64) error {
 	for _, sample := range picked {
 		s := w.Lanes[sample.Lane]
 		at := slices.IndexFunc(s.Records, func(r wire.Record) bool { return sample.Holds(&r) })
-		tree := s.Tree(w.State().Seal(epoch).Entry(sample.Lane).Head.Size)
+		tree := s.Tree(w.State().Seal(epoch).EntryOf(sample).Head.Size)
 		w.Proofs[epoch] = append(w.Proofs[epoch], wire.Proof{Index: uint64(at), Record: s.Records[at], Path: tree.AppendPath(nil, at)})
 	}
 	w.Save(d, "")

@@ -1,0 +1,92 @@
+package followup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// Run follows up each violation until ctx ends: it orders the link's reserves of that epoch and of the held ones
+// before. It leaves half of each seal's quota to the inspectors. sealed returns the last epoch that is known to be
+// sealed, so that Run need ask nobody under an accord that holds none.
+func Run(ctx context.Context, self *node.Self, sealed func() uint64) {
+	w := &watcher{Desk: NewDesk(ledger.New(self)), counted: map[uint64]*evidence.Summary{}}
+	// Each round asks another replica, so that a liar cannot hide a failure.
+	for failing := false; sleep.Beat(ctx, quorum.PollHold); w.client.AskAnother() {
+		last := sealed()
+		oldest := self.Accord().Unheld(last) + 1
+		if oldest > last {
+			continue
+		}
+		err := w.round(ctx, oldest)
+		if err != nil && !failing && ctx.Err() == nil {
+			self.Log.Warn("cannot follow up failed challenges; retrying", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+type watcher struct {
+	*Desk
+	counted map[uint64]*evidence.Summary // from the verified bundles of the held epochs that have violations
+	done    uint64                       // the open epoch, once nothing more can be ordered in it for those
+}
+
+func (w *watcher) round(ctx context.Context, oldest uint64) error {
+	maps.DeleteFunc(w.counted, func(epoch uint64, _ *evidence.Summary) bool { return epoch < oldest })
+	summaries, err := w.client.Epochs(ctx, oldest, 0)
+	if err != nil {
+		return err
+	}
+	for _, said := range summaries {
+		if known := w.counted[said.Epoch]; said.Failures() == 0 || known != nil && said.Failures() <= known.Failures() {
+			continue
+		}
+		b, err := w.client.Bundle(ctx, said.Epoch) // A summary is one replica's word, on which no text is opened.
+		if err != nil {
+			return err
+		}
+		w.counted[said.Epoch], w.done = b.Count(w.client.Self.Accord()), 0
+	}
+	if len(w.counted) == 0 || w.done >= oldest+uint64(len(summaries)) {
+		return nil
+	}
+	l, err := w.List(ctx)
+	if err == nil {
+		err = w.orderSuspects(ctx, l)
+	}
+	if err == nil {
+		w.done = l.Open
+	}
+	return err
+}
+
+// orderSuspects orders the reserves that the violations call for, beginning with the earliest violation.
+func (w *watcher) orderSuspects(ctx context.Context, l *Listing) error {
+	for _, failedIn := range slices.Sorted(maps.Keys(w.counted)) {
+		for _, f := range w.counted[failedIn].Where.Failed {
+			for i := range l.Reserves {
+				r := &l.Reserves[i]
+				if 2*l.Waiting >= l.Quota {
+					return nil
+				}
+				if f.Reason == evidence.NotReplayable || r.Link != f.Tap || r.Epoch > failedIn || r.State != Held {
+					continue
+				}
+				if err := w.order(ctx, l, r); err == nil {
+					w.client.Self.Log.Info("ordered a follow-up", "link", r.Link, "epoch", r.Epoch, "samples", r.Samples)
+				} else if !errors.Is(err, quorum.ErrRejected) { // as it is if the epoch is about to be pruned
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+// Package followup is how the office opens reserves, which are further samples of one link in one recent epoch (see
+// [wire.Order]). desk.go lists the reserves and places orders, and auto.go does that whenever a challenge fails.
+//
+// Nothing here is kept on disk. An order names only its reserve, so placing it again, from this office or another,
+// changes nothing.
+package followup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// A State says how far a reserve has come.
+type State string
+
+const (
+	None    State = "none"    // the link was too quiet to have a reserve
+	Held    State = "held"    // it can be ordered, once its epoch is drawn
+	Ordered State = "ordered" // its order waits for a seal
+	Opened  State = "opened"
+)
+
+// A Reserve is one link's further samples of one held epoch.
+type Reserve struct {
+	Epoch    uint64 `json:"epoch"`
+	Link     string `json:"link"`
+	Samples  int    `json:"samples"`
+	State    State  `json:"state"`
+	OpenedIn uint64 `json:"opened_in,omitempty"` // the epoch that has the samples among its challenges
+}
+
+// A Listing has the reserves that the seal of the open epoch may open, or that earlier seals have.
+type Listing struct {
+	Open     uint64    // the open epoch
+	Oldest   uint64    // the oldest held epoch; the same as Open if none is held
+	Quota    int       // how many reserves the open epoch's seal may open
+	Waiting  int       // how many are ordered
+	Reserves []Reserve // for each held epoch, oldest first, and each link that it had
+}
+
+// ErrNoHold means that the accord does not provide for follow-ups.
+var ErrNoHold = errors.New("the accord holds no epochs for follow-ups: " +
+	"amend its policy to hold=12, or make it with --policy hold=12")
+
+// A Desk lists reserves and orders them. Its client must have the office's key. It is safe for concurrent use.
+type Desk struct {
+	client *ledger.Client
+
+	mu    sync.Mutex
+	seals map[uint64]*wire.Seal // of the held epochs, as far as they have been fetched
+}
+
+// NewDesk returns a desk, which remembers the held epochs' seals between calls.
+func NewDesk(client *ledger.Client) *Desk {
+	return &Desk{client: client, seals: map[uint64]*wire.Seal{}}
+}
+
+// List returns the reserves of the held epochs.
+func (d *Desk) List(ctx context.Context) (*Listing, error) {
+	waiting, err := d.client.WaitingOrders(ctx) // first, so that none is missed if a seal takes it meanwhile
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := d.client.LastSealed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a := d.client.Self.Accord()
+	l := &Listing{Open: sealed + 1, Oldest: a.Unheld(sealed) + 1}
+	l.Quota = evidence.FollowUpQuota(a.TermsAt(l.Open).Policy)
+	for epoch := l.Oldest; epoch < l.Open; epoch++ {
+		seal, err := d.seal(ctx, epoch, l.Oldest)
+		if err != nil {
+			return nil, err
+		}
+		for _, link := range a.NamesSince(wire.Tap, epoch-1) { // A retired tap may finish its answers in one more.
+			r := Reserve{Epoch: epoch, Link: link, State: None}
+			r.Samples = len(evidence.NewOrder(a, seal, new(wire.Draw), link).Bases())
+			if r.Samples > 0 {
+				r.State = Held
+			}
+			l.Reserves = append(l.Reserves, r)
+		}
+		for _, o := range seal.Orders {
+			if r := l.find(o.Draw.Epoch, o.Link); r != nil {
+				r.State, r.OpenedIn = Opened, epoch
+			}
+		}
+	}
+	for _, o := range waiting {
+		l.noteOrdered(l.find(o.Draw.Epoch, o.Link))
+	}
+	return l, nil
+}
+
+func (l *Listing) find(epoch uint64, link string) *Reserve {
+	if i := slices.IndexFunc(l.Reserves, func(r Reserve) bool { return r.Epoch == epoch && r.Link == link }); i >= 0 {
+		return &l.Reserves[i]
+	}
+	return nil
+}
+
+func (l *Listing) noteOrdered(r *Reserve) {
+	if r != nil && r.State == Held {
+		r.State = Ordered
+		l.Waiting++
+	}
+}
+
+// seal returns an epoch's verified seal, and forgets those before the oldest.
+func (d *Desk) seal(ctx context.Context, epoch, oldest uint64) (*wire.Seal, error) {
+	d.mu.Lock()
+	seal := d.seals[epoch]
+	d.mu.Unlock()
+	if seal != nil {
+		return seal, nil
+	}
+	p, err := d.client.Seal(ctx, epoch)
+	if err != nil {
+		return nil, fmt.Errorf("epoch %d: %w", epoch, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.seals, func(e uint64, _ *wire.Seal) bool { return e < oldest })
+	d.seals[epoch] = &p.Seal
+	return &p.Seal, nil
+}
+
+// Check says why a listing has nothing of a link, if the accord is the reason. The link may be empty, for any.
+func (d *Desk) Check(l *Listing, link string) error {
+	a := d.client.Self.Accord()
+	if links := a.NamesSince(wire.Tap, 0); link != "" && !slices.Contains(links, link) {
+		return fmt.Errorf("there is no link %q: the accord has %s", link, evidence.ListNames(links))
+	}
+	if l.Oldest == l.Open && a.TermsAt(l.Open).Policy.Hold == 0 {
+		return ErrNoHold
+	}
+	return nil
+}
+
+// Open orders a link's reserve of one epoch or, if epoch is 0, of every held epoch. It returns those
+// reserves as they then are, even if the replicas refuse some. An order that they take is in one of the next two seals.
+func (d *Desk) Open(ctx context.Context, link string, epoch uint64) ([]Reserve, error) {
+	l, err := d.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	switch err := d.Check(l, link); {
+	case err != nil:
+		return nil, err
+	case l.Oldest == l.Open || epoch >= l.Open:
+		return nil, fmt.Errorf("epoch %d is not sealed, and has no reserves yet", max(epoch, l.Open))
+	case epoch > 0 && epoch < l.Oldest:
+		return nil, fmt.Errorf("epoch %d is no longer held: the oldest that can be opened is %d", epoch, l.Oldest)
+	}
+	var chosen []Reserve
+	var errs []error
+	for i := range l.Reserves {
+		r := &l.Reserves[i]
+		if r.Link != link || epoch > 0 && r.Epoch != epoch {
+			continue
+		}
+		err := d.order(ctx, l, r)
+		if err != nil && !errors.Is(err, quorum.ErrRejected) && !errors.Is(err, errUndrawn) {
+			return chosen, err
+		}
+		chosen, errs = append(chosen, *r), append(errs, err)
+	}
+	if !slices.ContainsFunc(chosen, func(r Reserve) bool { return r.State != None }) {
+		errs = append(errs, fmt.Errorf("%s was too quiet to have a reserve, which would single out its users", link))
+	}
+	return chosen, errors.Join(errs...)
+}
+
+var errUndrawn = errors.New("it is not drawn yet, so its reserves are not fixed: order it again once it is")
+
+// order places the order for one of a listing's reserves, unless there is nothing to open. It does so again for one
+// that is ordered, since that may be the word of one replica.
+func (d *Desk) order(ctx context.Context, l *Listing, r *Reserve) error {
+	if r.State == None || r.State == Opened {
+		return nil
+	}
+	b, err := d.drawn(ctx, r.Epoch)
+	if err == nil {
+		o := evidence.NewOrder(d.client.Self.Accord(), &b.Published.Seal, &b.Draw, r.Link)
+		d.client.Self.Sign(o)
+		err = d.client.Save(ctx, o)
+	}
+	if err != nil {
+		return fmt.Errorf("epoch %d: %w", r.Epoch, err)
+	}
+	l.noteOrdered(r)
+	return nil
+}
+
+// drawn returns a sealed epoch's bundle, which is the only place that keeps its draw. It waits a little for a draw,
+// since that normally follows the seal at once.
+func (d *Desk) drawn(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
+	b, err := d.client.Bundle(ctx, epoch)
+	if errors.Is(err, quorum.ErrNotYet) {
+		waiting, cancel := context.WithTimeout(ctx, quorum.CallTimeout)
+		defer cancel()
+		_, _ = d.client.Await(waiting, func(s quorum.Status) bool { return s.Drawn >= epoch }) // The next call tells.
+		b, err = d.client.Bundle(ctx, epoch)
+	}
+	if errors.Is(err, quorum.ErrNotYet) {
+		return nil, errUndrawn
+	}
+	return b, err
+}

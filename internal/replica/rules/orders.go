@@ -1,0 +1,128 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// The office opens a reserve of samples by saving a [wire.Order] on a majority. The order waits until a seal includes
+// it, which is its commit point. An order's key names only its reserve, so rivals from two offices are one fact.
+//
+// No order can race with pruning, because both count in epochs. The seal of epoch f may reopen only the epochs after
+// [wire.Accord.Unheld] of f-1, and the vaults keep those until f is settled, with its follow-ups.
+//
+// A replica endorses no seal that leaves out an order which came before the epoch was due, so a lying proposer cannot
+// shield the operator. Later orders are optional, so the office cannot hold up a seal.
+
+// WaitingOrders returns the saved orders that the next seal could include, oldest epoch first.
+func (s State) WaitingOrders() (waiting []wire.Order) {
+	for o := range orders.values(s) {
+		if s.mayOpen(o) && o.Verify(s.certifiedAccord()) == nil {
+			waiting = append(waiting, *o)
+		}
+	}
+	return waiting
+}
+
+// mayOpen reports whether an order's reserve is still held, and no seal has opened it.
+func (s State) mayOpen(o *wire.Order) bool {
+	return o.Draw.Epoch > s.unheld(s.LastSealed()) && !openedReserves.below(o.Draw.Epoch).named(o.Link).exists(s)
+}
+
+func (s State) unheld(epoch uint64) uint64 { return s.certifiedAccord().Unheld(epoch) }
+
+// droppable is like unheld, for what cannot be undone. While a replica catches up, a liar could show it seals before
+// the certificate of an amendment that raised the hold.
+func (s State) droppable(epoch uint64) uint64 { return min(s.unheld(epoch), s.Accord.Unheld(epoch)) }
+
+// CheckHasReopened returns an error unless this replica has each earlier seal that a seal's orders name.
+func (s State) CheckHasReopened(seal *wire.Seal) error {
+	for _, epoch := range evidence.ReopenedBy(seal) {
+		if !publishedSeals.at(epoch).exists(s) {
+			return fmt.Errorf("this replica is catching up, and lacks the seal of epoch %d", epoch)
+		}
+	}
+	return nil
+}
+
+// sealDue returns the ledger time at which the open epoch is to be sealed.
+func (s State) sealDue() time.Duration { return s.SealedAt() + s.DueAfter() }
+
+// admitOrder refuses an order that might never be included, so that the office learns of that at once.
+func (s State) admitOrder(o *wire.Order) error {
+	epoch, open := o.Draw.Epoch, s.LastSealed()+1
+	switch quota := evidence.FollowUpQuota(s.OpenPolicy()); {
+	case epoch <= s.unheld(open-1):
+		return fmt.Errorf("epoch %d is no longer held", epoch)
+	case !s.Lacks(o):
+	case epoch <= s.unheld(open) && s.Now()+TickEvery >= s.sealDue():
+		return fmt.Errorf("the last seal that could reopen epoch %d is already due", epoch)
+	case len(s.WaitingOrders()) >= quota:
+		return fmt.Errorf("the quota of %d reserves for epoch %d is used up: order again after its seal", quota, open)
+	}
+	return nil
+}
+
+// checkOrder checks an order against the seal that it reopens.
+func (s State) checkOrder(o *wire.Order) error {
+	seal := s.Seal(o.Draw.Epoch)
+	if seal == nil {
+		return fmt.Errorf("%w: this replica lacks the seal of epoch %d", ErrNotYet, o.Draw.Epoch)
+	}
+	return evidence.CheckOrder(s.certifiedAccord(), o, seal)
+}
+
+// hasHeldSeals reports whether this replica knows which held reserves are open. It may not after it has been away.
+func (s State) hasHeldSeals() bool {
+	for epoch := s.unheld(s.LastSealed()) + 1; epoch <= s.LastSealed(); epoch++ {
+		if !lengths.at(epoch).exists(s) {
+			return false
+		}
+	}
+	return true
+}
+
+// ordersFit reports whether a seal has room for its orders and some more. They get the bytes that its lanes leave.
+func (s State) ordersFit(seal *wire.Seal, more ...wire.Order) bool {
+	all, room := slices.Concat(seal.Orders, more), max(0, mostLanes-len(seal.Cut))*(wire.MaxSeal/mostLanes)
+	for i := range all {
+		room -= len(wire.Marshal(&all[i]))
+	}
+	return room >= 0 && len(all) <= evidence.FollowUpQuota(s.policy(seal.Epoch))
+}
+
+// includeOrders gives the next seal each waiting order that fits.
+func (s State) includeOrders(seal *wire.Seal) {
+	for _, o := range s.WaitingOrders() {
+		if s.ordersFit(seal, o) {
+			seal.Orders = append(seal.Orders, o)
+		}
+	}
+}
+
+// checkOrders checks the orders of a proposed seal.
+func (s State) checkOrders(seal *wire.Seal) error {
+	waiting := s.WaitingOrders()
+	if len(seal.Orders)+len(waiting) > 0 && !s.hasHeldSeals() {
+		return fmt.Errorf("%w: this replica lacks the seals of some held epochs", ErrNotYet)
+	}
+	if err := evidence.CheckOrders(s.certifiedAccord(), seal, s.Seal); err != nil {
+		return err
+	}
+	if !s.ordersFit(seal) || slices.ContainsFunc(seal.Orders, func(o wire.Order) bool { return !s.mayOpen(&o) }) {
+		return errors.New("the seal opens a reserve again, or has no room for its orders")
+	}
+	for _, o := range waiting {
+		included := slices.ContainsFunc(seal.Orders, func(p wire.Order) bool { return p.Key() == o.Key() })
+		inTime := s.marked(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
+		if !included && inTime && s.ordersFit(seal, o) {
+			return fmt.Errorf("the seal leaves out the order for %s in epoch %d", o.Link, o.Draw.Epoch)
+		}
+	}
+	return nil
+}
