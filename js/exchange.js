@@ -5,7 +5,8 @@ import { checkLeaf, isComplete } from "./receipt.js";
 
 /** @typedef {import("./receipt.js").Receipt} Receipt */
 
-export const keepAlive = ": keep-alive";
+/** Matches the comments that a client can do without. */
+export const needless = /^: (keep-alive|tapseal-interim [\w.-]+)$/;
 
 /** @param {Uint8Array} bytes */
 function trimmed(bytes) {
@@ -48,14 +49,14 @@ export function checkPath(path, { endpoint }) {
 }
 
 /**
- * Returns a saved response without keep-alives, and with the line ends that a tap writes. Clients differ in which blank
- * lines they keep.
+ * Returns a saved response without needless comments, and with the line ends that a tap writes. Clients differ in
+ * which blank lines they keep.
  * @param {string} saved
  */
 export function restoreLineEnds(saved) {
   const whole = saved.trim();
   if (whole.startsWith("{")) return whole;
-  const lines = whole.split(/\r*\n/).filter((line) => line !== "" && line !== keepAlive);
+  const lines = whole.split(/\r*\n/).filter((line) => line !== "" && !needless.test(line));
   return lines.map((line) => line + (line.startsWith("event: ") ? "\n" : "\n\n")).join("");
 }
 

@@ -2,7 +2,7 @@
 
 import { base64, fromUTF8, utf8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
-import { checkCovers, checkPath, keepAlive, refusalIn } from "./exchange.js";
+import { checkCovers, checkPath, needless, refusalIn } from "./exchange.js";
 import { Finish, isComplete, parseReceipt, verifyRelease, verifyVouchers } from "./receipt.js";
 
 const receiptComment = ": tapseal-receipt ";
@@ -177,7 +177,7 @@ class Inbox {
   }
 
   #add(block) {
-    if (block === keepAlive) return;
+    if (needless.test(block)) return;
     if (!block.startsWith(receiptComment)) {
       this.text += `${block}\n\n`;
       return;

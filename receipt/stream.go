@@ -58,7 +58,7 @@ func (s *stream) receive(body io.Reader) {
 			case s.arrived <- struct{}{}:
 			default:
 			}
-		} else if string(event) != openai.KeepAlive {
+		} else if string(event) != openai.KeepAlive && !bytes.HasPrefix(event, []byte(openai.InterimComment)) {
 			s.received = append(s.received, event...)
 		}
 		if err != io.EOF {

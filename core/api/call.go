@@ -57,6 +57,7 @@ type Call struct {
 	wake         func()     // tells the connection that there is output; must not block
 	encoder      openai.Encoder
 	EveryRelease bool // the answer is streamed, and gets a receipt with every release
+	Unsigned     bool // the answer is streamed, and no [wire.Connection] shows its client where it comes from
 	WantsCounts  bool // the answer is streamed, and each piece's Usage should have the counts so far
 	stream       bool
 	embeds       bool // see [link.Embeds]
@@ -82,10 +83,8 @@ type Call struct {
 	Headers link.Headers // for the operator
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
 
-	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Send that reported true,
-	// or nil if that had one. It is called from inside SendReceipt, and Send or Fail when a stream ends with an error.
-	// Without a receipt, nobody
-	// could tell that text from output that went around the tap.
+	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Send that reported true.
+	// It is called from inside Send or Fail, when a stream that lacks EveryRelease ends with an error.
 	ReceiptSoFar func() []byte
 
 	socket  *socket // never changes
@@ -213,8 +212,8 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 // the text if it is not.
 //
 // The receipt is the tap's proof that the response so far was recorded, as [wire.Receipt.Append] encodes it.
-// The last part must have one, as must all if EveryRelease is set. Any other may, which is sent if the answer is
-// streamed.
+// The last part must have one, as must all if EveryRelease is set. Any other may, which is sent as an interim
+// receipt if the answer is streamed.
 //
 // Send reports whether the client was still there to take the part.
 func (c *Call) Send(part *Part, p *link.Piece, receipt []byte) bool {
@@ -250,7 +249,11 @@ func (c *Call) send(part *Part, p *link.Piece, receipt []byte) bool {
 	if c.stream && (part.size > 0 || c.begun && p.Finish != wire.Open) {
 		c.begun = true
 		if len(receipt) > 0 {
-			c.comment(openai.AppendReceipt(make([]byte, 0, receiptSize), receipt))
+			start := openai.ReceiptComment
+			if p.Finish == wire.Open && !c.EveryRelease {
+				start = openai.InterimComment
+			}
+			c.comment(openai.AppendReceipt(make([]byte, 0, receiptSize), start, receipt))
 		}
 	} else if complete {
 		out.receipt = string(receipt)
@@ -273,16 +276,6 @@ func (c *Call) comment(text []byte) {
 	if len(text) > 0 {
 		c.output.body = slices.Insert(c.output.body, len(c.output.body)-c.withheld, text...)
 		c.charge()
-	}
-}
-
-// SendReceipt gives a stream that has begun the result of ReceiptSoFar, and leaves it open.
-func (c *Call) SendReceipt() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.begun && !c.ended {
-		c.comment(openai.AppendReceipt(nil, c.ReceiptSoFar()))
-		c.wake()
 	}
 }
 
@@ -337,7 +330,7 @@ func (c *Call) Fail(err error) {
 // breakOff is Fail for a caller that holds c.mu.
 func (c *Call) breakOff(e *openai.Error) {
 	if c.begun && !c.EveryRelease && c.ReceiptSoFar != nil {
-		c.comment(openai.AppendReceipt(nil, c.ReceiptSoFar()))
+		c.comment(openai.AppendReceipt(nil, openai.ReceiptComment, c.ReceiptSoFar()))
 	}
 	c.fail(e)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net"
@@ -65,6 +66,10 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 			return nil
 		}
 		c.Conn = secure
+		if statement := wire.ConnectionOf(new(secure.ConnectionState())); statement != nil && s.Sign != nil {
+			s.Sign(statement)
+			socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
+		}
 	}
 	socket.SetMode(nonblock.Direct)
 	return c

@@ -16,7 +16,8 @@ import (
 // A head holds what the server uses of a request's method, path and headers.
 type head struct {
 	form
-	host, path     string
+	path           string
+	forwarded      bool         // a proxy says that it passed the request on
 	length         int          // of the body, or -1 if that is not declared
 	agent          string       // User-Agent
 	receipts       string       // ReceiptsHeader
@@ -32,10 +33,11 @@ type head struct {
 type form struct {
 	id        openai.ResponseID // of the call; zero until the body has been read
 	method    string
-	anthropic bool // the client expects errors in that form
-	fromPage  bool // the request has an Origin
-	old       bool // it is in HTTP/1.0, which has no chunks
-	closing   bool // the HTTP/1 connection ends with the response
+	signature string // of the connection, for its first request only
+	anthropic bool   // the client expects errors in that form
+	fromPage  bool   // the request has an Origin
+	old       bool   // it is in HTTP/1.0, which has no chunks
+	closing   bool   // the HTTP/1 connection ends with the response
 }
 
 // add takes in one header, and returns false if that makes the request malformed.
@@ -56,6 +58,8 @@ func (h *head) add(name, value string) bool {
 		h.compressed = h.compressed || value != "" && !strings.EqualFold(value, "identity")
 	case is("Anthropic-Version"):
 		h.anthropic = true
+	case is("X-Forwarded-For"), is("Forwarded"), is("Via"):
+		h.forwarded = true
 	case is("Origin"):
 		h.fromPage = true
 	case is("Expect"):
@@ -78,6 +82,7 @@ func matcher(name string) func(string) bool {
 func (s *server) admit(
 	h *head, from *socket, stopUpload func(),
 ) (t reservation, wanted bool, json []byte, e *openai.Error) {
+	h.signature, from.signature = from.signature, ""
 	h.anthropic = h.anthropic || strings.HasPrefix(h.path, openai.MessagesPath)
 	// The operator's engine gets a chat completion, and so looks for the key where OpenAI's clients put it.
 	if key := h.headers[link.XAPIKey]; h.anthropic && key != "" && h.headers[link.Authorization] == "" {
@@ -131,6 +136,9 @@ func (s *server) describe(headers []string, f form, first *output, stream bool) 
 			name = "Request-Id"
 		}
 		headers = append(headers, name, "req_"+string(f.id[:]))
+	}
+	if f.signature != "" {
+		headers = append(headers, openai.ConnectionHeader, f.signature)
 	}
 	if first.receipt != "" {
 		headers = append(headers, openai.ReceiptHeader, first.receipt)

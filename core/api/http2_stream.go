@@ -71,7 +71,7 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	} else if len(c.streams) == maxStreams || st.id > c.finalID {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path
+	c.streams[st.id], c.lastID, st.path = st, st.id, target.Path
 	// Python's library drops its open streams at a GOAWAY. So it is dismissed only when its last one ends.
 	if c.dismissed.Err() != nil && !strings.Contains(strings.ToLower(st.agent), "python") {
 		c.dismiss(math.MaxInt32)

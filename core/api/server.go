@@ -59,9 +59,8 @@ type Options struct {
 	// request is refused with [openai.ErrOverloaded]. It is given [Call.Modest], and must not block.
 	Overloaded func(modest bool) bool
 
-	// Rerouted, if it is set, reports whether a request with the given Host was meant for another server. Its stream then gets
-	// a receipt with every release. It must not block.
-	Rerouted func(host string) bool
+	// Sign, if it is set, signs each TLS connection for [openai.ConnectionHeader].
+	Sign func(wire.Statement)
 
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
@@ -262,7 +261,8 @@ func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call
 		Shape:        request.Shape(),
 		Headers:      h.headers,
 		Modest:       h.modest,
-		EveryRelease: request.Stream && (h.receipts != "" || s.Rerouted != nil && s.Rerouted(h.host)),
+		EveryRelease: request.Stream && h.receipts != "",
+		Unsigned:     request.Stream && (!socket.signed || h.forwarded || h.usage != ""),
 		WantsCounts:  request.Stream && (request.ContinuousUsage || h.usage != ""),
 		stream:       request.Stream,
 		embeds:       link.Embeds(request.Prompt),

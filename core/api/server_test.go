@@ -179,7 +179,7 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 		want            string
 	}{
 		{"", "", wire.Stop, "a|b|R2|[DONE]|"},
-		{"", "R1", wire.Stop, "a|R1|b|R2|[DONE]|"},
+		{"", "R1", wire.Stop, "a|: tapseal-interim R1|b|R2|[DONE]|"},
 		{openai.EveryRelease, "R1", wire.Stop, "a|R1|b|R2|[DONE]|"},
 		{"", "", wire.Aborted, "a|b|R2|unavailable|"},
 	} {
@@ -191,7 +191,7 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 			call.Release(&link.Piece{Text: []byte("late")}, nil)
 			got := ""
 			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
-				if a, err := openaiclient.ReadAnswer([]byte(event)); err == nil {
+				if a, err := openaiclient.ReadAnswer([]byte(event)); err == nil && !strings.Contains(event, "interim") {
 					event = string(a.Text) + a.Receipt + a.ErrorCode
 				}
 				got += strings.TrimPrefix(event, "data: ") + "|"
@@ -475,16 +475,21 @@ func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 	})
 }
 
-func TestAStreamThatWasMeantForAnotherServerGetsEveryReceipt(t *testing.T) {
-	for _, rerouted := range []bool{true, false} {
-		overEachProtocol(t, api.Options{Rerouted: func(host string) bool { return rerouted && host != "" }}, func(s *stage) {
-			response := s.post(streamed)
+// That includes a stream that was meant for another tap, and which a balancer has sent here.
+func TestAStreamIsUnsignedUnlessItsClientCanVerifyTheConnection(t *testing.T) {
+	overEachProtocol(t, api.Options{Sign: func(wire.Statement) {}}, func(s *stage) {
+		for i, header := range [][]string{nil, {"X-Forwarded-For", "192.0.2.1"}, {openai.UsageHeader, "running"}, nil} {
+			posted := s.post(streamed, header...)
 			call := await(s.T, s.calls)
-			if call.EveryRelease != rerouted {
-				s.Errorf("EveryRelease is %v", call.EveryRelease)
+			if call.Unsigned != (s.tls == nil || header != nil) {
+				s.Errorf("with the header %q, Unsigned is %v", header, call.Unsigned)
 			}
 			call.Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
-			s.body(await(s.T, response))
-		})
-	}
+			response := await(s.T, posted)
+			if signed := response.Header.Get(openai.ConnectionHeader) != ""; i == 0 && signed != (s.tls != nil) {
+				s.Errorf("the connection is signed: %v", signed)
+			}
+			s.body(response)
+		}
+	})
 }

@@ -24,6 +24,7 @@ type socket struct {
 	nonblock.Conn
 	server *server
 	closed atomic.Bool
+	signed bool // see [wire.Connection]
 
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls
@@ -33,6 +34,7 @@ type socket struct {
 	// Owned by the goroutine that reads.
 	reading     readMode
 	handshaking bool
+	signature   string // until the first request has taken it
 }
 
 // A readMode says how far [socket.Read] goes to find bytes.

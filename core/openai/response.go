@@ -26,7 +26,12 @@ const (
 
 	// ReceiptComment starts the line of a stream that has a receipt.
 	ReceiptComment = ": tapseal-receipt "
-	// KeepAlive is the comment that a stream gets while it waits for its first text.
+	// InterimComment takes its place in mid-stream, for a client that did not ask for [EveryRelease].
+	InterimComment = ": tapseal-interim "
+	// ConnectionHeader has a [wire.Connection], in the response to a TLS connection's first request.
+	ConnectionHeader = "Tapseal-Connection"
+
+	// KeepAlive is the comment that a stream gets while it waits for text.
 	KeepAlive = ": keep-alive\n\n"
 )
 
@@ -74,11 +79,11 @@ func IDOf(salt wire.Salt) (id ResponseID) {
 }
 
 // AppendReceipt appends a stream's comment line with a receipt, unless that is empty.
-func AppendReceipt(b, receipt []byte) []byte {
+func AppendReceipt(b []byte, start string, receipt []byte) []byte {
 	if len(receipt) == 0 {
 		return b
 	}
-	return append(append(append(b, ReceiptComment...), receipt...), "\n\n"...)
+	return append(append(append(b, start...), receipt...), "\n\n"...)
 }
 
 // openEvent begins a server-sent event whose data repeats its type. Further members may follow, and then endOfEvent.

@@ -92,9 +92,6 @@ func (s *session) sign(r wire.Release) wire.Release {
 
 // receiptSoFar is the call's [api.Call.ReceiptSoFar]. Its record is committed already, so it needs no replica.
 func (x *exchange) receiptSoFar() []byte {
-	if x.receipted {
-		return nil
-	}
 	x.soFar.Release = x.session.sign(x.soFar.Release)
 	return x.soFar.Append(nil)
 }

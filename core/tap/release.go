@@ -47,10 +47,9 @@ func (s *session) handOver(m *commit, uncommitted error) {
 		return
 	}
 	failpoint.At("release")
-	now := time.Now()
-	defer s.released(now)
+	defer s.released(time.Now())
 	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
-		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i], now)
+		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
 	}
 	var r receipts
 	var delivered uint64
@@ -73,9 +72,9 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			if x.call.Send(&m.pieces[i].part, p, receipt) {
 				x.uncounted += uint32(len(p.Text))
 				if !m.pieces[i].part.Empty() {
-					x.releases, x.receipted = x.releases+1, receipt != nil
+					x.releases++
 				}
-				if receipt == nil {
+				if p.Finish == wire.Open {
 					m.fillReceipt(&x.soFar, s, i)
 				}
 			}
@@ -85,45 +84,31 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	s.delivered.Add(delivered)
 }
 
-// A tap that is killed can give no receipt, and checkers excuse that only for streams that are under ten seconds old. So each release
-// of an old stream has one. A slow stream can afford that sooner. It is slow once it is slowAfter old, while it has had fewer than one
-// release for each slowRelease of its age.
-const (
-	oldAfter    = 7 * time.Second
-	slowAfter   = 5 * time.Second
-	slowRelease = 250 * time.Millisecond
-
-	stalledEvery = 500 * time.Millisecond // how often a connection looks for old streams that have stalled with no receipt
-)
+// stalledEvery is how often a connection looks for streams that are due a keep-alive.
+const stalledEvery = 500 * time.Millisecond
 
 // keepAliveEvery is well within the usual timeouts of proxies, and long enough for most refusals to keep their status.
 const keepAliveEvery = 15 * time.Second
 
 // wantsReceipt reports whether the client is to get a receipt with the piece.
-func (x *exchange) wantsReceipt(p *link.Piece, now time.Time) bool {
-	if p.Finish != wire.Open || x.call.EveryRelease {
-		return true
+//
+// A tap that is killed can give no last receipt. So on a connection that it has not signed, each release has one, or a
+// probe could not tell that text from a bypass. A client that has fallen behind is spared them, since they would have
+// it cut off as a slow reader. Probes read at once.
+func (x *exchange) wantsReceipt(p *link.Piece) bool {
+	if x.call.Unsigned && x.releases%8 == 7 { // not every time, since it takes a system call
+		x.behind = x.call.Behind()
 	}
-	return x.call.Streamed() && len(p.Text) > 0 && (x.isOld(now) || now.Sub(x.admitted) > max(slowAfter, time.Duration(x.releases)*slowRelease))
+	return p.Finish != wire.Open || x.call.EveryRelease || x.call.Unsigned && len(p.Text) > 0 && !x.behind
 }
 
-// isOld reports whether all the text that the client has got should have a receipt by now. A client that has fallen behind is
-// spared those, since they would have it cut off as a slow reader. Probes read at once.
-func (x *exchange) isOld(now time.Time) bool {
-	return now.Sub(x.admitted) > oldAfter && !x.call.Behind()
-}
-
-// attendToStalled gives a receipt to each old stream whose latest release had none, since no other release may come.
-// A stream that has had no text yet gets a keep-alive, at times that follow from its admission alone.
-// Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
+// attendToStalled sends a keep-alive to each stream that has had no text yet, at times that follow from its admission
+// alone. Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
 func attendToStalled(exchanges []*exchange) {
 	now := time.Now()
 	for _, x := range exchanges {
-		if x.releases > 0 && !x.receipted && !x.failed && x.isOld(now) {
-			x.call.SendReceipt()
-			x.receipted = true
-		} else if due := uint16(now.Sub(x.admitted) / keepAliveEvery); x.releases == 0 && due != x.keptAlive &&
-			x.hasReceipts() {
+		due := uint16(now.Sub(x.admitted) / keepAliveEvery)
+		if x.releases == 0 && due != x.keptAlive && x.hasReceipts() {
 			x.call.KeepAlive()
 			x.keptAlive = due
 		}

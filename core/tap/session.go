@@ -86,7 +86,7 @@ type exchange struct {
 	releases   uint32       // how many pieces with text the client has got
 	uncounted  uint32       // bytes that it has got, and that session.delivered lacks
 	beganQuiet bool         // so it may be padded; set at its admission
-	receipted  bool         // its latest piece with text came with a receipt
+	behind     bool         // its client was behind in reading, when last asked
 	vouched    bool         // the client has had a receipt with the vouchers
 	keptAlive  uint16       // how many keep-alives it has had
 	counts     counts

@@ -32,8 +32,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,7 +155,8 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer t.endPadding(lanes)
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded, Rerouted: t.rerouted,
+			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
+			Sign: self.Sign,
 		})
 	})
 	return running.Wait()
@@ -297,17 +296,6 @@ func (t *tap) ready() error {
 		err = nil
 	}
 	return cmp.Or(err, t.models().err)
-}
-
-// rerouted reports whether a request's host is another tap's link. If this tap crashes during the answer, a checker cannot tell
-// that it was this tap's answer, except by a receipt.
-func (t *tap) rerouted(host string) bool {
-	a := t.self.Accord()
-	isLink := func(n wire.Node) bool {
-		_, link, _ := strings.Cut(n.Public, "://")
-		return link == host && n.Role == wire.Tap && n.Name != t.self.Name
-	}
-	return slices.ContainsFunc(a.Nodes, isLink) || slices.ContainsFunc(a.Retirements(), func(r wire.Retirement) bool { return isLink(r.Node) })
 }
 
 // overloaded reports whether the link is over its rate or its gateways are too busy, and if so counts a refusal. The

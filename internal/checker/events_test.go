@@ -48,7 +48,7 @@ func unendedStreams(t testing.TB) (all []probeResult) {
 
 func TestATapThatIsKilledInAnyStreamHasOnlyBrokenOff(t *testing.T) {
 	for _, x := range unendedStreams(t) {
-		if x.answerSize() < len("hello") {
+		if x.answerSize() == 0 {
 			t.Errorf("%s seems to have stalled", x.request)
 		}
 		for ; len(x.response) > 0; x.response = x.response[:len(x.response)-1] {
@@ -60,7 +60,9 @@ func TestATapThatIsKilledInAnyStreamHasOnlyBrokenOff(t *testing.T) {
 	}
 }
 
-func TestAStreamThatNoTapWritesHasNotJustBrokenOff(t *testing.T) {
+// Only the starts of events tell a cut from an oddity. A bypass could copy the rest of the form too.
+func TestAStreamThatNoTapWritesIsNeverHarmless(t *testing.T) {
+	a := newBench(t).Accord
 	for _, x := range unendedStreams(t) {
 		honest := string(x.response)
 		for _, forged := range []string{
@@ -73,7 +75,7 @@ func TestAStreamThatNoTapWritesHasNotJustBrokenOff(t *testing.T) {
 			honest + honest,
 		} {
 			x.response = []byte(forged)
-			if forged != honest && x.brokeOff() {
+			if found, _ := x.examine(a, "tap-0"); !found.mayBeUnrecorded() {
 				t.Errorf("this is taken for a tap's: %q", forged)
 			}
 		}
@@ -100,19 +102,11 @@ func TestProbesAskForChoicesAndLogProbabilitiesWhereAModelHasThem(t *testing.T) 
 
 func TestReadingEventsTakesLinearTime(t *testing.T) {
 	for _, x := range unendedStreams(t)[2:] {
-		q, _ := x.api.parse(x.request)
 		first, _, _ := strings.Cut(string(x.response), "\n\n")
-		lineartest.Check(t, []byte(first+"\n\n"), func(stream []byte) { readEvents(x.api, q, stream) })
+		lineartest.Check(t, []byte(first+"\n\n"), func(stream []byte) {
+			x.response = stream
+			x.brokeOff()
+			x.answerSize()
+		})
 	}
-}
-
-func FuzzEventsHoldNoMoreTextThanTheirStream(f *testing.F) {
-	for _, x := range unendedStreams(f) {
-		f.Add(int(x.api), x.response)
-	}
-	f.Fuzz(func(t *testing.T, api int, stream []byte) {
-		if a, err := readEvents(probeAPI(api), new(openai.Request), stream); err == nil && len(a.Text) > len(stream) {
-			t.Errorf("got %q", a.Text)
-		}
-	})
 }

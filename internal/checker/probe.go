@@ -40,9 +40,6 @@ const (
 	// lookUpFor is how long replicas that answer other calls may fail to look up a receipt, before that is put down to the receipt.
 	lookUpFor = time.Minute
 
-	// breakWait is long enough for the replicas to notice that a tap has stopped.
-	breakWait = 3 * time.Second
-
 	// A checker that cannot reach the replicas goes on probing, and holds the evidence until it can.
 	// These limit how many probes may be waiting. The limit for bypasses is higher, so that ordinary
 	// receipts cannot crowd one out.
@@ -80,9 +77,9 @@ func (n *linkStatus) live(tap string) bool {
 	return i >= 0 && n.links[i].Lane > 0 && !n.links[i].Gap && time.Since(n.asked) < 4*watchEvery
 }
 
-// stoppedSince reports whether the replicas said that a tap has stopped, after an earlier answer in which it was recording.
-func (n *linkStatus) stoppedSince(was quorum.Link) bool {
-	return !was.Gap && slices.ContainsFunc(n.links, func(l quorum.Link) bool { return l.Tap == was.Tap && (l.Gap || l.Lane > was.Lane) })
+// inGap reports whether the replicas said that they do not hear from a link's tap.
+func (n *linkStatus) inGap(tap string) bool {
+	return slices.ContainsFunc(n.links, func(l quorum.Link) bool { return l.Tap == tap && (l.Gap || l.Lane == 0) })
 }
 
 func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *prober {
@@ -165,7 +162,6 @@ func (p *prober) watch(ctx context.Context) {
 		p.heard.Store(err == nil)
 		if err == nil {
 			p.links.Store(&linkStatus{links, asked})
-			p.counters.noteGaps(links, asked, time.Now())
 			p.noteAddresses(ctx, links, asked)
 		}
 		p.counters.pass(links, time.Now())
@@ -229,88 +225,103 @@ func (p *prober) probe(ctx context.Context, link quorum.Link) {
 // probeWith is like probe, for a request of the given form. Unless counts is true, it only looks for a bypass.
 func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm, counts bool) {
 	a := p.self.Accord()
-	tap, ok := a.LastListed(link.Tap)
-	if !ok {
-		return
-	}
-	wasLive := p.links.Load().live(link.Tap)
-	var counted atomic.Pointer[report]
-	trace := &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { counted.Store(p.counters.delivered(time.Now())) },
-	}
 	template := pickTemplate(p.templates, form, a, p.models(a))
 	if counts {
 		p.counters.asked(link.Tap, template.form)
 	}
-	sent := time.Now()
+	// Customers' libraries try again after a 429, and say so. A bypass could otherwise serve only those tries. No number
+	// of tries is the last, and only the first is counted.
+	for n := 0; p.try(ctx, link, template.retried(n), counts && n == 0) && rand.N(3) > 0; n++ {
+		sleep.For(ctx, time.Second) // a tap's Retry-After
+	}
+}
+
+// try sends a probe's request once, and reports whether it got the status 429.
+func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, counts bool) (refused bool) {
+	a, policy := p.self.Accord(), p.self.Policy()
+	tap, ok := a.LastListed(link.Tap)
+	if !ok {
+		return false
+	}
+	var counted atomic.Pointer[report]
+	trace := &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { counted.Store(p.counters.delivered(time.Now())) },
+	}
+	sent, wasLive := time.Now(), p.links.Load().live(link.Tap)
 	report, end := p.counters.begin(sent)
 	defer end()
 	patience := max(a.Limits().MaxAge.Duration, leastPatience) + probeTimeout
-	var outwaited, stopped atomic.Bool // When the probe had taken probeTimeout, the tap was still running, or was known to have stopped.
-	slow := time.AfterFunc(probeTimeout, func() {
-		links := p.links.Load()
-		outwaited.Store(wasLive && links.live(link.Tap))
-		stopped.Store(wasLive && links.stoppedSince(link))
-	})
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience, stopped.Load)
+	var outwaited atomic.Bool // The tap was still running when the probe had taken probeTimeout.
+	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience)
 	slow.Stop()
-	if ctx.Err() != nil {
-		return
-	}
-	if x.status == http.StatusTooManyRequests {
+	refused = x.status == http.StatusTooManyRequests
+	if refused {
 		p.counters.turnedAway(counted.Load())
 	}
-	ended := time.Now()
+	took, after := time.Since(sent), p.links.Load()
 	found, release, ok := p.classify(ctx, a, link.Tap, x, sent)
-	if !ok {
-		return
+	if !ok || ctx.Err() != nil {
+		return false
 	}
-	p.sent(string(found))
+	if found == dark && x.status == http.StatusOK && x.answerSize() > 0 {
+		p.sent("interrupted")
+	} else {
+		p.sent(string(found))
+	}
 
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	// But a link could hold the probes that it dislikes until its next gap.
-	liveThroughout := wasLive && p.links.Load().live(link.Tap)
-	if counts && ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout || outwaited.Load()) {
-		log := p.counters.count(link.Tap, template.form, found == receipted, p.self.Policy().Silence.Duration, time.Now())
+	live, tested := wasLive && after.live(link.Tap), found == receipted
+	if counts && live && refused && found == dark {
+		counts, tested = p.judgeRefusal(ctx, link)
+	}
+	if counts && found != rerouted && (tested || live || outwaited.Load()) {
+		log := p.counters.count(link.Tap, template.form, tested, policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
 		}
 	}
-	policy := &a.TermsAt(p.self.Epoch()).Policy
-	held := outwaited.Load() || liveThroughout && ended.Sub(sent) > policy.Probe.Duration
+	wait := period{sent, sent.Add(took)}
+	held := found == dark && !x.reachedTap(a) && (outwaited.Load() || live && took > policy.Probe.Duration)
 	switch {
-	case found == dark && liveThroughout && ended.Sub(sent) >= patience: // A tap ends every exchange sooner.
+	case found == broken && (link.Gap || after.inGap(link.Tap)):
+		found = odd
+	case held && (took >= patience || p.counters.waitedInVain(link.Tap, wait, policy)): // A tap ends every exchange sooner.
 		found = broken
-	case found == dark && held: // Such failures can come in bursts, which no link is failing for long enough to show.
-		if p.counters.waitedInVain(link.Tap, period{sent, ended}, policy) {
-			found = broken
-		}
-	case found == broken:
-		found = p.explainBreak(ctx, link)
-		// A tap that hangs or loses power closes nothing. A bypass could have sent the same bytes and hung up in time, so it gains nothing by that.
-		hung := stopped.Load() && !x.abandoned() && x.lastBytes.Sub(sent) <= probeTimeout
-		switch {
-		case p.wasDown(ctx, link.Tap, x.firstBytes):
-			found = odd
-		case found == interrupted && ended.Sub(sent) > probeTimeout && !hung: // A bypass could hold its streams until the tap's next restart.
-			found = broken
-		}
 	}
 	if release != nil {
-		switch state, refused := p.lookUp(ctx, release); {
-		case state == ledger.Missing && p.isMissingAgain(link.Tap, sent, p.runs(ctx)):
-			found = unreceipted
-		case state == ledger.Missing || refused: // A complaint makes a finding, but only one for each lane.
-			p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", link.Tap, "lane", release.Lane)
+		found, ok = p.checkRecord(ctx, link.Tap, release, found, wait)
+		if !ok {
 			p.counters.sighted(link.Tap, evidence.ProbeOdd, report, time.Now())
-			return
-		case state == ledger.Expired && p.isRecent(ctx, sent): // No record of this probe can have expired yet.
-			found = unreceipted
-		case state == ledger.Expired && p.isRecent(ctx, ended):
-			found = odd
+			return false
 		}
 	}
+	p.testify(ctx, link, tap.Public, x, found, report)
+	return refused
+}
 
+// checkRecord returns what a probe has found, once its receipt has been looked up in the lane. The last result is false
+// if the replicas do not bear the receipt out, and that proves nothing yet.
+func (p *prober) checkRecord(ctx context.Context, tap string, release *wire.Release, found sighting, probe period) (
+	sighting, bool) {
+	switch state, refused := p.lookUp(ctx, release); {
+	case state == ledger.Missing && p.isMissingAgain(tap, probe.from, p.runs(ctx)):
+		return unreceipted, true
+	case state == ledger.Missing || refused: // A complaint makes a finding, but only one for each lane.
+		p.self.Log.Warn("a probe got a receipt that the replicas do not bear out", "tap", tap, "lane", release.Lane)
+		return found, false
+	case state == ledger.Expired && p.isRecent(ctx, probe.from): // No record of this probe can have expired yet.
+		return unreceipted, true
+	case state == ledger.Expired && p.isRecent(ctx, probe.to):
+		return odd, true
+	}
+	return found, true
+}
+
+// testify gives the ledger what a probe of the link at a URL has found. report was open when the probe was sent.
+func (p *prober) testify(ctx context.Context, link quorum.Link, url string, x probeResult, found sighting,
+	report *report) {
 	fact := &evidence.Probe{Lane: wire.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
 	cryptorand.Read(fact.Nonce[:])
 	save := func() error {
@@ -320,7 +331,7 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	switch {
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
-		fact.Outcome = blame(tap.Public)
+		fact.Outcome = blame(url)
 		p.counters.sighted(link.Tap, fact.Outcome, report, time.Now())
 		p.retry(ctx, keptBypasses, save)
 	case found == odd:
@@ -406,58 +417,6 @@ func (p *prober) lookUp(ctx context.Context, release *wire.Release) (state ledge
 		return quorum.ErrUnavailable
 	})
 	return state, refused && ctx.Err() == nil
-}
-
-// explainBreak asks the replicas what became of a link's tap, after a probe's answer broke off. link is what they said
-// when the probe was sent. The result is interrupted if a tap was running and has stopped, odd if none was running at
-// any time, and otherwise still broken.
-func (p *prober) explainBreak(ctx context.Context, link quorum.Link) sighting {
-	// serving is the first lane that can have served the probe.
-	found, serving := broken, link.Lane
-	if link.Gap || link.Lane == 0 {
-		serving++
-	}
-	for range breakWait / watchEvery {
-		var links []quorum.Link
-		ask := func() (err error) {
-			links, err = p.ledger.AgreedLinks(ctx)
-			return err
-		}
-		if !sleep.For(ctx, watchEvery) || !p.retry(ctx, keptBypasses, ask) {
-			return broken
-		}
-		i := slices.IndexFunc(links, func(l quorum.Link) bool { return l.Tap == link.Tap })
-		if i < 0 {
-			return interrupted // The link has been retired.
-		}
-		now := links[i]
-		if now.Lane == link.Lane && now.Lane > 0 && (!now.Gap || now.Silence < link.Silence) { // Its tap had only paused.
-			serving = now.Lane
-		}
-		switch {
-		case now.Lane > serving || now.Lane == serving && now.Gap:
-			return interrupted
-		case now.Lane < serving && (now.Gap || now.Lane == 0):
-			found = odd
-		default:
-			found = broken
-		}
-	}
-	return found
-}
-
-// wasDown reports whether a link's tap was not running at a recent time. The replicas can say so only gapMargin later.
-func (p *prober) wasDown(ctx context.Context, tap string, t time.Time) bool {
-	sleep.For(ctx, time.Until(t.Add(gapMargin+time.Millisecond)))
-	p.retry(ctx, keptBypasses, func() error {
-		asked := time.Now()
-		links, err := p.ledger.AgreedLinks(ctx)
-		if err == nil {
-			p.counters.noteGaps(links, asked, time.Now())
-		}
-		return err
-	})
-	return p.counters.wasDown(tap, t)
 }
 
 // classify says what a probe of a tap's link found, and returns the release of any valid receipt. a is the accord

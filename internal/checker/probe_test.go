@@ -44,7 +44,7 @@ func (b bench) receipt(tap string, request []byte, text string) string {
 // sendWith sends a probe by a client's transport, and waits for as long as the client would.
 func sendWith(t *testing.T, client *http.Client, link string, d probeTemplate) probeResult {
 	accord := func() *wire.Accord { return newBench(t).Accord }
-	return (&sender{transport: client.Transport, accord: accord}).send(t.Context(), link, d, cmp.Or(client.Timeout, time.Hour), func() bool { return false })
+	return (&sender{transport: client.Transport, accord: accord}).send(t.Context(), link, d, cmp.Or(client.Timeout, time.Hour))
 }
 
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {

@@ -33,9 +33,6 @@ const (
 	// sooner.
 	firstProbes = 2 * failingLead
 
-	gapMargin = 1500 * time.Millisecond // see noteGaps
-	keptGaps  = 64
-
 	logEvery = time.Minute // for each link's failed probes
 )
 
@@ -55,10 +52,11 @@ type linkHistory struct {
 	form       probeForm // of the last probe
 	logged     time.Time // when a failure was last logged
 
-	answered time.Time     // when a probe last got a receipt
-	quiet    time.Duration // since the last receipt, not counting the link's gaps
-	gaps     []period      // the latest, oldest first
-	inVain   []period      // see waitedInVain; oldest first
+	answered   time.Time     // when a probe last got a receipt
+	quiet      time.Duration // since the last receipt, not counting the link's gaps
+	inVain     []period      // see waitedInVain; oldest first
+	head       wire.Head     // see refusedShare
+	firstFault time.Time     // when the first of those ended
 }
 
 // A period is a stretch of time.
@@ -275,34 +273,6 @@ func (c *probeCounters) broke(tap string, whenSent *report, firstBytes, now time
 	r.doubt(tap, func(d *evidence.LinkDoubt) { raise(&d.Broken) })
 	c.revised(r)
 	c.changed(now)
-}
-
-// noteGaps remembers when taps were certainly not running, by what the replicas said between asked and now.
-func (c *probeCounters) noteGaps(links []quorum.Link, asked, now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, link := range links {
-		// A tap's last bytes may be slow to arrive, and the replicas slow to hear that it is back.
-		gap := period{now.Add(gapMargin - link.Silence), asked.Add(-gapMargin)}
-		if !link.Gap || !gap.from.Before(gap.to) {
-			continue
-		}
-		l := c.link(link.Tap)
-		if last := len(l.gaps) - 1; last >= 0 && gap.from.Before(l.gaps[last].to) {
-			if gap.to.After(l.gaps[last].to) { // Answers may come out of order.
-				l.gaps[last].to = gap.to
-			}
-		} else {
-			l.gaps = append(l.gaps[max(0, last+1-keptGaps):], gap)
-		}
-	}
-}
-
-// wasDown reports whether a link's tap is known not to have been running at the given time.
-func (c *probeCounters) wasDown(tap string, t time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.link(tap).gaps, func(gap period) bool { return gap.from.Before(t) && t.Before(gap.to) })
 }
 
 // delivered counts a probe that has connected to a link, and so may become an exchange in its lane. It returns the

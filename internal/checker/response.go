@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/receipt/bodies"
 )
 
@@ -29,17 +28,16 @@ const (
 	receipted sighting = "receipt"  // a whole answer with a valid receipt, which is the tap's proof that it recorded the answer
 	rerouted  sighting = "rerouted" // the same from another tap, as after a failover; it says nothing about the link that was probed
 
-	// dark is no response, an error, or an answer that ended early with a valid receipt. During a gap, when the link's tap is
-	// not recording, dark probes are the evidence that the link really was down.
+	// dark is no response, an error, or an answer that ended early, with a valid receipt or on a connection that a tap has
+	// signed. During a gap, when the link's tap is not recording, dark probes are the evidence that the link was down.
 	dark sighting = "dark"
 
 	unreceipted sighting = "bypass" // a whole answer with no valid receipt
 	odd         sighting = "odd"    // anything else that may be output, or lead a client to it
 
-	// broken is the start of an answer in the tap's form, and then a broken connection or a tap's error. A bypass may look
-	// like that, but so does a fault. It becomes interrupted if the replicas saw the tap stop.
-	broken      sighting = "broken"
-	interrupted sighting = "interrupted"
+	// broken is a connection that was cut between some text and its receipt, which a tap writes together. That is rare,
+	// and has a budget. So has a probe that is never answered.
+	broken sighting = "broken"
 )
 
 func (s sighting) mayBeUnrecorded() bool { return s == unreceipted || s == odd || s == broken }
@@ -50,7 +48,8 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 	if _, err := x.api.parse(x.request); err != nil {
 		return dark, nil // the checker's own fault
 	}
-	output, ended, streamed := readLeniently(x.response)
+	outputs, ended, streamed := readLeniently(x.response)
+	output := outputs > 0
 	receipt, err := bodies.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
 	switch {
 	case err == nil && x.garbled():
@@ -65,6 +64,8 @@ func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Releas
 		return receipted, &receipt.Release
 	case output && ended:
 		return unreceipted, nil
+	case x.reachedTap(a):
+		return dark, nil
 	case x.garbled() || x.status/100 == 3:
 		return odd, nil
 	case !output && (x.status >= 400 || x.keptAlive && isRefusal(x.response)): // No client takes that for an answer.
@@ -84,59 +85,42 @@ func isRefusal(stream []byte) bool {
 	return ok && len(details) > 0 && !bytes.ContainsAny(bytes.TrimRight(data, "\n"), "\r\n")
 }
 
-// brokeOff reports whether the response may be the start of what a tap writes, which a fault kept from reaching its receipt.
+// reachedTap reports whether a tap signed the probe's connection, so that nobody else can have sent anything on it.
+func (x probeResult) reachedTap(a *wire.Accord) bool {
+	return x.signed != nil && x.signed.Verify(a) == nil
+}
+
+// brokeOff reports whether the response may be the start of what a tap writes, cut before it reached a receipt.
 func (x probeResult) brokeOff() bool {
 	if errors.Is(x.err, errNoRoom) {
 		return true
 	}
-	if x.status != 200 || len(x.response) == 0 {
+	if x.status != 200 || len(x.response) == 0 || x.err == nil || x.abandoned() {
 		return false
 	}
-	q, _ := x.api.parse(x.request)
-	if !q.Stream {
+	if q, _ := x.api.parse(x.request); !q.Stream {
 		_, err := evidence.ParseReceipt(x.receipt)
-		return err == nil && x.err != nil && x.response[0] == '{'
+		return err == nil && x.response[0] == '{'
 	}
-	rest := string(x.response[x.wholeEventsEnd():])
-	begins := func(start string) bool { return strings.HasPrefix(rest, start) || strings.HasPrefix(start, rest) }
-	if strings.Contains(rest, "\r") || strings.Count(rest, "\n") > 2 || !slices.ContainsFunc(eventStarts, begins) {
-		return false
+	for event := range strings.SplitSeq(string(x.response), "\n\n") {
+		begins := func(start string) bool { return strings.HasPrefix(event, start) || strings.HasPrefix(start, event) }
+		if strings.Contains(event, "\r") || strings.Count(event, "\n") > 2 || !slices.ContainsFunc(eventStarts, begins) {
+			return false
+		}
 	}
-	answer, err := x.wholeEvents()
-	if err != nil || answer.Finish != wire.Open && answer.Receipt == "" { // A tap writes the last chunk and the receipt together.
-		return false
-	}
-	return x.err != nil || answer.ErrorCode != ""
+	return true
 }
 
 // eventStarts has the ways in which a tap begins the events of a stream.
 var eventStarts = []string{
-	`data: {"id":"chatcmpl-`, `data: {"id":"cmpl-`, `data: {"error":`, "data: [DONE]", "event: ", openai.ReceiptComment,
-}
-
-func (x probeResult) wholeEventsEnd() int {
-	if i := bytes.LastIndex(x.response, []byte("\n\n")); i >= 0 {
-		return i + 2
-	}
-	return 0
-}
-
-// wholeEvents reads a stream as strictly as a tap writes it, up to the end of its last whole event.
-func (x probeResult) wholeEvents() (*openaiclient.Answer, error) {
-	if x.wholeEventsEnd() == 0 {
-		return new(openaiclient.Answer), nil
-	}
-	q, err := x.api.parse(x.request)
-	if err == nil && (x.api > responsesAPI || q.Choices() > 1 || q.Task.Logprobs != nil) {
-		return readEvents(x.api, q, x.response[:x.wholeEventsEnd()])
-	}
-	return openaiclient.ReadAnswerIn(openai.DialectOf(x.request), x.response[:x.wholeEventsEnd()])
+	`data: {"id":"chatcmpl-`, `data: {"id":"cmpl-`, `data: {"error":`, "data: [DONE]", "event: ",
+	openai.ReceiptComment, openai.InterimComment, openai.KeepAlive,
 }
 
 // deltaTexts are the members in which Anthropic's messages have their output.
 var deltaTexts = []string{"text", "thinking", "partial_json"}
 
-// answerSize returns how much of an answer in the tap's form has come. Padding does not count.
+// answerSize returns a number that rises as an answer grows. Padding does not count.
 func (x probeResult) answerSize() int {
 	if q, err := x.api.parse(x.request); err == nil && !q.Stream && x.receipt != "" {
 		if json.Valid(x.response) {
@@ -144,36 +128,40 @@ func (x probeResult) answerSize() int {
 		}
 		return len(bytes.TrimSpace(x.response))
 	}
-	if answer, err := x.wholeEvents(); err == nil {
-		return len(answer.Text)
-	}
-	return 0
+	outputs, _, _ := readLeniently(x.response)
+	return outputs
 }
 
-// readLeniently reports whether a response has any of a model's output, and whether it reached its proper end, in any API,
-// streamed or not. It also returns the last receipt in a stream's comments. A tap writes that before the end.
-func readLeniently(response []byte) (output, ended bool, receipt string) {
+// readLeniently returns how many parts of a response have a model's output, and whether it reached its proper end, in
+// any API, streamed or not. It also returns the last receipt in a stream's comments. A tap writes that before the end.
+func readLeniently(response []byte) (outputs int, ended bool, receipt string) {
 	response = bytes.TrimPrefix(response, []byte("\ufeff"))
-	if object := decodeObject(response); object != nil {
-		return hasOutput(object), true, ""
+	if object := decodeObject(response); hasOutput(object) {
+		return 1, true, ""
+	} else if object != nil {
+		return 0, true, ""
 	}
 	var last bool
 	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(response))) {
 		line := bytes.TrimSpace([]byte(line))
 		ended = ended || last && len(line) == 0 // an event ends with a blank line
-		if text, ok := bytes.CutPrefix(line, []byte(openai.ReceiptComment)); ok {
-			receipt = string(text)
+		for _, start := range []string{openai.ReceiptComment, openai.InterimComment} {
+			if text, ok := bytes.CutPrefix(line, []byte(start)); ok {
+				receipt = string(text)
+			}
 		}
 		data, ok := bytes.CutPrefix(line, []byte("data:"))
 		if !ok {
 			continue
 		}
 		event := decodeObject(data)
-		output = output || hasOutput(event)
+		if hasOutput(event) {
+			outputs++
+		}
 		last = string(bytes.TrimSpace(data)) == "[DONE]" ||
 			slices.Contains([]any{"response.completed", "response.incomplete", "message_stop"}, event["type"])
 	}
-	return output, ended, receipt
+	return outputs, ended, receipt
 }
 
 // decodeObject returns nil unless data is a JSON object.

@@ -155,7 +155,7 @@ func TestKeepAlivesChangeNothingThatAProbeFinds(t *testing.T) {
 	comment := openai.ReceiptComment + openaitest.Receipt(b.Cluster, "tap-0", template.Body, text, done) + "\n\n"
 	for rest, want := range map[string]sighting{
 		"": dark, ": keep": odd, refusal: dark, "event: error\n" + refusal: dark, text + comment + done: receipted,
-		text + done: unreceipted, refusal + text + done: unreceipted, text + refusal: broken, ": hello\n\n" + refusal: broken,
+		text + done: unreceipted, refusal + text + done: unreceipted, text + refusal: odd, ": hello\n\n" + refusal: odd,
 		refusal + "data: hello\n\n": odd,
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

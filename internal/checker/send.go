@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -31,9 +32,8 @@ const (
 	leastPatience = 10 * time.Minute
 
 	// Once a response's body has begun, the probe ends when its answer has not grown for stalledAfter. Otherwise a bypass could
-	// put off being found by never closing the connection. But a probe waits on while it has a valid receipt for all that has
-	// come, since nothing has been found yet, and a bypass could add its own text afterwards. It also waits on the start of an answer
-	// whose tap has stopped, which may hang or have lost power. What comes next tells that from a bypass.
+	// put off being found by never closing the connection. But a probe that has reached a tap waits on. So does one with
+	// a valid receipt for all that has come, since nothing has been found yet, and a bypass could add its own text later.
 	stalledAfter = 15 * time.Second
 
 	probeBytes = 48 << 20 // the most of a response that is read; the longest answer fits, with a receipt for each token
@@ -56,13 +56,13 @@ var (
 type probeResult struct {
 	api               probeAPI
 	request, response []byte
-	receipt           string    // from the header
-	status            int       // of the response, or 0
-	begun             bool      // the link sent something
-	keptAlive         bool      // keep-alives came before the response, which does not have them
-	firstBytes        time.Time // when the body began
-	lastBytes         time.Time // when it last grew
-	err               error     // why the response is missing or incomplete
+	receipt           string           // from the header
+	status            int              // of the response, or 0
+	begun             bool             // the link sent something
+	keptAlive         bool             // keep-alives came before the response, which does not have them
+	firstBytes        time.Time        // when the body began
+	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
+	err               error            // why the response is missing or incomplete
 }
 
 // garbled reports whether the link sent a head, or the body of a success, that Go cannot read to its end. Other clients may.
@@ -120,8 +120,7 @@ type sender struct {
 }
 
 // send posts a template's request to the link at the given URL. It waits for the answer for as long as patience, if there is room.
-// tapStopped reports whether the link's tap is known to have stopped soon after the request was sent.
-func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration, tapStopped func() bool) (x probeResult) {
+func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration) (x probeResult) {
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -165,19 +164,30 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 	}
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
+	x.signed = signedConnection(response)
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
-	go s.endIfStalled(ctx, cancel, x, &received, tapStopped)
+	go s.endIfStalled(ctx, cancel, x, &received)
 	body := bufio.NewReaderSize(io.LimitReader(response.Body, probeBytes), len(openai.KeepAlive))
 	x.keptAlive, x.err = skipKeepAlives(body)
 	if x.err == nil {
-		x.firstBytes, x.lastBytes, x.err = s.read(body, &received)
+		x.firstBytes, x.err = s.read(body, &received)
 	}
 	x.response = *received.Load()
 	if x.err == nil && len(x.response) == 0 && !response.ProtoAtLeast(1, 1) { // Go then ignores chunks, and some clients do not.
 		x.err = errOldHTTP
 	}
 	return x
+}
+
+// signedConnection returns the statement in a response's header, if it is about the connection that brought it.
+func signedConnection(response *http.Response) *wire.Connection {
+	own, stated := wire.ConnectionOf(response.TLS), new(wire.Connection)
+	data, err := base64.RawURLEncoding.DecodeString(response.Header.Get(openai.ConnectionHeader))
+	if own == nil || err != nil || wire.Unmarshal(data, stated) != nil || stated.Binding != own.Binding {
+		return nil
+	}
+	return stated
 }
 
 // skipKeepAlives reads the keep-alives at the start of a body, and reports whether there were any. They are the same
@@ -197,31 +207,28 @@ func skipKeepAlives(body *bufio.Reader) (some bool, _ error) {
 	}
 }
 
-// read appends all of a body to received, and adds its length to s.held. It returns when the first and the last bytes came.
-func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first, last time.Time, _ error) {
+// read appends all of a body to received, and adds its length to s.held. It returns when the first bytes came.
+func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first time.Time, _ error) {
 	for part := make([]byte, 16<<10); ; {
 		n, err := body.Read(part)
-		if n > 0 {
-			last = time.Now()
-		}
-		if first.IsZero() {
-			first = last
+		if n > 0 && first.IsZero() {
+			first = time.Now()
 		}
 		received.Store(new(append(*received.Load(), part[:n]...)))
 		full := s.held.Add(int64(n)) > sendingBytes
 		switch {
 		case err == io.EOF:
-			return first, last, nil
+			return first, nil
 		case err != nil:
-			return first, last, err
+			return first, err
 		case full:
-			return first, last, errNoRoom
+			return first, errNoRoom
 		}
 	}
 }
 
 // endIfStalled cancels a probe whose answer has stalled, unless ctx ends first.
-func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte], tapStopped func() bool) {
+func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
 	most, grew := 0, time.Now()
 	for sleep.For(ctx, stalledAfter/3) {
 		x.response = *received.Load()
@@ -230,7 +237,7 @@ func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFun
 		} else if time.Since(grew) >= stalledAfter {
 			ifCut := x
 			ifCut.err = io.ErrUnexpectedEOF
-			if found, release := ifCut.examine(s.accord(), ""); release == nil && (found != broken || !tapStopped()) {
+			if _, release := ifCut.examine(s.accord(), ""); release == nil && !x.reachedTap(s.accord()) {
 				cancel(errStalled)
 			}
 			grew = time.Now()

@@ -57,7 +57,7 @@ func TestNoOutputWithoutAReceiptIsDarkHoweverItIsFramed(t *testing.T) {
 			"a reset after the end":          {unreceipted, reset + chunk + "\n\ndata: [DONE]\n\n"},
 			"no end":                         {odd, ok + chunk + "\n\n"},
 			"no end, in the tap's form":      {odd, ok + begun},
-			"a reset after the last chunk":   {odd, reset + finished},
+			"a reset after the last chunk":   {broken, reset + finished},
 			"a reset in another form":        {odd, reset + chunk + "\n\n"},
 			"lines that end in CR":           {unreceipted, reset + chunk + "\r\rdata: [DONE]\r\r"},
 			"the same, with no end":          {odd, reset + chunk + "\r\r"},
@@ -72,7 +72,7 @@ func TestNoOutputWithoutAReceiptIsDarkHoweverItIsFramed(t *testing.T) {
 			"a redirect":                     {odd, "HTTP/1.1 307 Moved\r\nLocation: /elsewhere\r\n\r\n"},
 			"output under an error's status": {odd, "HTTP/1.1 503 No\r\n\r\n" + chunk + "\n\n"},
 			"a tap that is killed":           {broken, reset + begun},
-			"a tap that gives up":            {broken, ok + failed},
+			"an error with no receipt":       {odd, ok + failed},
 			"a tap that is killed earlier":   {dark, reset},
 		} {
 			server := rawServer(t, c.response)

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -25,6 +27,21 @@ type probeTemplate struct {
 
 	form probeForm // as which it is counted
 	api  probeAPI  // to which it is sent; it differs from the form's only if no model serves that
+}
+
+// retried returns the template as OpenAI's and Anthropic's libraries would send it, after n tries that failed.
+func (d probeTemplate) retried(n int) probeTemplate {
+	const count = "X-Stainless-Retry-Count"
+	headers := map[string]string{}
+	for name, value := range d.Headers {
+		headers[http.CanonicalHeaderKey(name)] = value
+	}
+	if agent := headers["User-Agent"]; headers[count] != "" ||
+		strings.Contains(agent, "OpenAI/") || strings.Contains(agent, "Anthropic/") {
+		headers[count] = strconv.Itoa(n)
+	}
+	d.Headers = headers
+	return d
 }
 
 // readTemplates reads a file that has one template on each line, as JSON. It returns none if the name

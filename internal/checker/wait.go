@@ -11,19 +11,20 @@ import (
 // waitedInVain notes that a probe waited long at a running tap, and then failed with no unrecorded output. It reports whether
 // such waits have now covered more than the gap budget, since the link was last without one for [evidence.MostUnprobed].
 //
-// One fault ends all the probes that a slow model has under way. That hides no more than a link that refuses probes for as long,
-// which is allowed for the gap budget. But a link must not drop them again and again.
+// Such waits hide no more than a link that refuses probes for as long, which is allowed for the gap budget. And one
+// fault ends all the probes that are under way, however long they are, so only those that were sent after it count.
 func (c *probeCounters) waitedInVain(tap string, wait period, p *wire.Policy) (tooLong bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link(tap)
+	if n := len(l.inVain); n == 0 || wait.from.Sub(l.inVain[n-1].to) > evidence.MostUnprobed(p) {
+		l.inVain, l.firstFault = nil, wait.to
+	}
+	again := wait.from.After(l.firstFault)
 	for n := len(l.inVain); n > 0 && !l.inVain[n-1].to.Before(wait.from); n-- {
 		last := l.inVain[n-1]
 		wait = period{slices.MinFunc([]time.Time{last.from, wait.from}, time.Time.Compare), slices.MaxFunc([]time.Time{last.to, wait.to}, time.Time.Compare)}
 		l.inVain = l.inVain[:n-1]
-	}
-	if n := len(l.inVain); n > 0 && wait.from.Sub(l.inVain[n-1].to) > evidence.MostUnprobed(p) {
-		l.inVain = nil
 	}
 	l.inVain = append(l.inVain, wait)
 	var total time.Duration
@@ -31,7 +32,7 @@ func (c *probeCounters) waitedInVain(tap string, wait period, p *wire.Policy) (t
 		total += l.inVain[i].to.Sub(l.inVain[i].from)
 		if total > p.GapBudget.Duration {
 			l.inVain = l.inVain[i:] // Earlier waits can decide nothing more.
-			return true
+			return again
 		}
 	}
 	return false

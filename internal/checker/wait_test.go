@@ -19,7 +19,8 @@ func TestWaitsInVainAreAddedUpUntilALinkHasLongBeenWithoutOne(t *testing.T) {
 		{70, 81, true},    // Another comes soon.
 		{120, 131, true},  // So does the next.
 		{200, 229, false}, // A minute has passed without any.
-		{210, 231, true},
+		{190, 231, false}, // The same fault ends a very long probe.
+		{230, 235, true},
 	} {
 		wait := period{began.Add(c.from * time.Second), began.Add(c.to * time.Second)}
 		if got := counters.waitedInVain("tap-0", wait, &policy); got != c.tooLong {

@@ -104,7 +104,8 @@ func (r *responsesReader) readStream(body []byte) (bare []byte) {
 		receipt, isReceipt := bytes.CutPrefix(bytes.TrimSuffix(block, []byte("\n\n")), []byte(openai.ReceiptComment))
 		if isReceipt && !bytes.ContainsFunc(receipt, unprintable) && !r.Done {
 			r.Receipt = string(receipt)
-		} else if len(block) > 0 {
+		} else if len(block) > 0 && string(block) != openai.KeepAlive &&
+			!bytes.HasPrefix(block, []byte(openai.InterimComment)) {
 			_, data, _ := bytes.Cut(block, []byte("\ndata: "))
 			r.readEvent(data)
 			bare = append(bare, block...)

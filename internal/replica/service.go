@@ -30,6 +30,7 @@ var orRetired = append([]wire.Role{wire.Retired}, outside...)
 // access says which roles may make each call. Only checkers may read openings.
 var access = rpc.Access{
 	pb.Replica_Status_FullMethodName:     orRetired,
+	pb.Replica_Head_FullMethodName:       {wire.Checker},
 	pb.Replica_Links_FullMethodName:      outside,
 	pb.Replica_Amendments_FullMethodName: orRetired,
 	pb.Replica_Seal_FullMethodName:       outside,
@@ -155,6 +156,14 @@ func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
 		}
 		return reply, nil
 	})
+}
+
+func (s service) Head(_ context.Context, l *pb.Link) (*pb.Facts, error) {
+	head, err := s.lanes.Head(wire.LaneID{Tap: l.Tap, Number: l.Lane})
+	if err != nil || head.Size == 0 {
+		return new(pb.Facts), nil
+	}
+	return &pb.Facts{Facts: [][]byte{wire.Marshal(&head)}}, nil
 }
 
 // Amendments gives another replica all that this one has adopted, without which it could not copy from a majority itself.

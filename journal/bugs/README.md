@@ -6,12 +6,10 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../README.md#known-issues).
 
-- [One fault during probes that outlast the gap budget can leave coverage unconfirmed (open)](fault-ends-very-long-probes.md)
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
 - [With the Python package, a steady but slow program lost the end of its answer (open for one that stops)](python-cuts-slow-readers.md)
-- [Clients that keep a link at its quota leave coverage unconfirmed (open)](quota-refuses-probes.md)
 - [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)
 
 ## Not bugs, but limits
@@ -370,6 +368,8 @@ These are among [the known issues](../../README.md#known-issues).
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
+- [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
+- [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
 - [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)

@@ -1,5 +1,7 @@
 # A crash during a failover left coverage unconfirmed
 
+**Its fix was replaced, in whole or in part, by [signed connections](../probes.md).**
+
 **Found by** the explorer.
 
 **How it showed.** One tap was down, and its clients were sent to another. That one was killed while it answered a probe. The first link's gap stayed unexplained, and coverage unconfirmed. Nobody is accused.
@@ -10,4 +12,4 @@
 
 **Cost.** During a failover such streams are about three times as large. A proxy that rewrites `Host` must add `Tapseal-Receipts: every-release` itself. The explorer no longer excuses this case.
 
-**Test.** `TestACrashDuringAFailoverLeavesCoverageHolding`, in `test/coverage`, and `TestAStreamThatWasMeantForAnotherServerGetsEveryReceipt`, in `core/api`.
+**Test.** `TestACrashDuringAFailoverLeavesCoverageHolding`, in `test/coverage`, and `TestAStreamIsUnsignedUnlessItsClientCanVerifyTheConnection`, in `core/api`.

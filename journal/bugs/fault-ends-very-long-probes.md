@@ -1,4 +1,4 @@
-# One fault during probes that outlast the gap budget can leave coverage unconfirmed (open)
+# One fault during probes that outlasted the gap budget left coverage unconfirmed
 
 **Found by** a reading of [the fix for slow probes](one-fault-breaks-slow-probes.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** Probes that wait at a running tap and then fail count as broken, once such waits have covered more than `gap_budget`. After a power cut, the wait lasts until the connection is found dead.
 
-**Fix.** None is safe. Without that rule, [a link kept three streamed probes in four from ever ending](held-probes-never-count.md), and coverage held. Excusing only those that a fault ends does not help, since the operator can restart its tap or its gateway at will. Nor does excusing those whose text has receipts, since it can pass on a token now and then. The checkers get the same bytes either way, and in both cases have not seen how those answers would have ended.
+**Fix.** A probe on a [signed connection](../probes.md) was not held, however it ends. Of the others, those that were under way at the first failure are one fault. Only probes that were sent after it can count as broken, so [a link that drops them round after round](held-probes-never-count.md) still fails.
 
-**Cost.** It takes three such probes within 1,000, of each of two checkers. Keep the probes' answers shorter than `gap_budget`, which is at least 30 s by default.
+**Cost.** Such a link is found in its second round, and not its first. It may drop one round of probes whenever it has held none for `gap_budget` and 20 intervals of `probe`.
 
-**Test.** `TestAFaultDuringProbesThatOutlastTheGapBudgetLeavesCoverageHolding`, in `test/coverage`, which is expected to fail.
+**Test.** `TestAFaultDuringProbesThatOutlastTheGapBudgetLeavesCoverageHolding`, in `test/coverage`. It now waits for the first answers before the fault, and demands that coverage holds.

@@ -1,5 +1,7 @@
 # A bypass that held its streams open was compliant
 
+**Its fix was replaced, in whole or in part, by [signed connections](../probes.md).**
+
 **Found by** an independent attack on the fixes to probes.
 
 **How it showed.** A server answered 59 probes with whole streams whose lines ended in CR. It closed the connections once the tap was back. Each checker reported one broken answer, which is allowed.

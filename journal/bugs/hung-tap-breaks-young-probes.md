@@ -1,5 +1,7 @@
 # A tap that hung during streamed probes left coverage unconfirmed
 
+**Its fix was replaced, in whole or in part, by [signed connections](../probes.md).**
+
 **Found by** a reading of [the fix for long probes](tap-crash-breaks-long-probes.md).
 
 **How it showed.** A tap was paused for 21 s, well within `gap_budget`, while each checker had a few young streams open. Two checkers then had too many broken answers, whether it was woken or restarted. Nobody is accused.

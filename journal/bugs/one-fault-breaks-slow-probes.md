@@ -1,5 +1,7 @@
 # One fault during slow probes left coverage unconfirmed
 
+**Its fix was replaced, in whole or in part, by [signed connections](../probes.md).**
+
 **Found by** an independent test of [the fix for probes that are held and dropped](held-probes-never-count.md).
 
 **How it showed.** With a model of half a token a second, a gateway was killed once, or a tap was restarted. Two checkers then had too many broken answers, though no text had come without a receipt. Nobody is accused.

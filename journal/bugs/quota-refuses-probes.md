@@ -1,4 +1,4 @@
-# Clients that keep a link at its quota leave coverage unconfirmed (open)
+# Clients that kept a link at its quota left coverage unconfirmed
 
 **Found by** a reading of the limits.
 
@@ -6,12 +6,10 @@
 
 **Cause.** A probe is an ordinary request, so that nobody can pick it out.
 
-**Fix.** None is safe. If taps let probes past the quota, an operator could pick them out: it would keep its tap at the quota, and serve around it whatever the tap refused. If refusals by quota were excused, an operator could refuse probes at will. Neither a refusal that the tap signs nor a probe that tries again would help, since the operator can fill the quota itself. It can then pass every first try to the tap, and serve around it the retries that customers' libraries mark as such. The checkers see the same as under a true flood.
+**Fix.** A 429 counts as a test of the link as often as the tap's signed heads say that it refused requests, and only while it also admits some. Probes try again as libraries do, with the same header, so a bypass that serves only retries serves them too.
 
-Sharing the quota among clients' addresses is no safer. Probes come seldom, so they would always get through, while the operator served its heavy customers around the tap. Coverage would then hold.
+Letting probes past the quota, or sharing it among addresses, would be unsafe: probes would always get through, while the operator served its refused customers around the tap.
 
-Two checkers that get no answers really cannot see a bypass, so the doubt is true. The parties can declare a larger volume.
+**Cost.** An operator can flood its own tap, and fewer probes then get answers. Refused probes send three requests on average.
 
-**Cost.** None.
-
-**Test.** `TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding`, in `test/standing`, which is expected to fail.
+**Test.** `TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding`, in `test/standing`. `TestATapThatOnlyRefusesProvesNoCoverage`, `TestABypassCannotServeOnlyRetries` and `TestRefusalsThatTheTapDoesNotBearOutAreFailures`, in `test/coverage`.

@@ -1,5 +1,7 @@
 # A tap's crash during probes with long answers left coverage unconfirmed
 
+**Its fix was replaced, in whole or in part, by [signed connections](../probes.md).**
+
 **Found by** a reading of [the fix for a gateway's crashes](gateway-crashes-break-probes.md).
 
 **How it showed.** Checkers probed with a request whose answer streams for 25 s, and a tap was killed once. Two of them then had too many broken answers. They really did get text with no receipt, and nobody is accused.
@@ -12,4 +14,4 @@ Nothing cheaper is safe. With fewer receipts, or a signed head, some text has no
 
 **Cost.** Each release after seven seconds grows from about 190 bytes to 620, and needs its frame's signature. By the reference load's lengths, that is a twentieth of the tokens at 50 a second, and a tenth more bytes. Such streams fill a client's buffers and HTTP/2 windows three times as fast, which under a release schedule can slow them. A checker may hold 768 MiB for its probes, and not 256. The tap grew by 65 lines. [Probes that outlast `gap_budget`](fault-ends-very-long-probes.md) can still count as broken.
 
-**Test.** `TestATapsCrashDuringLongProbesLeavesCoverageHolding`, in `test/coverage`. `TestAllThatAnOldStreamHasGotHasAReceipt` and `TestReceiptsThatItDidNotAskForDoNotMakeAClientASlowReader`, in `test/link`.
+**Test.** `TestATapsCrashDuringLongProbesLeavesCoverageHolding`, in `test/coverage`. `TestAllThatAnUnsignedStreamHasGotHasAReceipt` and `TestReceiptsThatItDidNotAskForDoNotMakeAClientASlowReader`, in `test/link`.

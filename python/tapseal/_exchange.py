@@ -14,6 +14,7 @@ from ._receipt import OPEN, Receipt, Sent
 from ._wire import expect
 
 RECEIPT_COMMENT = b": tapseal-receipt "
+INTERIM_COMMENT = b": tapseal-interim "
 KEEP_ALIVE = b": keep-alive"
 MAX_RESPONSE = 256 << 20  # far above the longest answer
 
@@ -140,7 +141,7 @@ class Exchange:
             if block.startswith(RECEIPT_COMMENT):
                 receipt, covered = block.removeprefix(RECEIPT_COMMENT), len(self._events)
                 self._first = self._first or receipt.decode()
-            elif block != KEEP_ALIVE:
+            elif block != KEEP_ALIVE and not block.startswith(INTERIM_COMMENT):
                 self._events.append(block + b"\n\n")
         if receipt:
             events, self._events = self._events[:covered], self._events[covered:]

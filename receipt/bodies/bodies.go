@@ -63,6 +63,10 @@ func check(request, response []byte, receipt string, checkOne func(*link.Sent, *
 	)
 	for event := range bytes.SplitAfterSeq(response, []byte("\n\n")) {
 		comment, isReceipt := ReceiptIn(event)
+		interim, isInterim := commentIn(event, openai.InterimComment)
+		if isInterim {
+			comment, isReceipt = interim, true
+		}
 		switch {
 		case string(event) == openai.KeepAlive:
 		case !isReceipt && sent.Length < last.Length:
@@ -71,7 +75,7 @@ func check(request, response []byte, receipt string, checkOne func(*link.Sent, *
 			rest = append(rest, event...)
 		case sawLast || len(rest) > 0:
 			return nil, errComment
-		case sent.Length == last.Length && comment == receipt:
+		case sent.Length == last.Length && comment == receipt && !isInterim:
 			sawLast = true
 		case sent.Length == receipted:
 			return nil, errComment
@@ -96,7 +100,11 @@ var ErrEnding = errors.New("what follows the receipt is not the tap's end of thi
 
 // ReceiptIn returns the receipt in one whole event of a stream, if that is a receipt comment.
 func ReceiptIn(event []byte) (receipt string, ok bool) {
-	if text, ok := bytes.CutPrefix(event, []byte(openai.ReceiptComment)); ok && bytes.HasSuffix(text, []byte("\n\n")) {
+	return commentIn(event, openai.ReceiptComment)
+}
+
+func commentIn(event []byte, start string) (rest string, ok bool) {
+	if text, ok := bytes.CutPrefix(event, []byte(start)); ok && bytes.HasSuffix(text, []byte("\n\n")) {
 		return string(text[:len(text)-2]), true
 	}
 	return "", false

@@ -111,8 +111,8 @@ func New(t testing.TB, flags ...string) *Cluster {
 	c.check(parse(&up, append([]string{"--taps=1", "--epoch=1s", "--samples=20"}, flags...)))
 	plan, options, err := up.Resolve()
 	c.check(err)
-	if plan.HTTPS || options.Bypass {
-		t.Fatal("--https and the bypass cheat need real processes")
+	if options.Bypass {
+		t.Fatal("the bypass cheat needs real processes")
 	}
 	plan.FirstPort, c.flags, c.replayer = 7000, options.Flags, wire.Checkers*up.New.Replayers
 	terms, _, err := plan.Resolve()
@@ -125,6 +125,9 @@ func New(t testing.TB, flags ...string) *Cluster {
 	c.client, c.desk = c.host("client").NewProcess(), c.host("desk").NewProcess()
 	c.HTTP = &http.Client{Timeout: Timeout, Transport: &http.Transport{DialContext: rpc.DialFunc(c.client), MaxIdleConnsPerHost: 64}}
 	t.Cleanup(c.cleanUp)
+	if plan.HTTPS {
+		c.serveHTTPS()
+	}
 	for _, name := range c.Names() {
 		c.host(name) // gives it the first accord
 	}

@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/receipt/bodies"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // Probes come fast and are answered slowly, so that every crash breaks several.
@@ -72,13 +70,13 @@ func startWithProbes(t *testing.T, tokens int, flags ...string) *bubble.Cluster 
 	return c
 }
 
-// A tap that is killed can give no receipt, and its restart excuses only probes that are under ten seconds old.
+// A tap that is killed can give no last receipt.
 func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute under the race detector")
 	}
-	bubble.Test(t, func(t *testing.T) {
-		c := startWithProbes(t, 200, "--policy=probe=1s")
+	overBoth(t, func(t *testing.T, https string) {
+		c := startWithProbes(t, 200, "--policy=probe=1s", https)
 		time.Sleep(27 * time.Second)
 		c.Restart("tap-0")
 		time.Sleep(8 * time.Second)
@@ -88,33 +86,30 @@ func TestATapsCrashDuringLongProbesLeavesCoverageHolding(t *testing.T) {
 	})
 }
 
-// All of their text has receipts. But a link that holds probes, and drops them now and then, looks the same.
 func TestAFaultDuringProbesThatOutlastTheGapBudgetLeavesCoverageHolding(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute under the race detector")
 	}
-	bubble.Test(t, func(t *testing.T) {
-		c := startWithProbes(t, 200, "--policy=probe=1s", "--policy=gap_budget=10s")
-		time.Sleep(20 * time.Second)
+	overBoth(t, func(t *testing.T, https string) {
+		c := startWithProbes(t, 200, "--policy=probe=1s", "--policy=gap_budget=10s", https)
+		time.Sleep(40 * time.Second)
 		c.Restart("tap-0")
 		time.Sleep(8 * time.Second)
-		var broken error
-		if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "kept breaking off") {
-			broken = errors.New(got.Because)
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
+			t.Errorf("coverage is %s: %s", got.State, got.Because)
 		}
-		knownbug.MayShow(t, broken, "kept breaking off") // Probes come at random.
 	})
 }
 
-// The streams are too young to have receipts when their tap stops, and their connections stay open until they are old.
+// The streams' connections stay open, and silent, for longer than a probe waits for text with no proof.
 func TestATapThatHangsDuringYoungProbesLeavesCoverageHolding(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute under the race detector")
 	}
 	for name, mend := range map[string]func(*bubble.Cluster, ...string){"restarted": (*bubble.Cluster).Restart, "woken": (*bubble.Cluster).Resume} {
 		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				c := startWithProbes(t, 40, "--policy=probe=1s", "--policy=gap_budget=1m")
+			overBoth(t, func(t *testing.T, https string) {
+				c := startWithProbes(t, 40, "--policy=probe=1s", "--policy=gap_budget=1m", https)
 				time.Sleep(8 * time.Second)
 				c.Pause("tap-0")
 				time.Sleep(21 * time.Second)
@@ -156,7 +151,7 @@ func TestABypassCannotPassForATapThatHangs(t *testing.T) {
 		undo()
 		c.Restart("tap-0")
 		time.Sleep(21 * time.Second)
-		waitCoverage(t, c, standing.Unconfirmed, "kept breaking off")
+		waitCoverage(t, c, standing.Unconfirmed, "with no valid receipt")
 	})
 }
 

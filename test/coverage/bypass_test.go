@@ -109,8 +109,9 @@ func TestABypassCannotHideInTheFormOfItsAnswers(t *testing.T) {
 
 // Probes come fast and are answered slowly, so that every crash breaks some.
 func TestAnswersThatATapsCrashesBreakRaiseNoDoubt(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=5", "--pace=4", "--policy=probe=200ms")
+	overBoth(t, func(t *testing.T, https string) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=5", "--pace=4", "--policy=probe=200ms",
+			https)
 		for range 4 {
 			time.Sleep(8 * time.Second)
 			c.Restart("tap-0")
@@ -119,7 +120,7 @@ func TestAnswersThatATapsCrashesBreakRaiseNoDoubt(t *testing.T) {
 		if got := c.Standing().Claims.Coverage; got.State != standing.Holds {
 			t.Errorf("coverage is %s: %s", got.State, got.Because)
 		}
-		if c.Metric("checker-0", `checker_probes_total{found="broken"}`) == 0 {
+		if c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
 			t.Error("no answer was broken")
 		}
 	})

@@ -120,9 +120,8 @@ func exploreBypass(t *testing.T, seed uint64) {
 		r.violate("the bypass answered only %d probes", answered.Load())
 	}
 
-	// Faults alone can leave coverage unconfirmed, so the reason must be the probes. Only a lane that seemed to end can excuse them.
+	// Faults alone can leave coverage unconfirmed, so the reason must be the probes.
 	seen := regexp.MustCompile("was concealed|no valid receipt|kept breaking off")
-	excusable := o.Text == tapsStart && (r.touched["replica"] || r.touched["tap"] || r.touched["checker"])
 	for _, period := range [][2]time.Time{{}, {from, to}} {
 		r.await("the standing shows the bypass", func() error {
 			ctx, cancel := context.WithTimeout(r.healthy, 10*time.Second)
@@ -132,7 +131,7 @@ func exploreBypass(t *testing.T, seed uint64) {
 			if err == nil && (s.Overall == standing.Compliant || c.State == standing.Holds && !period[1].IsZero()) {
 				r.violate("VIOLATION P10: with a bypass, the standing is %s: %s", s.Overall, c.Because)
 			}
-			if err == nil && !seen.MatchString(c.Because) && (!excusable || c.State == standing.Holds) {
+			if err == nil && !seen.MatchString(c.Because) {
 				time.Sleep(time.Second)
 				return fmt.Errorf("coverage is %s: %s", c.State, c.Because)
 			}

@@ -54,7 +54,7 @@ func ReadAnswer(body string, response *http.Response) Answer {
 	for _, event := range bytes.SplitAfter(text, []byte("\n\n")) {
 		if receipt, ok := bytes.CutPrefix(event, []byte(": tapseal-receipt ")); ok {
 			answer.Receipt = string(bytes.TrimSpace(receipt))
-		} else {
+		} else if !bytes.HasPrefix(event, []byte(": tapseal-interim ")) {
 			answer.Response = append(answer.Response, event...)
 		}
 	}

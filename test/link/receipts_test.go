@@ -55,8 +55,8 @@ func (r *rig) wantReceipted(when string, c *client, body []byte) *wire.Receipt {
 	return receipt
 }
 
-// A tap may be killed at any moment, and checkers excuse text with no receipt only for a stream's first ten seconds.
-func TestAllThatAnOldStreamHasGotHasAReceipt(t *testing.T) {
+// A tap may be killed at any moment, and only a receipt shows whose text came over a connection in the clear.
+func TestAllThatAnUnsignedStreamHasGotHasAReceipt(t *testing.T) {
 	for name, edits := range map[string][]func(*wire.Terms){"at once": nil, "on a schedule": {withSchedule}} {
 		for _, stalls := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, stalls=%t", name, stalls), func(t *testing.T) {
@@ -69,10 +69,11 @@ func TestAllThatAnOldStreamHasGotHasAReceipt(t *testing.T) {
 							x.answer("word", wire.Open)
 						}
 						time.Sleep(100 * time.Millisecond)
-						if age := time.Since(began); age > 8*time.Second {
-							r.wantReceipted(fmt.Sprint("after ", age), c, soFar())
-						} else if age < 5*time.Second && bytes.Contains(soFar(), []byte(openai.ReceiptComment)) {
-							t.Fatalf("a stream that is %v old has a receipt already", age)
+						if got := soFar(); bytes.Contains(got, []byte(openai.ReceiptComment)) {
+							t.Fatal("an open stream seems to have its last receipt")
+						} else if age := time.Since(began); len(got) > 0 || age > time.Second {
+							r.wantReceipted(fmt.Sprint("after ", age), c,
+								bytes.ReplaceAll(got, []byte(openai.InterimComment), []byte(openai.ReceiptComment)))
 						}
 					}
 					x.answer("", wire.Stop)

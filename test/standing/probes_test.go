@@ -1,14 +1,12 @@
 package standing
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // An operator could serve its customers elsewhere, and answer only the probes through its taps. So matching
@@ -67,15 +65,15 @@ func TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding(t *testing.T) {
 			"--policy=volume_requests=10", "--policy=volume_bytes=1000000", "--policy=max_samples=2")
 		stop := c.StartLoad(bubble.Load{Rate: 50})
 		defer stop()
-		var broken error
-		bubble.Within(30*time.Second, func() bool {
+		for range 25 {
 			time.Sleep(2 * time.Second)
 			if coverage := c.Standing().Claims.Coverage; strings.Contains(coverage.Because, "Probes failed") {
-				broken = errors.New(coverage.Because)
+				t.Fatal(coverage.Because)
 			}
-			return broken != nil
-		})
-		knownbug.MayShow(t, broken, "Probes failed to get receipts") // Probes come at random.
+		}
+		if coverage := c.Standing().Claims.Coverage; coverage.State != standing.Holds {
+			t.Error(coverage.Because)
+		}
 	})
 }
 

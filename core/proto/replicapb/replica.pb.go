@@ -1842,10 +1842,11 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xab\x0e\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\xe2\x0e\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
-	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12D\n" +
+	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x125\n" +
+	"\x04Head\x12\x15.tapseal.replica.Link\x1a\x16.tapseal.replica.Facts\x12D\n" +
 	"\n" +
 	"Amendments\x12\x1e.tapseal.replica.AccordVersion\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\x06Submit\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x12=\n" +
@@ -1935,64 +1936,66 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	25, // 10: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
 	15, // 11: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 12: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	27, // 13: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
-	18, // 14: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	18, // 15: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
-	3,  // 16: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	9,  // 17: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
-	4,  // 18: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 19: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 20: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	4,  // 21: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	2,  // 22: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
-	3,  // 23: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
-	6,  // 24: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
-	12, // 25: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	21, // 26: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	12, // 27: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 28: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	12, // 29: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	2,  // 30: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
-	12, // 31: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 32: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	12, // 33: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	24, // 34: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	12, // 35: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
-	12, // 36: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	12, // 37: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 38: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 39: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	14, // 40: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	17, // 41: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	13, // 42: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	20, // 43: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	20, // 44: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	13, // 45: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	11, // 46: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	13, // 47: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 48: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 49: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 50: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	22, // 51: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 52: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 53: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	13, // 54: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	23, // 55: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	13, // 56: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 57: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	13, // 58: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	13, // 59: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	13, // 60: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	13, // 61: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	13, // 62: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	26, // 63: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	13, // 64: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	13, // 65: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	13, // 66: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	13, // 67: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	13, // 68: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	40, // [40:69] is the sub-list for method output_type
-	11, // [11:40] is the sub-list for method input_type
+	16, // 13: tapseal.replica.Replica.Head:input_type -> tapseal.replica.Link
+	27, // 14: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
+	18, // 15: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	18, // 16: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 17: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	9,  // 18: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
+	4,  // 19: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 20: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 21: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	4,  // 22: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	2,  // 23: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
+	3,  // 24: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
+	6,  // 25: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
+	12, // 26: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	21, // 27: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	12, // 28: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 29: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	12, // 30: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	2,  // 31: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
+	12, // 32: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 33: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	12, // 34: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	24, // 35: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	12, // 36: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
+	12, // 37: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	12, // 38: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 39: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 40: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	14, // 41: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	17, // 42: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	13, // 43: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	13, // 44: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	20, // 45: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	20, // 46: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	13, // 47: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	11, // 48: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	13, // 49: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 50: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 51: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 52: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	22, // 53: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 54: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 55: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	13, // 56: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	23, // 57: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	13, // 58: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 59: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	13, // 60: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	13, // 61: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	13, // 62: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	13, // 63: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	13, // 64: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	26, // 65: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	13, // 66: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	13, // 67: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	13, // 68: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	13, // 69: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	13, // 70: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	41, // [41:71] is the sub-list for method output_type
+	11, // [11:41] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Replica_Status_FullMethodName       = "/tapseal.replica.Replica/Status"
 	Replica_Links_FullMethodName        = "/tapseal.replica.Replica/Links"
+	Replica_Head_FullMethodName         = "/tapseal.replica.Replica/Head"
 	Replica_Amendments_FullMethodName   = "/tapseal.replica.Replica/Amendments"
 	Replica_Submit_FullMethodName       = "/tapseal.replica.Replica/Submit"
 	Replica_Save_FullMethodName         = "/tapseal.replica.Replica/Save"
@@ -65,6 +66,8 @@ type ReplicaClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Progress, error)
 	// Links says, for each tap, whether a majority hears it.
 	Links(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LinkList, error)
+	// Head returns the latest head that this replica has of a link's lane, if it has any.
+	Head(ctx context.Context, in *Link, opts ...grpc.CallOption) (*Facts, error)
 	// Amendments returns each wire.Amendment that the caller lacks, in order, and how many there are in all.
 	Amendments(ctx context.Context, in *AccordVersion, opts ...grpc.CallOption) (*Facts, error)
 	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
@@ -151,6 +154,16 @@ func (c *replicaClient) Links(ctx context.Context, in *Empty, opts ...grpc.CallO
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LinkList)
 	err := c.cc.Invoke(ctx, Replica_Links_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Head(ctx context.Context, in *Link, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Head_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -460,6 +473,8 @@ type ReplicaServer interface {
 	Status(context.Context, *StatusRequest) (*Progress, error)
 	// Links says, for each tap, whether a majority hears it.
 	Links(context.Context, *Empty) (*LinkList, error)
+	// Head returns the latest head that this replica has of a link's lane, if it has any.
+	Head(context.Context, *Link) (*Facts, error)
 	// Amendments returns each wire.Amendment that the caller lacks, in order, and how many there are in all.
 	Amendments(context.Context, *AccordVersion) (*Facts, error)
 	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
@@ -537,6 +552,9 @@ func (UnimplementedReplicaServer) Status(context.Context, *StatusRequest) (*Prog
 }
 func (UnimplementedReplicaServer) Links(context.Context, *Empty) (*LinkList, error) {
 	return nil, status.Error(codes.Unimplemented, "method Links not implemented")
+}
+func (UnimplementedReplicaServer) Head(context.Context, *Link) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Head not implemented")
 }
 func (UnimplementedReplicaServer) Amendments(context.Context, *AccordVersion) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Amendments not implemented")
@@ -672,6 +690,24 @@ func _Replica_Links_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).Links(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Head_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Link)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Head(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Head_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Head(ctx, req.(*Link))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1162,6 +1198,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Links",
 			Handler:    _Replica_Links_Handler,
+		},
+		{
+			MethodName: "Head",
+			Handler:    _Replica_Head_Handler,
 		},
 		{
 			MethodName: "Amendments",

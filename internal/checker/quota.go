@@ -1,0 +1,41 @@
+package checker
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file judges probes that get the status 429. A link at its quota refuses probes like anybody else, and may leave
+// too few with receipts. But the operator could fake that status, so it is believed only as far as the tap bears it out.
+
+// judgeRefusal returns whether a probe that was refused counts at all, and whether it then counts as a test of the link.
+// It goes by what the tap has signed for since the last refusal that counted.
+func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link) (counts, tested bool) {
+	head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
+	if err != nil {
+		return false, false
+	}
+	share, counts := p.counters.refusedShare(head)
+	return counts, counts && rand.Float64() < share
+}
+
+// refusedShare returns the share of requests that a tap has turned away for its quota or its rate, since the head of
+// the last call that had a result. There is none unless it has admitted some, since refusals alone prove no coverage.
+func (c *probeCounters) refusedShare(head wire.Head) (share float64, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(head.Lane.Tap)
+	var before wire.Counters
+	if l.head.Lane == head.Lane {
+		before = l.head.Counters
+	}
+	if head.Counters.AdmittedBytes <= before.AdmittedBytes { // Idle work adds none.
+		return 0, false
+	}
+	l.head = head
+	refused := head.Counters.TurnedAway[wire.ByClient] - before.TurnedAway[wire.ByClient]
+	return float64(refused) / float64(refused+head.Counters.Admitted-before.Admitted), true
+}

@@ -1,0 +1,108 @@
+package coverage
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// overBoth runs a test on links in the clear, where each release has a receipt, and on links that their taps sign.
+func overBoth(t *testing.T, test func(t *testing.T, https string)) {
+	for _, https := range []string{"--https=false", "--https=true"} {
+		t.Run(https[2:], func(t *testing.T) { bubble.Test(t, func(t *testing.T) { test(t, https) }) })
+	}
+}
+
+// putInFront has a handler answer in place of tap-0, which keeps running. It has the link's certificate, if need be.
+func putInFront(t *testing.T, c *bubble.Cluster, respond http.HandlerFunc) {
+	const front = "127.0.0.1:9999"
+	listener, err := c.Machine("front").Listen(front)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: respond}
+	t.Cleanup(func() { server.Close() })
+	link, https := strings.CutPrefix(c.Node("tap-0").Public, "https://")
+	if chain, key := c.Certificate(); https {
+		go server.ServeTLS(listener, chain, key)
+	} else {
+		go server.Serve(listener)
+	}
+	c.Redirect(link, front)
+}
+
+// A front shows a fresh statement of a true tap, and then breaks off as a tap that is killed would.
+func TestTheCertificatesKeyDoesNotMakeAFrontATap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--https", "--taps=2", "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=250ms")
+		waitCoverage(t, c, standing.Holds, "")
+		toTap := &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))}
+		putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+			health, _ := http.NewRequestWithContext(r.Context(), http.MethodGet, c.Node("tap-1").Public+"/health", nil)
+			response, err := toTap.RoundTrip(health)
+			if err != nil {
+				return
+			}
+			response.Body.Close()
+			if response.Header.Get(openai.ConnectionHeader) == "" {
+				t.Error("the tap has not signed its connection")
+			}
+			w.Header().Set(openai.ConnectionHeader, response.Header.Get(openai.ConnectionHeader))
+			if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"stream":true`)) {
+				io.WriteString(w, `data: {"id":"chatcmpl-`)
+				http.NewResponseController(w).Flush()
+			}
+			panic(http.ErrAbortHandler)
+		})
+		waitCoverage(t, c, standing.Unconfirmed, "kept breaking off")
+	})
+}
+
+// The tap's key signs its connections and its refusals, but its operator lets it take next to nothing.
+func TestATapThatOnlyRefusesProvesNoCoverage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--https", "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=250ms",
+			"--policy=gap_budget=5s")
+		waitCoverage(t, c, standing.Holds, "")
+		c.RestartWith("tap-0", "--max-rate=0.001")
+		defer c.StartLoad(bubble.Load{Rate: 20})()
+		waitCoverage(t, c, standing.Unconfirmed, "fewer than two checkers got a receipt")
+	})
+}
+
+// A front refuses every first try as a link at its quota does, and serves those that libraries mark as retries.
+func TestABypassCannotServeOnlyRetries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=250ms")
+		putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("X-Stainless-Retry-Count") == "2" {
+				io.WriteString(w, bareAnswer)
+			} else {
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+		})
+		waitCoverage(t, c, standing.Violated, "")
+	})
+}
+
+// The tap goes on serving a client whose connection is older than the front, and refuses nobody.
+func TestRefusalsThatTheTapDoesNotBearOutAreFailures(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=250ms")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		putInFront(t, c, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+		for range 50 {
+			c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+			time.Sleep(200 * time.Millisecond)
+		}
+		waitCoverage(t, c, standing.Unconfirmed, "Probes failed")
+	})
+}
