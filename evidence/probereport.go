@@ -33,7 +33,12 @@ type ProbeReport struct {
 	Waiting time.Duration
 
 	wire.Signed
+
+	format3 bool // it was signed in that format, and so must keep it
 }
+
+// shortCounts begins a report whose links' counts mostly take a byte each. Every replica keeps them in memory.
+const shortCounts = math.MaxUint64
 
 // LinkProbes counts the probes of one link. A probe that failed while the replicas were not hearing
 // from the tap is left out, because the link's gap explains the failure. Both counts stop rising once
@@ -78,13 +83,18 @@ func (r *ProbeReport) Key() string {
 
 func (r *ProbeReport) Body(c *canon.Coder) {
 	// The first form begins with the epoch, which is never 0. The second begins with a 0. The third is the second, with
-	// another 0 and Waiting before the epoch.
+	// another 0 and Waiting before the epoch. Since format 4 both begin with shortCounts instead.
 	first := r.Epoch
-	if r.isOfSecondForm() {
+	if r.format3 {
 		first = 0
+	} else if r.isOfSecondForm() {
+		first = shortCounts
 	}
 	c.U64(&first)
-	if first == 0 {
+	if c.Reading() {
+		r.format3 = first == 0
+	}
+	if first == 0 || first == shortCounts {
 		r.codeWaitingAndEpoch(c)
 		wire.CodeDuration(c, &r.Length)
 		canon.List(c, &r.Doubts, func(d *LinkDoubt, c *canon.Coder) {
@@ -102,8 +112,13 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	c.U32(&r.Version)
 	c.U32(&r.Delivered)
 	canon.List(c, &r.Links, func(l *LinkProbes, c *canon.Coder) {
-		c.U16(&l.Sent)
-		c.U16(&l.Receipted)
+		for _, n := range []*uint16{&l.Sent, &l.Receipted} {
+			if first == shortCounts {
+				codeSmall(c, n)
+			} else {
+				c.U16(n)
+			}
+		}
 		c.Require(l.Receipted <= l.Sent, "more receipts than probes")
 	})
 	canon.List(c, &r.Failures, func(f *LinkFailure, c *canon.Coder) {
@@ -111,6 +126,18 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 		wire.CodeDuration(c, &f.Length)
 		c.Bool(&f.Ongoing)
 	})
+}
+
+// codeSmall encodes or decodes a count in one byte, or from 255 on in three.
+func codeSmall(c *canon.Coder, n *uint16) {
+	small := uint8(min(*n, math.MaxUint8))
+	c.U8(&small)
+	if small == math.MaxUint8 {
+		c.U16(n)
+		c.Require(*n >= math.MaxUint8, "a small count must take one byte")
+	} else if c.Reading() {
+		*n = uint16(small)
+	}
 }
 
 func (r *ProbeReport) codeWaitingAndEpoch(c *canon.Coder) {

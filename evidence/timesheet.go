@@ -30,6 +30,9 @@ type Timesheet struct {
 	// Ahead is how far End is ahead of every replica's clock. It is 0 unless they have all been set back.
 	Ahead time.Duration
 	Gaps
+	// Odometers has, for each replica in the order of their names, what its [Watch.Odometer] read at the agreed cut. The
+	// next timesheet begins there.
+	Odometers []uint64
 
 	// Excused is the part of Length in which no work could earn credit: the inspection was down, no tap was recording, or
 	// they were only just back. Recovering is how much of the next epoch that goes on for.
@@ -49,6 +52,7 @@ func (t *Timesheet) code(c *canon.Coder) {
 	t.Gaps.code(c, math.MaxUint32)
 	codeShort(c, &t.Excused)
 	codeShort(c, &t.Recovering)
+	canon.List(c, &t.Odometers, func(reading *uint64, c *canon.Coder) { codeCount(c, reading) })
 }
 
 // NewTimesheet returns the timesheet that some different replicas' watches of one epoch give. previous is that of the
@@ -60,8 +64,13 @@ func NewTimesheet(a *wire.Accord, previous *Timesheet, sealed time.Time, watches
 	terms, before := a.At(t.Epoch), cmp.Or(previous, new(Timesheet))
 	var lengths, withSleep []time.Duration
 	var dates []time.Time
-	final := 0
-	for _, w := range watches {
+	replicas, final := slices.Sorted(slices.Values(terms.Names(wire.Replica))), 0
+	watches = slices.Clone(watches)
+	for i := range watches {
+		w := &watches[i]
+		if n := slices.Index(replicas, w.Signer); 0 <= n && n < len(before.Odometers) {
+			*w = w.startingAt(before.Odometers[n])
+		}
 		if w.Final {
 			final++
 		}
@@ -70,12 +79,16 @@ func NewTimesheet(a *wire.Accord, previous *Timesheet, sealed time.Time, watches
 	slices.Sort(lengths)
 	slices.SortFunc(dates, time.Time.Compare)
 	middle := (len(watches) - 1) / 2
-	t.Gaps, t.Running = commonGaps(terms, lengths[middle], watches), final <= middle
 
 	// A jump of the wall clocks is taken for an outage, unless one replica denies it. Nothing shows when it was, so it
 	// goes first.
-	if agreed := slices.Min(withSleep); agreed < LongestEpoch && agreed-before.Ahead-t.Length > clockTolerance {
-		slept := agreed - before.Ahead - t.Length
+	length, slept := lengths[middle], time.Duration(0)
+	if agreed := slices.Min(withSleep); agreed < LongestEpoch && agreed-before.Ahead-length > clockTolerance {
+		slept = agreed - before.Ahead - length
+	}
+	endAfter(length+slept, watches)
+	t.Gaps, t.Running = commonGaps(terms, length, watches), final <= middle
+	if slept > 0 {
 		t.Gaps = t.moved(func(at time.Duration) time.Duration { return at + slept })
 		t.Down = t.Down.With(0, slept)
 	}
@@ -85,7 +98,20 @@ func NewTimesheet(a *wire.Accord, previous *Timesheet, sealed time.Time, watches
 	}
 	t.date(cmp.Or(before.End, dates[middle].Add(-t.Length)), sealed, dates[0], dates[len(dates)-1])
 	t.excuse(terms, before.Recovering)
+	t.readOdometers(replicas, before.Odometers, watches)
 	return t
+}
+
+// readOdometers sets Odometers. That of a replica whose watch is left out runs on by the agreed length.
+func (t *Timesheet) readOdometers(replicas []string, before []uint64, watches []Watch) {
+	t.Odometers = make([]uint64, len(replicas))
+	copy(t.Odometers, before)
+	for n, name := range replicas {
+		t.Odometers[n] += uint64(t.Length)
+		if i := slices.IndexFunc(watches, func(w Watch) bool { return w.Signer == name }); i >= 0 {
+			t.Odometers[n] = watches[i].Odometer + uint64(watches[i].Length)
+		}
+	}
 }
 
 // commonGaps returns the gaps of an epoch of the given length. A link is not recorded while so many replicas fail to

@@ -84,6 +84,18 @@ type Watch struct {
 	Final bool // it ends at the epoch's cut
 	Gaps
 
+	// Odometer is the sum of the lengths of the replica's earlier watches, in nanoseconds. Only differences of it count,
+	// so it may wrap.
+	Odometer uint64
+	// Earlier runs from the start of the previous watch, or from the last certified cut if that was before, until the
+	// replica closed that watch. Began is where in it this one starts.
+	Earlier Gaps
+	Began   time.Duration
+	// Only a final watch has Later, which runs from its end until the replica closed it, and Doubt, which is the length
+	// of the time in which the cut may have been.
+	Later Gaps
+	Doubt time.Duration
+
 	// Slept is how much more time may have passed. A monotonic clock stops while its machine is suspended, which looks
 	// like a wall clock that jumps forwards. It is [LongestEpoch] if the replica cannot tell for how long it was not
 	// running.
@@ -111,7 +123,15 @@ func (w *Watch) Body(c *canon.Coder) {
 	codeShort(c, &w.Slept)
 	c.Require(w.Slept <= LongestEpoch, "the epoch is too long")
 	codeShortTime(c, &w.Date)
-	if !w.Final {
+	codeCount(c, &w.Odometer)
+	w.Earlier.code(c, MostStretches)
+	codeShort(c, &w.Began)
+	c.Require(w.Began <= w.Earlier.Length, "a watch must begin before the previous one was closed")
+	if w.Final {
+		w.Later.code(c, MostStretches)
+		codeShort(c, &w.Doubt)
+		c.Require(w.Doubt <= LongestEpoch, "the epoch is too long")
+	} else {
 		codeShort(c, &w.From)
 		codeShort(c, &w.To)
 	}
@@ -119,8 +139,10 @@ func (w *Watch) Body(c *canon.Coder) {
 
 func (w *Watch) Verify(a *wire.Accord) error {
 	taps := slices.Sorted(slices.Values(a.NamesSince(wire.Tap, 0)))
-	if w.Epoch == 0 || !nameInOrder(taps, w.Links, func(l LinkGaps) string { return l.Tap }) {
-		return errors.New("a watch needs an epoch, and must name taps of the accord, in order")
+	for _, links := range [][]LinkGaps{w.Earlier.Links, w.Links, w.Later.Links} {
+		if w.Epoch == 0 || !nameInOrder(taps, links, func(l LinkGaps) string { return l.Tap }) {
+			return errors.New("a watch needs an epoch, and must name taps of the accord, in order")
+		}
 	}
 	return a.CheckSigned(w, w.Epoch, wire.Replica)
 }

@@ -20,6 +20,24 @@ Only the last was built. The others were weighed on paper.
 The value carries its inputs, so an endorser only computes it again. It also carries the result, so a later release cannot change the past by changing the rule. [The spec](../docs/spec/findings.md#coverage) has the rules.
 A reader asks each replica for its watch of the open epoch as of that moment. So the reader's clock is never compared with theirs, and no watch needs a quota.
 
+## No time between two timesheets
+
+Each length was a median of its own, and medians do not add up. When replicas split on a cut, [the time between was lost](bugs/outage-lost-between-epochs.md), or with three watches counted twice. Only the last option was built.
+
+| Option | What goes wrong |
+|---|---|
+| One more rule for placing the cut | We had two such rules, and one opened a new split. Both are deleted |
+| The median of running totals | A replica times its own stop by its wall clock. Each error would stay in its total for good, and two would add up to a false outage |
+| A replica signs a watch only once the timesheet before is certified | Readers need watches of every sealed epoch, and a backlog would clear one round at a time |
+| The timesheet carries what each watch had left over | A lying proposer leaves a watch out, and its rest with it |
+| **Running totals, which may move a watch's end only as far as the cut is in doubt** | Chosen |
+
+A replica's doubt is the time between its last look at which the lanes were short of the seal, and its first at which they were past it. That is a look or two, unless the lanes stood still or the replica did. A difference within the doubt is about the cut, and is carried with its gaps. Any other is a clock's error, and is dropped.
+
+Our first version bounded each watch by its own doubt. But replicas that restarted with wrong clocks can outvote one that knows better, which must then follow them. So the greatest doubt counts. A liar that inflates it only lets honest watches' real differences be carried.
+
+A clock that is changed while its replica is stopped, just at a cut, looks like a split. Its error can then be in that replica's next watch too. And a watch's end cannot move past the moment at which it was closed, which takes a liar, and a replica with a slow clock that was down at the cut.
+
 ## Dates
 
 A date that simply never falls would be pinned for a year by two clocks that were once a year fast. So dates follow the monotonic lengths, are drawn slowly towards the seals', and jump only as far as every clock has.

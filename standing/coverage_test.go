@@ -362,15 +362,17 @@ func TestAYearOfCoverageEvidenceIsSmall(t *testing.T) {
 	signed := func(role wire.Role) wire.Signed { return wire.Signed{Signer: fmt.Sprint(role, "-0")} }
 	size := func(f wire.Fact) int { return len(f.Key()) + len(wire.Marshal(f)) }
 	hour, now := evidence.Gaps{Length: time.Hour}, time.Unix(2e9, 0)
+	odometers := slices.Repeat([]uint64{uint64(365 * 24 * time.Hour)}, 4)
 	timing := evidence.Timing{
-		Timesheet: &evidence.Timesheet{Epoch: 365 * 24, Start: now, End: now, Gaps: hour},
+		Timesheet: &evidence.Timesheet{Epoch: 365 * 24, Start: now, End: now, Gaps: hour, Odometers: odometers},
 		Watches: slices.Repeat([]evidence.Watch{{Epoch: 365 * 24, Final: true, Gaps: hour, Date: now,
-			Signed: signed(wire.Replica)}}, 3),
+			Odometer: odometers[0], Earlier: hour, Began: time.Hour, Later: evidence.Gaps{Length: time.Second},
+			Doubt: time.Second, Signed: signed(wire.Replica)}}, 3),
 	}
 	sheet := size(&evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Time}, Value: timing.Marshal(),
 		Others: []wire.Signed{signed(wire.Replica)}, Signed: signed(wire.Replica)})
-	report := size(&evidence.ProbeReport{Epoch: 365 * 24, Length: time.Hour, Links: make([]evidence.LinkProbes, 64),
-		Signed: signed(wire.Checker)})
+	report := size(&evidence.ProbeReport{Epoch: 365 * 24, Length: time.Hour, Signed: signed(wire.Checker),
+		Links: slices.Repeat([]evidence.LinkProbes{{Sent: 60, Receipted: 60}}, 64)})
 	year := 365 * 24 * (sheet + 3*report)
 	t.Logf("a timesheet takes %d bytes and a report on 64 links %d, which is %.1f MB in a year of hourly epochs", sheet,
 		report, float64(year)/1e6)

@@ -4,8 +4,8 @@
 
 **Cause.** This is from the logs and the code, since the run's timesheets were not kept. A seal was cut just before the outage, and published after it. Two replicas restarted meanwhile, and then reported for a rival seal. Each took that for its first report, and so put the cut after the outage. The other two put it before. A timesheet takes the lower median of four lengths, so neither epoch had the outage.
 
-**Fix.** A replica that was down at the seal's date, or just after it, does not bound the cut by its own later report.
+**First fix, since removed.** A replica that was down at the seal's date did not bound the cut by its own later report. That mended one cause of a split, and opened another: two fast clocks could date the cut inside the outage.
 
-**What remains.** Any other cause that splits four replicas evenly on a cut would lose the time between in the same way. Nothing carries it to the next timesheet. The fix itself opens one such cause, found by reading: two clocks that are fast by less than the outage, or one and a liar, can date a later cut inside it.
+**Fix.** Replicas may split as they like. [Each timesheet begins where the last one ended](../timesheets.md#no-time-between-two-timesheets).
 
-**Test.** `TestAnOutageCountsThoughHalfTheReplicasFirstReportAfterIt`.
+**Test.** `TestAnOutageCountsThoughHalfTheReplicasFirstReportAfterIt`, which now reads the timesheet and not each watch, and the two in `internal/replica/rules/split_test.go`.

@@ -36,21 +36,22 @@ func (t *trail) add(s State, now time.Duration, sights map[string]Sight) {
 	*t = append(*t, look{epoch, now, sights})
 }
 
-// bound returns the moment nearest to cut at which the lanes can have reached an epoch's seal, and forgets the epoch.
+// bound narrows a placement to the moments at which the lanes can have reached an epoch's seal, and forgets the epoch.
 // The seal is nil if it has been forgotten.
-func (t *trail) bound(epoch uint64, seal *wire.Seal, cut time.Duration) time.Duration {
+func (t *trail) bound(epoch uint64, seal *wire.Seal, cut placement) placement {
 	for _, l := range *t {
 		if l.epoch != epoch || seal == nil {
 			continue
 		}
 		if order := l.compare(seal); order < 0 {
-			cut = max(cut, l.at)
+			cut.earliest, cut.likely = l.at, max(cut.likely, l.at)
 		} else if order > 0 {
-			cut = min(cut, l.at)
+			cut.latest, cut.likely = l.at, min(cut.likely, l.at)
 			break
 		}
 	}
 	*t = slices.DeleteFunc(*t, func(l look) bool { return l.epoch <= epoch })
+	cut.earliest = min(cut.earliest, cut.likely)
 	return cut
 }
 

@@ -103,7 +103,9 @@ func TestAnOutageCountsThoughHalfTheReplicasFirstReportAfterIt(t *testing.T) {
 		for range length / rules.LookEvery {
 			w.Clock, w.Time = w.Clock+rules.LookEvery, w.Time+rules.LookEvery
 			for _, watcher := range watchers {
-				watcher.Look(w.As(watcher.Name), w.Clock, nil)
+				for _, final := range watcher.Look(w.As(watcher.Name), w.Clock, nil) {
+					w.Save(final, watcher.Name)
+				}
 			}
 		}
 	}
@@ -128,9 +130,16 @@ func TestAnOutageCountsThoughHalfTheReplicasFirstReportAfterIt(t *testing.T) {
 	report(watchers)
 	must(t, w.Decide(rulestest.Proposal{Slot: w.State().NextSlot(evidence.Chain, 0), Value: wire.Marshal(seal)}))
 	run(2 * time.Second)
-	for _, watcher := range watchers {
-		if open := watcher.Open(w.As(watcher.Name), w.Clock); open.Epoch != 2 || open.Down.Total() < outage {
-			t.Errorf("%s was down for %v in epoch %d", watcher.Name, open.Down.Total(), open.Epoch)
+	first, _ := w.State().NextTimesheet()
+	var open []evidence.Watch
+	for i, watcher := range watchers {
+		open = append(open, *watcher.Open(w.As(watcher.Name), w.Clock))
+		w.SignAs(&open[i], watcher.Name)
+	}
+	for _, watches := range [][]evidence.Watch{open, open[:2], open[2:]} {
+		if next := evidence.NewTimesheet(w.Accord, first.Timesheet, time.Time{}, watches); next.Epoch != 2 ||
+			next.Down.Total() < outage {
+			t.Errorf("the replicas were down for %v in epoch %d", next.Down.Total(), next.Epoch)
 		}
 	}
 }

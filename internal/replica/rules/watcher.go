@@ -48,8 +48,11 @@ type Watcher struct {
 	slept     time.Duration // the open watch's by then
 	askedLast time.Duration // when it last did
 	sealed    uint64        // the last epoch whose cut it has placed
-	cut       time.Duration // where
+	cut       placement     // where
 }
+
+// A placement says when a replica takes an epoch to have been cut, and between which moments it must have been.
+type placement struct{ earliest, likely, latest time.Duration }
 
 // An activity follows the growth of one tap's lanes. Where the looks leave the ends of a gap open, it is taken to be as
 // long as it could have been. So it may be shown a few looks too long, but never too short.
@@ -81,7 +84,9 @@ func (w *Watcher) Look(s State, now time.Duration, sights map[string]Sight) (fin
 		w.open.To, w.ticked, w.down = s.Now(), now, false
 	}
 	for w.open.Epoch <= s.LastSealed() && w.placeCut(s) {
-		closed := splitWatch(&w.open, max(w.offset(w.cut), 0))
+		closed := splitWatch(&w.open, max(w.offset(w.cut.likely), 0))
+		closed.Doubt = min(w.cut.latest-w.cut.earliest, evidence.LongestEpoch)
+		w.follow(s, closed)
 		if closed.Epoch == w.reported && closed.Slept > w.slept {
 			// Replicas close at different moments, and must agree on whose that is.
 			closed.Slept, w.open.Slept = w.slept, closed.Slept-w.slept
@@ -134,6 +139,7 @@ func (w *Watcher) resume(s State, now time.Duration) {
 		w.open = *last
 	} else if last != nil {
 		w.open.Epoch, w.open.Date = last.Epoch+1, last.Date
+		w.follow(s, last)
 	} else if date, length, ok := s.sealTime(max(s.LastTimed(), 1)); ok && s.LastTimed() == 0 {
 		w.open.Date = date.Add(-length)
 	} else if ok {
@@ -146,6 +152,24 @@ func (w *Watcher) resume(s State, now time.Duration) {
 	}
 	w.looked = now - min(max(pause, 0), evidence.LongestEpoch/2)
 	w.open.Date, w.ticked, w.down = s.Wall.Round(0).Add(w.looked-now), w.looked, true
+}
+
+// follow gives the open watch what it must tell of the time before it, in case its timesheet begins earlier. That
+// cannot be before the last one that is certified ends.
+func (w *Watcher) follow(s State, previous *evidence.Watch) {
+	all, from, began := previous.Whole(), previous.Began, previous.Began+previous.Length
+	own := slices.Index(slices.Sorted(slices.Values(s.Accord.Names(wire.Replica))), w.Name)
+	if t := timesheets.at(s.LastTimed()).get(s).Timesheet(); t != nil {
+		from -= min(max(time.Duration(previous.Odometer-t.Odometers[own]), 0), from)
+	}
+	from = max(from, all.Length-evidence.LongestEpoch)
+	earlier := all.Within(from, all.Length)
+	earlier.Down = widened(earlier.Down)
+	for i := range earlier.Links {
+		l := &earlier.Links[i]
+		l.Silent, l.Away = widened(l.Silent), l.Away[max(len(l.Away)-evidence.MostStretches, 0):]
+	}
+	w.open.Odometer, w.open.Earlier, w.open.Began = previous.Odometer+uint64(previous.Length), earlier, began-from
 }
 
 // offset returns how far into the open epoch a moment is.
@@ -203,7 +227,7 @@ func addSilence(l *evidence.LinkGaps, from, to time.Duration, away bool) {
 	}
 }
 
-// widened returns the stretches, with the two closest joined if there are too many for a watch.
+// widened returns the stretches, with the closest joined while there are too many for a watch.
 func widened(ss evidence.Stretches) evidence.Stretches {
 	if len(ss) <= evidence.MostStretches {
 		return ss
@@ -213,7 +237,7 @@ func widened(ss evidence.Stretches) evidence.Stretches {
 		between = append(between, evidence.Stretch{From: ss[i].To, To: s.From})
 	}
 	shortest := slices.MinFunc(between, func(x, y evidence.Stretch) int { return cmp.Compare(x.Length(), y.Length()) })
-	return ss.With(shortest.From, shortest.To)
+	return widened(ss.With(shortest.From, shortest.To))
 }
 
 // placeCut finds the moment at which the open watch's epoch was cut, and reports whether all is known of the time
@@ -228,22 +252,17 @@ func (w *Watcher) placeCut(s State) (ready bool) {
 			return false
 		}
 		since, most := s.Wall.Sub(date), w.open.Length-length
-		// A replica that was down at the seal's date missed the cut, or has forgotten it. Its report was for a rival.
-		dated := w.open.Length - since
-		missed := since-time.Second <= most && w.looked-since < w.asked-time.Second &&
-			len(w.open.Down.Within(dated, dated+evidence.LongestStall)) > 0
-		if w.reported == epoch && !missed {
+		if w.reported == epoch {
 			most = min(w.looked-w.asked, w.open.Length)
 			if since-time.Second > most { // A clock is wrong. Replicas' first reports may be a whole outage apart.
 				since = w.looked - w.askedLast
 			}
-		} else if since-time.Second > most { // The cut may have been any later, which this replica must not deny.
-			w.open.Slept = min(w.open.Slept+max(most, 0), evidence.LongestEpoch)
 		}
-		w.sealed, w.cut = epoch, w.trail.bound(epoch, s.Seal(epoch), w.looked-max(min(since, most), 0))
+		cut := placement{w.looked - w.open.Length, w.looked - max(min(since, most), 0), w.looked}
+		w.sealed, w.cut = epoch, w.trail.bound(epoch, s.Seal(epoch), cut)
 	}
 	for _, p := range w.taps {
-		if p.settled < w.cut {
+		if p.settled < w.cut.latest {
 			return false
 		}
 	}
@@ -253,7 +272,8 @@ func (w *Watcher) placeCut(s State) (ready bool) {
 // splitWatch returns the final watch that has the first part of an open one, which it turns into the next epoch's.
 func splitWatch(open *evidence.Watch, length time.Duration) *evidence.Watch {
 	closed := *open
+	closed.Later = open.Within(length, open.Length)
 	closed.Final, closed.Gaps, closed.Date = true, open.Within(0, length), open.Date.Add(length-open.Length)
-	open.Epoch, open.Gaps, open.Slept, open.From = open.Epoch+1, open.Within(length, open.Length), 0, open.To
+	open.Epoch, open.Gaps, open.Slept, open.From = open.Epoch+1, closed.Later, 0, open.To
 	return &closed
 }

@@ -294,6 +294,9 @@ func TestOneLiarChangesNoTimesheet(t *testing.T) {
 	v.run(2 * time.Second)
 	honest, _ := v.State().NextTimesheet()
 	previous, whole := &evidence.Timesheet{End: honest.Timesheet.Start}, evidence.Stretches{{To: honest.Timesheet.Length}}
+	for _, w := range honest.Watches {
+		previous.Odometers = append(previous.Odometers, w.Odometer)
+	}
 	for name, lie := range map[string]func(*evidence.Watch){
 		"it bridges the outage": func(w *evidence.Watch) { w.Down = nil },
 		"it leaves that out":    func(w *evidence.Watch) { w.Gaps = evidence.Gaps{Length: w.Length - time.Minute} },
@@ -310,8 +313,9 @@ func TestOneLiarChangesNoTimesheet(t *testing.T) {
 		lie(&lying.Watches[0])
 		v.SignAs(&lying.Watches[0], "replica-0")
 		lying.Timesheet = evidence.NewTimesheet(v.Accord, previous, honest.Timesheet.End, lying.Watches)
-		if err := v.Check(v.State(), v.ProposeTiming(lying)); err != nil ||
-			fmt.Sprint(lying.Timesheet) != fmt.Sprint(honest.Timesheet) {
+		err := v.Check(v.State(), v.ProposeTiming(lying))
+		lying.Timesheet.Odometers[0] = honest.Timesheet.Odometers[0] // It moves only the liar's next watch.
+		if err != nil || fmt.Sprint(lying.Timesheet) != fmt.Sprint(honest.Timesheet) {
 			t.Errorf("%s: %+v, and not %+v: %v", name, lying.Timesheet, honest.Timesheet, err)
 		}
 	}
