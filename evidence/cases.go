@@ -144,7 +144,7 @@ func (cs Cases) With(facts ...wire.Fact) Cases {
 	var union Cases
 	for _, fact := range facts {
 		f, ok := fact.(CaseFact)
-		if !ok {
+		if !ok || cs.Has(f) {
 			continue
 		}
 		if union.byID == nil {
@@ -168,6 +168,13 @@ func (cs Cases) With(facts ...wire.Fact) Cases {
 		}
 	}
 	return union
+}
+
+// Has reports whether a statement is in the set.
+func (cs Cases) Has(f CaseFact) bool {
+	c, key := cs.byID[f.CaseID()], f.Key()
+	same := func(held CaseFact) bool { return held.Kind() == f.Kind() && held.Key() == key }
+	return c != nil && c.Question != nil && slices.ContainsFunc(c.Facts(), same)
 }
 
 // All returns every case, oldest first. The caller must not change them.

@@ -8,6 +8,11 @@ import (
 // This file says whether all that is wrong in a period has been explained. That changes no claim, bound or grade. It
 // lets a new failure stand out from one that the office has dealt with.
 
+// ComputeItem returns how a case lists an epoch that is over its budget for compute.
+func ComputeItem(epoch uint64) evidence.CaseItem {
+	return evidence.CaseItem{Cause: UnexplainedCompute, Subject: evidence.Operator, Number: epoch}
+}
+
 // countExplained fills in the standing's Open and Explained, once the rest of it is known.
 //
 // Concealment is never explained, since one finding also stands for any later concealment in its lane. Nor is anything
@@ -23,8 +28,7 @@ func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
 	if failed := len(items); s.Claims.Compute.EpochsOverBudget > 0 || s.Claims.Compute.OverBudgetAt > 0 {
 		for _, over := range ComputeFindings(a, e.Epochs) {
 			if e.Period.Includes(over.LastEpoch) {
-				item := evidence.CaseItem{Cause: UnexplainedCompute, Subject: evidence.Operator, Number: over.LastEpoch}
-				items = append(items, item)
+				items = append(items, ComputeItem(over.LastEpoch))
 			}
 		}
 		if len(items) == failed && s.Claims.Compute.OverBudgetAt > 0 { // only as a whole, which no case can list

@@ -82,7 +82,7 @@ var errUnconfirmed = errors.New("the evidence is sound and shows no violation, b
 
 type verifyCmd struct {
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
-	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
+	File   string `arg:"" type:"path" help:"A bundle, or a finding or a case from the console."`
 }
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
@@ -107,6 +107,9 @@ func (c verifyCmd) Run() error {
 	// Nor must a download from the console.
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
 		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
+	}
+	if bytes.HasPrefix(data, []byte(evidence.CaseHeader)) {
+		return c.verifyCase(a, data)
 	}
 	var finding evidence.Finding
 	if finding.Unmarshal(data) == nil {

@@ -30,6 +30,8 @@ type Commands struct {
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
 	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, lazy checkers, and what is overdue or over budget."`
+	Where      whereCmd      `cmd:"" group:"Asking" help:"Show where the failures are, by link or by model."`
+	Case       caseCmd       `cmd:"" group:"Asking" help:"Open, answer, review or close a case."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
 	Export exportCmd `cmd:"" group:"Evidence" help:"Write the evidence bundle of a closed epoch."`

@@ -20,8 +20,8 @@ import (
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/cases"
 	"github.com/tapseal/tapseal/internal/office/console"
-	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -71,7 +71,7 @@ func waitListening(t *testing.T, c *harness.Cluster) {
 
 // postNote sends a note with the token, and reports whether the office confirmed it.
 func postNote(client *http.Client, office, finding, text string) (confirmed bool) {
-	body := must(json.Marshal(map[string]any{"finding": finding, "author": "Ada Okafor", "acknowledges": true, "text": text}))
+	body := must(json.Marshal(map[string]any{"finding": finding, "author": "Bo Lindqvist", "acknowledges": true, "text": text}))
 	r := must(http.NewRequest("POST", office+"/api/v1/notes", bytes.NewReader(body)))
 	r.Header.Set("Authorization", "Bearer "+token)
 	response, err := client.Do(r)
@@ -112,7 +112,7 @@ func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
 			c.Restart("office-0", replica)
 			c.WaitReady(replica)
 
-			var after []notes.Note
+			var after []cases.Note
 			bubble.Eventually(t, "the office to read all the notes", func() bool {
 				var list console.NoteList
 				err := json.Unmarshal([]byte(c.Page("/api/v1/notes?limit=1000")), &list)
@@ -120,7 +120,7 @@ func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
 				return err == nil && len(list.Unread) == 0
 			})
 			for text := range confirmed.Range {
-				if !slices.ContainsFunc(after, func(n notes.Note) bool { return n.Text == text }) {
+				if !slices.ContainsFunc(after, func(n cases.Note) bool { return n.Text == text }) {
 					t.Errorf("%s is lost", text)
 				}
 			}
@@ -134,9 +134,9 @@ func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
 	})
 }
 
-// An inspector comes through an authenticating proxy, and acknowledges a finding in the browser. That changes no evidence,
-// and it outlives the office's disk.
-func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
+// An inspector comes through an authenticating proxy, opens a case and writes a private note. That changes
+// no evidence, and it outlives the office's disk.
+func TestAnInspectorBehindAProxyWritesAPrivateNote(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	chromium := findChromium(t)
@@ -164,12 +164,14 @@ func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
 	const remark = "Asked the <b>operator</b> to explain.\nReply due on Friday."
 	b := newBrowser(t, chromium)
 	b.open(proxy.URL + "/findings/" + id)
-	b.fill("#text", remark)
-	run(b, chromedp.Evaluate[bool](`document.querySelector("[name=acknowledges]").checked = true`))
+	b.press("Open a case")
+	b.press("Sign and open the case as Ada Okafor")
+	b.fill("#note-text", remark)
 	b.press("Save as Ada Okafor")
-	b.sees("Acknowledged", remark)
-	b.open(proxy.URL + "/findings")
-	b.sees("by Ada Okafor, on")
+	b.sees(remark)
+	b.open(proxy.URL + "/cases")
+	b.sees("by Ada Okafor on")
+	before.Case, before.Handling = fetch[console.CaseList](t, c, "/cases").Cases[0].Name, "in-case"
 
 	// The proxy would vouch for her whichever page sent the form.
 	b.do(chromedp.Navigate(c.Node("replica-0").Monitor + "/healthz"))
@@ -186,15 +188,18 @@ func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
 	if len(list.Notes) != 1 {
 		t.Fatalf("after the loss of the office's disk, the notes are %+v", list)
 	}
-	if n := list.Notes[0]; n.Finding != id || n.Author != "Ada Okafor" || !n.Verified || !n.Acknowledges || n.Text != remark {
+	if n := list.Notes[0]; n.Finding != "case/"+before.Case || n.Author != "Ada Okafor" || !n.Verified || n.Text != remark {
 		t.Errorf("her note has become %+v", n)
 	}
 	if after := readFinding(); after != before {
 		t.Errorf("the finding was %+v, and is now %+v", before, after)
 	}
 
+	harness.Eventually(t, "a note by somebody who has signed no question", func() bool {
+		return postNote(http.DefaultClient, c.Console, id, "")
+	})
 	c.Down()
-	wantNoReplicaToHold(t, c, "Okafor", "Friday")
+	wantNoReplicaToHold(t, c, "Lindqvist", "Friday")
 }
 
 // wantNoReplicaToHold searches every file of the replicas.

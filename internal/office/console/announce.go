@@ -91,7 +91,7 @@ func (h *webhook) noticeChange() error {
 	for _, claim := range judged.Claims.All() {
 		line += "/" + string(claim.State)
 	}
-	line += "\n"
+	line += choose(judged.Explained, "/explained\n", "\n")
 	h.changes.mu.Lock()
 	defer h.changes.mu.Unlock()
 	if line == h.changes.latest {

@@ -12,6 +12,7 @@
 // Read console.go first, for the routes, and then summary.go, which puts a standing into the words of the first page, the
 // report, the webhook and the command line. snapshot.go keeps a reading of the ledger up to date in the background.
 // overview.go, findings.go, epochs.go, terms.go and periodreport.go build the views from it. The templates are in pages/.
+// where.go says where the failures are, and cases.go lets the office ask about them.
 // docs/inspect/api.md describes the API.
 package console
 
@@ -35,10 +36,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/cases"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
-	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -66,7 +68,7 @@ type console struct {
 	ledger *ledger.Client
 	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
-	notes  *notes.Book
+	notes  *cases.Notebook
 
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
@@ -81,6 +83,10 @@ type console struct {
 	// sealedAtStart says whose retirement has begun, until the node itself has learned the epoch.
 	sealedAtStart atomic.Uint64
 
+	publishing sync.Mutex  // held while the snapshot is replaced
+	filed      []wire.Fact // statements of cases that a reading under way may lack
+	filing     sleep.Mutex
+
 	snapshot  atomic.Pointer[snapshot]
 	replicas  atomic.Pointer[[]Replica]
 	bundles   bundleCache
@@ -90,7 +96,7 @@ type console struct {
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
-		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
+		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: cases.NewNotebook(self),
 		pages:  parsePages(),
 		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
 	}
@@ -191,6 +197,15 @@ func (c *console) handler() http.Handler {
 		{"/technical", "", "technical", (*query).overview},
 		{"/findings", "/findings", "findings", (*query).findings},
 		{"/findings/{id...}", "/findings/{id...}", "finding", (*query).report},
+		{"/where", "/where", "where", (*query).where},
+		{"/where.csv", "/where.csv", "", (*query).whereSheet},
+		{"/links/{tap}", "", "link", (*query).link},
+		{"/cases", "/cases", "cases", (*query).listCases},
+		{"/cases.csv", "/cases.csv", "", (*query).casesSheet},
+		{"/cases/new", "", "new-case", (*query).proposeCase},
+		{"/cases/{name}", "/cases/{name}", "case", (*query).showCase},
+		{"/downloads/cases/{name}", "/downloads/cases/{name}", "", (*query).caseDownload},
+		{"", "/notes", "", (*query).listNotes},
 		{"/epochs", "/epochs", "epochs", (*query).epochs},
 		{"/epochs/{epoch}", "/epochs/{epoch}", "epoch", (*query).epoch},
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
@@ -212,7 +227,7 @@ func (c *console) handler() http.Handler {
 			private.Handle("GET "+apiPrefix+route.api, c.api(route.view))
 		}
 	}
-	c.noteRoutes(private)
+	c.formRoutes(private)
 
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))
@@ -258,6 +273,9 @@ func (q *query) answer(v view) (any, *refusal) {
 	}
 	if r, ok := errors.AsType[*refusal](err); ok {
 		return nil, r
+	}
+	if invalid, ok := errors.AsType[cases.InvalidError](err); ok {
+		return nil, &refusal{http.StatusBadRequest, invalid.Error()}
 	}
 	if q.Context().Err() == nil {
 		q.console.self.Log.Warn("the console cannot answer", "route", q.Pattern, "error", err)
@@ -400,7 +418,6 @@ type pageData struct {
 	Session   bool   // the visitor typed the token, and can sign out
 	User      string // see [console.user]
 	View      any
-	Notes     *notes.Book
 	Policy    *wire.Policy // of the open epoch
 }
 
@@ -408,7 +425,7 @@ type pageData struct {
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.inSession(q.Request), c.user(q.Request), value, c.notes,
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.inSession(q.Request), c.user(q.Request), value,
 		&q.accord.TermsAt(q.snapshot.Last() + 1).Policy}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)

@@ -36,7 +36,8 @@ To check it, with no network and without trusting the office:
        tapseal verify --accord accord.toml %[1]s
 
    The first words that it prints are the result: ALL MATCH, NOTHING CHECKED, FINDING, NOT REPLAYED, OVER BUDGET,
-   COMPUTE IN DOUBT or VIOLATION for evidence that is sound, and OTHER ACCORD or UNSOUND for a file that proves nothing.
+   COMPUTE IN DOUBT, CASE or VIOLATION for evidence that is sound, and
+   OTHER ACCORD or UNSOUND for a file that proves nothing.
 `
 
 // epochDownload packs an epoch's bundle. One failed verdict is evidence by itself, so an epoch that has one need not be

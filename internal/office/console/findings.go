@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -42,6 +41,8 @@ type Finding struct {
 	Detail    string    `json:"detail"`
 	SettledBy string    `json:"settled_by,omitempty"` // the finding that has the whole story of a gap
 	Samples   uint32    `json:"samples,omitempty"`    // for one that was made from verdicts, how many it has so far
+	Case      string    `json:"case,omitempty"`       // the latest that lists any of it
+	Handling  string    `json:"handling,omitempty"`   // inCase or explained, if that is true of all of it
 
 	number   uint64            // the last part of ID
 	recorded *evidence.Finding // nil for one that was made from verdicts
@@ -62,17 +63,17 @@ const falseCredit = "false-credit"
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "%s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
-		"Download the evidence, and ask the operator to explain each sample that failed."},
+		"See where the failures are, and open a case to ask the operator to explain each."},
 	falseCredit: {Violation, "%s claimed credit for work that it had not done",
 		"Answers and idle work earn credit for the accelerators' time, and some of that credit was picked at random and computed again. At least two of the three independent checkers got another result. The time may have gone to undeclared work, such as training. Outages and crashes do not cause this.",
-		"Download the evidence, print the report, and ask the operator what its accelerators were doing."},
+		"Open a case, to ask the operator what its accelerators were doing."},
 	"not-replayable": {Warning, "%s could not check answers that the operator showed",
 		"The checkers' engines kept failing on these requests, or the inspection lost them. That accuses nobody. " +
 			"But a false answer would look the same, so they count as bad, and the period is unconfirmed.",
 		"Ask the checkers why the replays failed. If it recurs, agree on larger engines for them, or on lower limits."},
 	"reveal-missed": {Violation, "%s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
-		"Treat these answers as unverified. Ask the operator why they were not shown."},
+		"Treat these answers as unverified. Open a case, to ask the operator why they were not shown."},
 	standing.UnexplainedCompute: {Warning, "%s's compute is over budget",
 		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a node that crashed or stalled, or clients whose requests earn no credit, so this is no verdict.",
 		"Ask the operator what its accelerators were doing, and for proof of any fault or outage."},
@@ -220,6 +221,9 @@ func listFindings(a *wire.Accord, reading *recount.Reading) []*Finding {
 		f.Kind, f.Epoch, f.Time, f.Detail = standing.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
 		all = append(all, f)
 	}
+	for _, f := range all {
+		f.noteCases(reading)
+	}
 	slices.Reverse(all)
 	slices.SortStableFunc(all, func(a, b *Finding) int { return b.Time.Compare(a.Time) })
 	if i := slices.IndexFunc(all, (*Finding).Undated); i >= 0 { // They have no time, and so came last.
@@ -244,9 +248,9 @@ type FindingList struct {
 	Total    int        `json:"total"`
 	Next     string     `json:"next,omitempty"` // the query of the following page
 
-	Subject string `json:"-"` // the only subject that is listed, or ""
-	Cause   string `json:"-"` // the only cause that is listed, or ""
-	Cases   []Case `json:"-"` // what the page shows if there is no such cause
+	Subject string  `json:"-"` // the only subject that is listed, or ""
+	Cause   string  `json:"-"` // the only cause that is listed, or ""
+	Groups  []Group `json:"-"` // what the page shows if there is no such cause
 }
 
 func (q *query) findings() (any, error) {
@@ -259,28 +263,22 @@ func (q *query) findings() (any, error) {
 	if len(all) == 0 && q.snapshot.Complete.IsZero() {
 		return nil, errUnread
 	}
-	list := FindingList{Total: len(all), Cause: q.FormValue("cause"), Subject: q.FormValue("subject"), Cases: cases(all)}
-	for i, c := range list.Cases {
-		list.Cases[i].Acknowledged = q.snapshot.acknowledgement(q.console.notes.On, c.all...)
-	}
+	list := FindingList{Total: len(all), Cause: q.FormValue("cause"), Subject: q.FormValue("subject"), Groups: groups(all)}
 	list.Findings, list.Next = paginate(q, all)
 	return list, nil
 }
 
-// A Case is all the findings that have one cause and severity, so that a hundred of them cannot bury another.
-type Case struct {
+// A Group is all the findings that have one cause, severity and handling, so that a hundred cannot bury another.
+type Group struct {
 	*Finding // the latest
 	Count    uint64
 	Since    time.Time
 	Subjects []string
-
-	Acknowledged Acknowledgement // set only for the list of findings
-	all          []*Finding
 }
 
-// cases groups findings, which are given newest first. The most serious come first. It leaves out any that another of
+// groups gathers findings, which are given newest first. The most serious come first. It leaves out any that another of
 // them settles.
-func cases(findings []*Finding) (all []Case) {
+func groups(findings []*Finding) (all []Group) {
 	given := map[string]bool{}
 	for _, f := range findings {
 		given[f.ID] = true
@@ -289,22 +287,28 @@ func cases(findings []*Finding) (all []Case) {
 		if given[f.SettledBy] {
 			continue
 		}
-		i := slices.IndexFunc(all, func(c Case) bool { return c.Cause == f.Cause && c.Severity == f.Severity })
+		i := slices.IndexFunc(all, func(g Group) bool {
+			return g.Cause == f.Cause && g.Severity == f.Severity && g.Handling == f.Handling
+		})
 		if i < 0 {
-			i, all = len(all), append(all, Case{Finding: f})
+			i, all = len(all), append(all, Group{Finding: f})
 		}
 		c := &all[i]
-		c.Count, c.Since, c.all = c.Count+1, f.Time, append(c.all, f)
+		c.Count, c.Since = c.Count+1, f.Time
 		if !slices.Contains(c.Subjects, f.Subject) {
 			c.Subjects = append(c.Subjects, f.Subject)
 		}
 	}
-	slices.SortStableFunc(all, func(x, y Case) int { return rank(x.Severity) - rank(y.Severity) })
+	slices.SortStableFunc(all, func(x, y Group) int {
+		handlings := []string{"", inCase, explained}
+		return cmp.Or(rank(x.Severity)-rank(y.Severity),
+			slices.Index(handlings, x.Handling)-slices.Index(handlings, y.Handling))
+	})
 	return all
 }
 
-// Extent says how often the case was found, and about whom if that is not only its latest subject.
-func (c Case) Extent() string {
+// Extent says how often the cause was found, and about whom if that is not only its latest subject.
+func (c Group) Extent() string {
 	about := choose(len(c.Subjects) > 1, ", about "+listNames(c.Subjects), "")
 	if c.Undated() {
 		return fmt.Sprintf("Found %s%s. The replicas have not yet agreed on a date.", count(c.Count, "time"), about)
@@ -320,9 +324,6 @@ func (f *Finding) Tag() string {
 	return choose(f.Kind == standing.UnexplainedCompute, f.Kind, string(f.Severity))
 }
 
-// Thread returns the start that the finding's ID shares with those of the same cause and subject. They share their notes.
-func (f *Finding) Thread() string { return f.ID[:strings.LastIndex(f.ID, "/")+1] }
-
 // A Report is a finding with its evidence.
 type Report struct {
 	*Finding
@@ -332,8 +333,8 @@ type Report struct {
 	Challenges []Challenge `json:"challenges"`      // the first few challenges of a finding of failed verdicts
 	More       int         `json:"more_challenges"` // how many more there are
 
-	Acknowledged Acknowledgement `json:"-"`
-	Covers       notes.Extent    `json:"covers"` // what an acknowledgement of this report would
+	Cases []*Case  `json:"-"` // that list any of it
+	Notes NoteList `json:"-"`
 }
 
 // HasFile reports whether the finding has a file of its own. Otherwise its evidence is its epoch's bundle.
@@ -374,8 +375,8 @@ func (q *query) report() (any, error) {
 		return nil, err
 	}
 	r := Report{Finding: f, Wording: wordings[f.Cause], Accord: q.accord.ID(), Challenges: []Challenge{}}
-	r.Acknowledged = q.snapshot.acknowledgement(q.console.notes.On, f)
-	r.Covers = q.snapshot.extents(f.Thread())[f.ID]
+	r.Cases = NewCases(q.snapshot.Cases.About(f.ID), q.now)
+	r.Notes = q.notes(func(on string) bool { return on == f.ID })
 	for _, other := range q.snapshot.findings {
 		if other != f && other.Cause == f.Cause {
 			r.Like++

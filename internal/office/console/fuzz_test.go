@@ -19,6 +19,7 @@ func FuzzAddresses(f *testing.F) {
 	handler := w.console(f, Options{Token: token}).handler()
 	for _, address := range []string{
 		"/?period=day", "/findings?limit=1&kind=" + markup, "/findings/bypassed/tap-7/1", "/findings?cause=" + markup, "/epochs/1/challenges/0",
+		"/where?steps=3", "/where.csv?by=" + markup, "/cases", "/cases/new?link=" + markup, "/cases/1-ab",
 		"/technical", "/accord", "/downloads/findings/bypassed/tap-7/1",
 		"/static/../findings", "/checkpoints/1", "/tile/entries/000.p/1", apiPrefix + "/standing?from=1", "//evil.example", `/a/../\evil.example`,
 	} {

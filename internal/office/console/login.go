@@ -71,10 +71,11 @@ func (c *console) guard(private http.Handler) http.HandlerFunc {
 		case strings.HasPrefix(r.URL.Path, apiPrefix):
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			writeJSON(w, http.StatusUnauthorized, refusal{Message: "Send the console's token as a bearer token."})
-		case r.URL.Path == notesPath:
-			c.askToSignIn(w, r, loginForm{
-				Next: "/findings/" + r.PostFormValue("finding"), Problem: "Your session had ended, so your note was not saved.", Unsaved: r.PostFormValue("text"),
-			})
+		case r.PostFormValue("text") != "":
+			const problem = "Your session had ended, so what you wrote was not saved."
+			c.askToSignIn(w, r, loginForm{Next: "/cases", Problem: problem, Unsaved: r.PostFormValue("text")})
+		case r.Method == http.MethodPost:
+			c.askToSignIn(w, r, loginForm{Next: "/", Problem: "Your session had ended, so nothing was done."})
 		default:
 			c.askToSignIn(w, r, loginForm{Next: r.URL.RequestURI()})
 		}
@@ -135,7 +136,7 @@ func (c *console) inSession(r *http.Request) bool {
 type loginForm struct {
 	Next    string // the page to go to afterwards
 	Problem string
-	Unsaved string // the text of a note that came after its session had ended
+	Unsaved string // the text of a form that came after its session had ended
 }
 
 func (c *console) askToSignIn(w http.ResponseWriter, r *http.Request, form loginForm) {

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"html/template"
 	"slices"
 	"time"
 
@@ -21,6 +22,14 @@ type Period struct {
 	To     time.Time `json:"to"`
 	Label  string    `json:"-"`
 	length time.Duration
+}
+
+// Query returns the parameters that ask for the period again.
+func (p Period) Query() template.URL {
+	if p.Name != "" {
+		return template.URL("period=" + p.Name)
+	}
+	return (&PeriodReport{From: p.From, To: p.To}).Query()
 }
 
 const day = 24 * time.Hour
@@ -47,6 +56,7 @@ type Overview struct {
 	Checkers  []Checker         `json:"checkers"`
 	Replicas  []Replica         `json:"replicas"`
 	Log       EpochLog          `json:"log"`
+	Failing   Where             `json:"-"`
 }
 
 // An Item is something that needs attention.
@@ -135,7 +145,9 @@ func (q *query) overview() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), attention(findings), earlierViolations(earlier))...) // never null
+	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), attention(findings), q.casesToAttend(),
+		earlierViolations(earlier))...) // never null
+	o.Failing = s.failing(judged.Range)
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
 	if c := judged.Claims.Coverage; c.State == standing.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
@@ -207,10 +219,18 @@ func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
 
 // attention makes one item for each cause among some findings, which are given newest first. It leaves out notices.
 func attention(findings []*Finding) (items []Item) {
-	for _, c := range cases(findings) {
-		if c.Severity != Notice {
-			items = append(items, Item{Severity: c.Severity, Tag: c.Tag(), Text: c.Title, Detail: c.Extent(), Page: "/findings/" + c.ID, Advice: wordings[c.Cause].Advice})
+	for _, g := range groups(findings) {
+		item := Item{Severity: g.Severity, Tag: g.Tag(), Text: g.Title, Detail: g.Extent(), Page: "/findings/" + g.ID}
+		switch item.Advice = wordings[g.Cause].Advice; {
+		case g.Severity == Notice:
+			continue
+		case g.Handling == explained:
+			item.Severity, item.Tag, item.Page, item.Advice = Notice, explained, casePage(g.Case), ""
+		case g.Handling == inCase:
+			item.Detail += " The office has asked about this."
+			item.Page, item.Advice = casePage(g.Case), "The office has asked the operator to explain. Follow the case."
 		}
+		items = append(items, item)
 	}
 	return items
 }

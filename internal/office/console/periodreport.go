@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -36,6 +37,8 @@ type PeriodReport struct {
 	Totals   Totals          `json:"totals"`
 	Summary  Summary         `json:"summary"`
 	Findings []*Finding      `json:"findings"`          // newest first
+	Failing  Where           `json:"failing"`           // only the links and models that have failures
+	Cases    []*Case         `json:"cases"`             // that list any of Findings
 	Evidence []EpochEvidence `json:"evidence"`          // one for each epoch, oldest first
 	LogRoot  wire.Hash       `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
 
@@ -125,9 +128,21 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 			violationsOutside++
 		}
 	}
+	r.Failing, r.Cases = s.failing(standing.Range), NewCases(s.casesAbout(r.Findings), now)
 	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
 	r.Cautions = r.cautions(violationsOutside, s.Last())
 	return r
+}
+
+// casesAbout returns the cases that list any of some findings, oldest first.
+func (s *snapshot) casesAbout(findings []*Finding) []*evidence.Case {
+	listing := map[*evidence.Case]bool{}
+	for _, f := range findings {
+		for _, c := range s.Cases.About(f.ID) {
+			listing[c] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.Cases.All()), func(c *evidence.Case) bool { return !listing[c] })
 }
 
 // cautions returns a sentence for each way in which the report covers less than its dates suggest, and one for the
@@ -184,8 +199,8 @@ func (r *PeriodReport) Inspected() string {
 	return fmt.Sprintf("Inspected: %s to %s, with %s.", date(c.From), date(c.Through), epochs)
 }
 
-// Cases returns the findings, with one entry for each cause.
-func (r *PeriodReport) Cases() []Case { return cases(r.Findings) }
+// Groups returns the findings, with one entry for each cause.
+func (r *PeriodReport) Groups() []Group { return groups(r.Findings) }
 
 // ListedEvidence returns the epochs that the page shows. If there are too many, those are the first, the last, and the earliest
 // that have failures.
@@ -234,13 +249,16 @@ func (r *PeriodReport) file(pages *template.Template) ([]byte, error) {
 
 // dates returns the period that q asks for: by its ends, as [ParsePeriod] takes them, or else by the name of a period that
 // runs until now. The form sends the time of day apart from the date.
-func (q *query) dates() (from, to time.Time, err error) {
+func (q *query) dates() (from, to time.Time, err error) { return q.datesOr("all") }
+
+// datesOr is like dates, with the name of the default period.
+func (q *query) datesOr(otherwise string) (from, to time.Time, err error) {
 	end := func(name string) string {
 		date, clock := q.FormValue(name), q.FormValue(name+"_time")
 		return choose(clock == "", date, date+"T"+clock)
 	}
 	if end("from") == "" && end("to") == "" {
-		_, from, err = q.period("all")
+		_, from, err = q.period(otherwise)
 		return from, to, err
 	}
 	from, to, err = ParsePeriod(end("from"), end("to"), q.now)

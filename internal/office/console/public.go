@@ -44,6 +44,7 @@ func (c *console) withPublicRoutes(rest http.Handler) http.Handler {
 	handle("GET "+apiPrefix+"/accord", c.api((*query).publicAccord))
 	for path, v := range map[string]view{
 		"/receipts": (*query).lookUpReceipts, "/complaints": (*query).complain, "/reminders": (*query).remind,
+		"/docket": (*query).docket, "/statements": (*query).takeStatement, // in cases.go
 	} {
 		handle("POST "+apiPrefix+path, c.api(v))
 		handle("OPTIONS "+apiPrefix+path, http.HandlerFunc(preflight))

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,25 @@ type snapshot struct {
 
 func newSnapshot(a *wire.Accord, r *recount.Reading) *snapshot {
 	return &snapshot{r, listFindings(a, r)}
+}
+
+// publish replaces the snapshot with one of a new reading, or of the same if that is nil, and returns it. It adds some
+// statements of cases that the replicas have saved, so that whoever wrote one sees it at once.
+func (c *console) publish(reading *recount.Reading, filed ...wire.Fact) *snapshot {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	if reading == nil && len(filed) == 0 {
+		return c.snapshot.Load()
+	}
+	c.filed = append(c.filed, filed...)
+	next := *cmp.Or(reading, c.snapshot.Load().Reading)
+	next.Cases = next.Cases.With(c.filed...)
+	if reading != nil { // The next reading starts from this one.
+		c.filed = nil
+	}
+	s := newSnapshot(c.self.Accord(), &next)
+	c.snapshot.Store(s)
+	return s
 }
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
@@ -83,7 +103,7 @@ func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err err
 	if err != nil {
 		return err
 	}
-	c.snapshot.Store(newSnapshot(c.self.Accord(), next))
+	c.publish(next)
 	return next.Trouble
 }
 
@@ -107,7 +127,7 @@ func (c *console) readEarlier(ctx context.Context, reader *recount.Reader, batch
 	if err != nil {
 		return max(batch/2, 1), err
 	}
-	c.snapshot.Store(newSnapshot(c.self.Accord(), next))
+	c.publish(next)
 	switch took := time.Since(started); {
 	case took < refresh:
 		batch *= 2

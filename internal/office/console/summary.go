@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
@@ -59,6 +60,9 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	advise := func(link string, test func(Item) bool) {
 		if i := slices.IndexFunc(items, test); i >= 0 {
 			sum.Advice, sum.Page, sum.Link = items[i].Advice, items[i].Page, link
+			if strings.HasPrefix(sum.Page, "/cases") {
+				sum.Link = "See the case"
+			}
 		}
 	}
 	sampled := "Only " + sum.Cards[0].Figure
@@ -97,6 +101,19 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
 		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
+		advise("See the warning", warning)
+	}
+	if s.Explained {
+		sum.Tone = "closed"
+		sum.Headline = capital(operator) + choose(s.Grade == standing.GradeViolation,
+			" is not in compliance, and has explained why", "'s compute was over budget, and it has explained why")
+		sum.Known += " The office has accepted the operator's reply, and closed the case. The findings stay."
+		for _, card := range sum.Cards {
+			if card.Tag == string(standing.Unconfirmed) {
+				sum.Known += " Apart from that, the claim about " + card.Name + " cannot be confirmed."
+			}
+		}
+		sum.Advice, sum.Page, sum.Link = "Nothing. Any new failure raises the alarm again.", "/cases", "See the cases"
 		advise("See the warning", warning)
 	}
 	return sum

@@ -2,16 +2,11 @@ package console
 
 import (
 	"fmt"
-	"net/http"
-	"net/url"
-	"regexp"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -29,39 +24,6 @@ func (w *world) fail(epoch int, n uint32) *world {
 		})
 	}
 	return w
-}
-
-func TestAnAcknowledgementCoversOnlyWhatExistedWhenItWasMade(t *testing.T) {
-	const thread = "mismatch/operator/"
-	then := func() *world { return newWorld(9).fail(2, 3).fail(4, 2) }
-	covers := then().console(t, Options{}).snapshot.Load().extents(thread)[thread+"4"]
-	for name, c := range map[string]struct {
-		now    *world
-		covers notes.Extent
-		open   []uint64
-	}{
-		"nothing is new":            {then(), covers, nil},
-		"a later epoch":             {then().fail(8, 1), covers, []uint64{8}},
-		"more in its own epoch":     {then().fail(4, 3), covers, []uint64{4}},
-		"a late verdict before it":  {then().fail(3, 1), covers, []uint64{3, 2}},
-		"a note that has no counts": {then().fail(8, 1), notes.Extent{}, []uint64{8, 2}},
-	} {
-		on := func(string) []notes.Note {
-			return []notes.Note{
-				{Finding: thread + "4", Acknowledges: true, Covers: c.covers}, {Finding: thread + "8", Text: "Odd."},
-			}
-		}
-		s := c.now.console(t, Options{}).snapshot.Load()
-		var open []uint64
-		for _, f := range s.findings {
-			if s.acknowledgement(on, f).Open > 0 {
-				open = append(open, f.Epoch)
-			}
-		}
-		if all := s.acknowledgement(on, s.findings...); !slices.Equal(open, c.open) || int(all.Open) != len(c.open) {
-			t.Errorf("%s: epochs %v are open, and %d in all; want %v", name, open, all.Open, c.open)
-		}
-	}
 }
 
 func TestALinksPageHasItsMismatches(t *testing.T) {
@@ -101,24 +63,5 @@ func TestEachBannerHasAGradeOfItsOwn(t *testing.T) {
 		if got := fmt.Sprint(s.Overall, " ", s.Grade); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
-	}
-}
-
-func TestAnAcknowledgementCoversOnlyWhatItsPageShowed(t *testing.T) {
-	w := newWorld(0)
-	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
-	w.find(evidence.Bypassed, "tap-7", 3, time.Hour)
-	page, form := w.console(t, Options{}).do("GET", "/findings/bypassed/tap-7/3", "").Body.String(), url.Values{}
-	for _, field := range regexp.MustCompile(`type="hidden" name="(.*?)" value="(.*?)"`).FindAllStringSubmatch(page, -1) {
-		form.Set(field[1], field[2])
-	}
-	w.find(evidence.Bypassed, "tap-7", 2, time.Hour) // while the note is being typed
-	s, d := w.console(t, Options{}).snapshot.Load(), draftIn(&http.Request{PostForm: form})
-	note := notes.Note{Finding: d.Finding, Acknowledges: true, Covers: d.extent(s.extents("bypassed/tap-7/")[d.Finding])}
-	if a := s.acknowledgement(func(string) []notes.Note { return []notes.Note{note} }, s.findings...); a.Open != 2 {
-		t.Errorf("%+v leaves %d findings open", note, a.Open)
-	}
-	if got := d.extent(notes.Extent{Own: 5}); got != (notes.Extent{Own: 1}) {
-		t.Errorf("after more samples have failed, %+v covers %+v", d, got)
 	}
 }

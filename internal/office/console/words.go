@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -40,6 +41,11 @@ var helpers = template.FuncMap{
 	"endedBy":    endedBy,
 	"parties":    partiesOf,
 	"hours":      standing.FormatHours,
+	"hasPrefix":  strings.HasPrefix,
+	"item":       showItem,
+	"rate":       FormatRate,
+	"trend":      plotTrend,
+	"placeTable": newPlaceTable,
 }
 
 // titles are what a browser's tab shows for each page, by the name of its template.
@@ -55,7 +61,12 @@ var titles = map[string]string{
 	"guide":         "How to read this",
 	"login":         "Sign in",
 	"error":         "This cannot be shown",
-	"unsaved":       "Your note was not confirmed",
+	"unsaved":       "Not confirmed",
+	"where":         "Where the failures are",
+	"link":          "Link",
+	"cases":         "Cases",
+	"case":          "Case",
+	"new-case":      "Open a case",
 	"period-report": "Report of a period",
 }
 
@@ -81,6 +92,14 @@ var labels = map[string]label{
 	inspectionDown:   {"Inspection down", "warn"},
 
 	standing.UnexplainedCompute: {"Over budget", "over"},
+
+	inCase:                         {"In a case", "info"},
+	explained:                      {"Explained", "closed"},
+	string(evidence.AwaitingReply): {"Awaiting the reply", "info"},
+	string(evidence.ReplyOverdue):  {"Reply overdue", "warn"},
+	string(evidence.Replied):       {"Awaiting the office", "warn"},
+	string(evidence.Explained):     {"Closed: explained", "closed"},
+	string(evidence.Unexplained):   {"Closed: unexplained", "bad"},
 }
 
 // reasons explains each evidence.Reason to an inspector, by name.

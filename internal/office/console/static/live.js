@@ -19,7 +19,7 @@ function patch(old, fresh) {
     return;
   }
   if (old.nodeName === "FORM" && inUse(old)) return;
-  if (old.nodeName === "DETAILS") fresh.open = old.open;
+  if (old.nodeName === "DETAILS" && (old.open || old.dataset.state === fresh.dataset.state)) fresh.open = old.open;
   for (const name of old.getAttributeNames()) {
     if (!fresh.hasAttribute(name)) old.removeAttribute(name);
   }

@@ -1,4 +1,4 @@
-package notes
+package cases
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 )
 
-func TestANoteOfEitherVersionIsReadWhole(t *testing.T) {
+func TestANoteOfAnEarlierReleaseIsReadWhole(t *testing.T) {
 	want := Note{Finding: "mismatch/operator/2", Time: time.Unix(0, 7).UTC(), Author: "Ada", Acknowledges: true}
 	old := canon.Encode(func(c *canon.Coder) {
 		c.U8(new(uint8(2)))
@@ -22,9 +22,5 @@ func TestANoteOfEitherVersionIsReadWhole(t *testing.T) {
 	var got Note
 	if err := canon.Decode(old, padded(&got, nil)); err != nil || got != want {
 		t.Errorf("version 2 gives %+v: %v", got, err)
-	}
-	want.Covers = Extent{Own: 2, Earlier: 3}
-	if err := canon.Decode(canon.Encode(padded(&want, nil)), padded(&got, nil)); err != nil || got != want {
-		t.Errorf("version 3 gives %+v: %v", got, err)
 	}
 }

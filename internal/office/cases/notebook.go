@@ -1,11 +1,4 @@
-// Package notes holds what inspectors write about findings: their remarks and acknowledgements.
-//
-// The office has them only in memory. Each note is encrypted under a key that only the office has, signed, and stored by
-// the replicas, from which the office reads them all at every start. So a lost disk at the office loses no note, and a
-// replica can neither read nor forge one. Nothing that computes a verdict or a standing uses this package.
-//
-// Read book.go first. note.go has a note's fields and its encryption.
-package notes
+package cases
 
 import (
 	"context"
@@ -27,8 +20,8 @@ const (
 	repeatWithin = 30 * time.Second // the same words after longer than this are a new note
 )
 
-// A Book is the office's copy of all the notes. It is safe for concurrent use.
-type Book struct {
+// A Notebook is the office's copy of all the notes. It is safe for concurrent use.
+type Notebook struct {
 	self    *node.Self
 	ledger  *ledger.Client
 	ciphers []cipher.AEAD
@@ -40,9 +33,9 @@ type Book struct {
 	unreadable int                // notes that the office signed, but cannot decrypt
 }
 
-// New returns an empty book, which [Book.Run] fills.
-func New(self *node.Self) *Book {
-	return &Book{
+// NewNotebook returns an empty book, which [Notebook.Run] fills.
+func NewNotebook(self *node.Self) *Notebook {
+	return &Notebook{
 		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
 		seen: map[wire.Hash]bool{}, unread: self.Accord().Names(wire.Replica),
 	}
@@ -50,7 +43,7 @@ func New(self *node.Self) *Book {
 
 // Run reads the notes of every replica until ctx ends. It does not stop at a majority, so a note is found as long as one
 // honest replica has it.
-func (b *Book) Run(ctx context.Context) {
+func (b *Notebook) Run(ctx context.Context) {
 	var readers sync.WaitGroup
 	for _, replica := range b.self.Accord().Names(wire.Replica) {
 		readers.Go(func() {
@@ -65,14 +58,14 @@ func (b *Book) Run(ctx context.Context) {
 	readers.Wait()
 }
 
-func (b *Book) markRead(replica string) {
+func (b *Notebook) markRead(replica string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.unread = slices.DeleteFunc(b.unread, func(name string) bool { return name == replica })
 }
 
 // insert adds those of some verified notes that are new.
-func (b *Book) insert(page ...evidence.Note) {
+func (b *Notebook) insert(page ...evidence.Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range page {
@@ -96,7 +89,7 @@ func (b *Book) insert(page ...evidence.Note) {
 
 // Add saves a note, and returns it as it was stored. The commit point is the sync at the last replica of a majority. An
 // [InvalidError] means that nothing was saved. After any other error the note may still appear, and it is safe to add it again.
-func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
+func (b *Notebook) Add(ctx context.Context, n Note) (Note, error) {
 	if err := n.tidy(); err != nil {
 		return n, err
 	}
@@ -110,7 +103,7 @@ func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
 
 // On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
 // the one just before, as happens when somebody sends a form twice.
-func (b *Book) On(prefix string) []Note {
+func (b *Notebook) On(prefix string) []Note {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	notes := []Note{}
@@ -135,7 +128,7 @@ type Missing struct {
 }
 
 // Missing returns what the book may lack.
-func (b *Book) Missing() Missing {
+func (b *Notebook) Missing() Missing {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Missing{slices.Clone(b.unread), b.unreadable}

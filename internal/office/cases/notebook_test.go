@@ -1,4 +1,4 @@
-package notes
+package cases
 
 import (
 	"context"
@@ -67,7 +67,7 @@ func serve(t *testing.T, c *nodetest.Cluster, replicas ...*replica) {
 	}
 }
 
-func run(t *testing.T, b *Book) {
+func run(t *testing.T, b *Notebook) {
 	var running sync.WaitGroup
 	running.Go(func() { b.Run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -82,7 +82,7 @@ func remark(text string) Note {
 func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
-		b := New(c.Self("office-0"))
+		b := NewNotebook(c.Self("office-0"))
 		genuine := remark("genuine")
 		// The forgers are even given the office's cipher, so that only the signature stops them.
 		selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
@@ -116,7 +116,7 @@ func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
 		for refusing, confirmed := range []bool{true, true, false} {
 			c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 			serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
-			b := New(c.Self("office-0"))
+			b := NewNotebook(c.Self("office-0"))
 			_, err := b.Add(t.Context(), remark("a note"))
 			if (err == nil) != confirmed || (len(b.On("")) == 1) != confirmed || errors.As(err, new(InvalidError)) {
 				t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.On(""))
@@ -127,12 +127,12 @@ func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
 
 func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {
 	self := nodetest.New(t, nil).Self("office-0")
-	stored := New(self).encrypt(remark("a note"))
+	stored := NewNotebook(self).encrypt(remark("a note"))
 	old := self.Secrets.Draw
 	self.Secrets.Draw, _ = accord.NewDrawKey()
-	without := New(self)
+	without := NewNotebook(self)
 	self.Secrets.Retired = []wire.Key{old}
-	with := New(self)
+	with := NewNotebook(self)
 	without.insert(*stored)
 	with.insert(*stored)
 	if len(with.On("")) != 1 || len(without.On("")) != 0 || without.Missing().Unreadable != 1 {
@@ -141,9 +141,9 @@ func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {
 }
 
 func TestTheLargestNoteFitsAndShortOnesLookAlike(t *testing.T) {
-	b := New(nodetest.New(t, nil).Self("office-0"))
+	b := NewNotebook(nodetest.New(t, nil).Self("office-0"))
 	wide := func(n int) string { return strings.Repeat("𝔸", n) }
-	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(MaxName), Verified: true, Text: wide(MaxText)}
+	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(evidence.MaxAuthor), Verified: true, Text: wide(evidence.MaxText)}
 	must(0, largest.tidy())
 	var stored evidence.Note
 	must(0, wire.Unmarshal(wire.Marshal(b.encrypt(largest)), &stored))
@@ -166,10 +166,10 @@ func TestNotesAreLimited(t *testing.T) {
 		"Give your name": func(n *Note) { n.Author = " " },
 		"one line":       func(n *Note) { n.Author = "Ada\nOkafor" },
 		"Write a note":   func(n *Note) { n.Text = "\r\n" },
-		"at most 1000":   func(n *Note) { n.Text = strings.Repeat("x", MaxText+1) },
+		"at most 1000":   func(n *Note) { n.Text = strings.Repeat("x", evidence.MaxText+1) },
 		"UTF-8":          func(n *Note) { n.Text = "\xff" },
 	} {
-		b, n := New(self), remark("a note")
+		b, n := NewNotebook(self), remark("a note")
 		prepare(&n)
 		_, err := b.Add(t.Context(), n)
 		if !errors.As(err, new(InvalidError)) || !strings.Contains(err.Error(), want) {
@@ -179,7 +179,7 @@ func TestNotesAreLimited(t *testing.T) {
 }
 
 func TestAFormThatIsSentTwiceShowsOnce(t *testing.T) {
-	b := New(nodetest.New(t, nil).Self("office-0"))
+	b := NewNotebook(nodetest.New(t, nil).Self("office-0"))
 	for i, text := range []string{"first", "first", "second", "first"} {
 		n := remark(text)
 		n.Time = time.Unix(int64(i), 0)
@@ -191,7 +191,7 @@ func TestAFormThatIsSentTwiceShowsOnce(t *testing.T) {
 }
 
 func TestTheSameWordsLaterAreANewNote(t *testing.T) {
-	b := New(nodetest.New(t, nil).Self("office-0"))
+	b := NewNotebook(nodetest.New(t, nil).Self("office-0"))
 	for _, second := range []int64{0, 20, 40, 7 * 24 * 3600} {
 		n := remark("Rang the operator again. No reply.")
 		n.Time = time.Unix(second, 0)
@@ -205,7 +205,7 @@ func TestTheSameWordsLaterAreANewNote(t *testing.T) {
 // FuzzNote checks that what a replica sends has only one encoding, and that only the office's signature passes.
 func FuzzNote(f *testing.F) {
 	c := nodetest.New(f, nil)
-	genuine := wire.Marshal(New(c.Self("office-0")).encrypt(remark("a note")))
+	genuine := wire.Marshal(NewNotebook(c.Self("office-0")).encrypt(remark("a note")))
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var note evidence.Note

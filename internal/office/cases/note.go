@@ -1,4 +1,4 @@
-package notes
+package cases
 
 import (
 	"crypto/aes"
@@ -6,11 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
@@ -18,55 +14,26 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// Limits on one note, in characters. With them, a note always fits in [evidence.MaxNoteSize].
-const (
-	MaxText = 1000
-	MaxName = 100
-)
-
-// A Note is one person's remark on a finding, or their acknowledgement of it, or both. It is never changed or deleted.
+// A Note is one person's private remark on a case or a finding. It is never changed or deleted.
 type Note struct {
-	Finding      string    `json:"finding"` // the finding's ID in the console
+	Finding      string    `json:"finding"` // the finding's ID, or "case/" and the case's name
 	Time         time.Time `json:"time"`    // by the office's clock
 	Author       string    `json:"author"`
 	Verified     bool      `json:"verified"` // a proxy authenticated the author, who otherwise only typed a name
 	Acknowledges bool      `json:"acknowledges"`
 	Text         string    `json:"text"`
-	Covers       Extent    `json:"covers,omitzero"` // zero unless it acknowledges, and in a note of version 2
 }
 
-// An Extent says how much there was to acknowledge when a note was written. It counts failed samples, or 1 for a
-// finding that has none. Verdicts are final, so a larger count means that something is new.
-type Extent struct {
-	Own     uint64 `json:"own"`     // in the note's own finding
-	Earlier uint64 `json:"earlier"` // in the earlier findings of the same cause and subject
-}
-
-// An InvalidError says, in words for its author, why a note cannot be taken.
-type InvalidError string
-
-func (e InvalidError) Error() string { return string(e) }
-
-// tidy puts the fields that a person typed into their stored form, and checks them.
 func (n *Note) tidy() error {
-	n.Author, n.Text = strings.TrimSpace(n.Author), strings.TrimSpace(strings.ReplaceAll(n.Text, "\r\n", "\n"))
-	switch {
-	case n.Author == "":
-		return InvalidError("Give your name.")
-	case utf8.RuneCountInString(n.Author) > MaxName || strings.ContainsFunc(n.Author, unicode.IsControl):
-		return InvalidError(fmt.Sprintf("A name must be one line of at most %d characters.", MaxName))
-	case n.Text == "" && !n.Acknowledges:
-		return InvalidError("Write a note, or acknowledge the finding.")
-	case utf8.RuneCountInString(n.Text) > MaxText:
-		return InvalidError(fmt.Sprintf("A note may have at most %d characters.", MaxText))
-	case !utf8.ValidString(n.Author) || !utf8.ValidString(n.Text):
-		return InvalidError("The note is not in UTF-8.")
+	err := tidy(&n.Author, &n.Text) // With its limits, a note always fits in [evidence.MaxNoteSize].
+	if err == nil && n.Text == "" && !n.Acknowledges {
+		return InvalidError("Write a note.")
 	}
-	return nil
+	return err
 }
 
 const (
-	formatVersion = 3
+	formatVersion = 2
 	paddingStep   = 512 // so that a bare acknowledgement looks to a replica like a short remark
 )
 
@@ -78,7 +45,7 @@ func (n *Note) code(c *canon.Coder) {
 	}
 	version, nanoseconds := uint8(formatVersion), n.Time.UnixNano()
 	c.U8(&version)
-	c.Require(version == 2 || version == formatVersion, "a note of an unknown version")
+	c.Require(version == formatVersion, "a note of an unknown version")
 	text(&n.Finding)
 	canon.I64(c, &nanoseconds)
 	n.Time = time.Unix(0, nanoseconds).UTC()
@@ -86,10 +53,6 @@ func (n *Note) code(c *canon.Coder) {
 	c.Bool(&n.Verified)
 	c.Bool(&n.Acknowledges)
 	text(&n.Text)
-	if version > 2 {
-		c.U64(&n.Covers.Own)
-		c.U64(&n.Covers.Earlier)
-	}
 }
 
 // padded returns the encoding of a note that is followed by padding.
@@ -119,7 +82,7 @@ func must[T any](v T, err error) T {
 }
 
 // encrypt returns a note as the replicas store it.
-func (b *Book) encrypt(n Note) *evidence.Note {
+func (b *Notebook) encrypt(n Note) *evidence.Note {
 	over := len(canon.Encode(padded(&n, nil))) % paddingStep
 	plaintext := canon.Encode(padded(&n, make([]byte, (paddingStep-over)%paddingStep)))
 	stored := &evidence.Note{Ciphertext: b.ciphers[0].Seal(nil, nil, plaintext, nil)}
@@ -127,7 +90,7 @@ func (b *Book) encrypt(n Note) *evidence.Note {
 	return stored
 }
 
-func (b *Book) decrypt(stored *evidence.Note) (n Note, _ error) {
+func (b *Notebook) decrypt(stored *evidence.Note) (n Note, _ error) {
 	for _, aead := range b.ciphers {
 		if plaintext, err := aead.Open(nil, nil, stored.Ciphertext, nil); err == nil {
 			err := canon.Decode(plaintext, padded(&n, nil))
