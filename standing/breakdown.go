@@ -66,7 +66,7 @@ func (t *Tally) addFailure(f evidence.Failure) {
 	switch {
 	case f.Reason == evidence.NotReplayable:
 		t.Unreplayed++
-	case f.By > wire.ByWork:
+	case f.By == wire.ByFollowUp:
 		t.FollowUp.add(1, 1)
 	default:
 		t.Routine.add(1, 1)

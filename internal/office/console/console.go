@@ -41,6 +41,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/cases"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
+	"github.com/tapseal/tapseal/internal/office/followup"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -69,6 +70,7 @@ type console struct {
 	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
 	notes  *cases.Notebook
+	desk   *followup.Desk
 
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
@@ -97,7 +99,7 @@ type console struct {
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: cases.NewNotebook(self),
-		pages:  parsePages(),
+		pages: parsePages(), desk: followup.NewDesk(ledger.New(self)),
 		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
@@ -200,6 +202,7 @@ func (c *console) handler() http.Handler {
 		{"/where", "/where", "where", (*query).where},
 		{"/where.csv", "/where.csv", "", (*query).whereSheet},
 		{"/links/{tap}", "", "link", (*query).link},
+		{"", "/follow-ups", "", (*query).listFollowUps},
 		{"/cases", "/cases", "cases", (*query).listCases},
 		{"/cases.csv", "/cases.csv", "", (*query).casesSheet},
 		{"/cases/new", "", "new-case", (*query).proposeCase},

@@ -142,6 +142,7 @@ type Challenge struct {
 	Tap     string    `json:"tap"`
 	Votes   []Vote    `json:"votes"`
 
+	FollowsUp  uint64 `json:"follows_up,omitempty"`  // the earlier epoch that a follow-up was recorded in
 	FirstVotes []Vote `json:"first_votes,omitempty"` // of checkers that later gave the challenge up
 }
 
@@ -164,6 +165,7 @@ type drawnEpoch struct {
 	samples      []wire.Sample
 	accord       *wire.Accord
 	began, ended time.Time
+	snapshot     *snapshot
 }
 
 // evidence returns an epoch's verified bundle, from the cache or from the replicas.
@@ -183,15 +185,21 @@ func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	if b.Previous != nil {
 		began = evidence.SummaryOf(b.Previous).Time
 	}
-	return &drawnEpoch{b, samples, a, began, sealed.Time}, err
+	return &drawnEpoch{b, samples, a, began, sealed.Time, q.snapshot}, err
 }
 
 func (e *drawnEpoch) challenge(i int) Challenge {
 	ch, sample := &e.Challenges[i], e.samples[i]
 	c := Challenge{
-		Epoch: sample.Epoch, Index: i, By: sample.By.String(), Tap: sample.Lane.Tap,
+		Epoch: sample.Epoch, Index: i, By: evidence.DrawnBy(sample).String(), Tap: sample.Lane.Tap,
 		After: e.began, Before: e.ended, Model: ch.Model(e.accord), Idle: ch.Idle(),
 		Verdict: ch.Verdict().Outcome().String(), Reason: ch.Verdict().String(), Votes: []Vote{},
+	}
+	if c.FollowsUp = sample.FollowsUp; c.FollowsUp > 0 {
+		c.After, c.Before = time.Time{}, e.began
+		if earlier := e.snapshot.Epoch(c.FollowsUp); earlier != nil {
+			c.After, c.Before = e.snapshot.began(earlier), earlier.Time.UTC()
+		}
 	}
 	for _, v := range ch.Votes {
 		c.Votes = append(c.Votes, Vote{v.Reason.Outcome().String(), v.Reason.String(), dissents(ch, v), v.Signer})

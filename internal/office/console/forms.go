@@ -75,6 +75,8 @@ func (form) MaxAuthor() int { return evidence.MaxAuthor }
 type action func(*query, draft) (answer any, page string, _ error)
 
 func (c *console) formRoutes(private *http.ServeMux) {
+	private.HandleFunc("POST /follow-ups", c.submitFollowUp)
+	private.Handle("POST "+apiPrefix+"/follow-ups", c.api((*query).postFollowUp))
 	for _, route := range []struct {
 		path, kind string
 		save       action

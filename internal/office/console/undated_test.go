@@ -19,7 +19,7 @@ func TestAnUndatedFindingIsShownWithNoDate(t *testing.T) {
 	if all[0].Epoch != 0 || !all[0].Time.IsZero() || all[1].Epoch != 7 || all[0].version() == all[1].version() {
 		t.Errorf("the findings are %+v and %+v", all[0], all[1])
 	}
-	if extent := cases(all)[0].Extent(); !strings.Contains(extent, "not yet agreed on a date") {
+	if extent := groups(all)[0].Extent(); !strings.Contains(extent, "not yet agreed on a date") {
 		t.Error(extent)
 	}
 }

@@ -149,6 +149,7 @@ type LinkDetail struct {
 	Period  Period
 	Places  []*standing.Place // the link's, unless it had no traffic
 	Unasked string            // as in [CaseList]
+	FollowUps
 }
 
 func (q *query) link() (any, error) {
@@ -159,6 +160,7 @@ func (q *query) link() (any, error) {
 	w, err := q.newWhere()
 	d.Period, d.Places = w.Period, slices.DeleteFunc(w.Links, func(p *standing.Place) bool { return p.Name != d.Tap })
 	d.Unasked = DescribeItems(cases.Selection{Link: d.Tap}.Unasked(q.accord, q.snapshot.Reading, standing.Period{}))
+	d.FollowUps, _ = q.followUps(d.Tap) // The page says why it has none.
 	return d, err
 }
 
