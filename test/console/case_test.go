@@ -59,8 +59,9 @@ func wantNoUsersText(t *testing.T, c *harness.Cluster, name string) {
 	for _, path := range []string{"/cases/" + name, "/api/v1/cases/" + name, "/cases.csv", "/report"} {
 		seen = append(seen, string(get(t, c.Console+path, token)))
 	}
+	nodes := append(c.Nodes("replica"), c.Nodes("office")...)
 	c.Down()
-	for _, node := range append(c.Nodes("replica"), c.Nodes("office")...) {
+	for _, node := range nodes {
 		must(0, filepath.WalkDir(node.Data, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				seen = append(seen, string(must(os.ReadFile(path))))

@@ -31,7 +31,7 @@ func TestAClosedCaseCoversOnlyWhatItListsAndNeverReadsCompliant(t *testing.T) {
 	closed := explainedCase(t, "mismatch/operator/2:0,1,2", "mismatch/operator/4:0,1", "bypassed/tap-7/1")
 	refused := *closed[3].(*evidence.Closure)
 	refused.Explained = false
-	bypassed, stalled := then(), then()
+	bypassed, stalled := then(), newWorld(200).fail(2, 3).fail(4, 2)
 	bypassed.find(evidence.Bypassed, "tap-7", 1, 2*time.Hour)
 	stalled.epochs[5].ByByte.Match--
 	for name, c := range map[string]struct {
