@@ -51,6 +51,7 @@ func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
 		{"list no expired source", "store/read.go", "shared && h.Born >= floor", "floor < 0"},
 		{"take a pruned pack for lost", "repair/planner.go", "h.Born < p.pages[home].GetSwept() || ", ""},
 		{"believe a refused recipe", "repair/sources.go", "return e.End != 0 ||", "return true ||"},
+		{"read no recipe", "sources.go", "if !open {", "if !open || true {"},
 		{"never free a pack", "store/prune.go", " && span.born >= s.floor.born", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {

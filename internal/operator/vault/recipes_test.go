@@ -88,10 +88,13 @@ func (w *world) mustKeep(v *simVault, s *simStripe) bool {
 	return s.needed > w.settled || slices.ContainsFunc(w.usersOf(s), holds)
 }
 
-// lostAPack reports whether a pack is lost that the vaults keep.
+// lostAPack reports whether a pack is lost that all its homes keep.
 func (w *world) lostAPack() bool {
 	return slices.ContainsFunc(w.packs, func(p *simStripe) bool {
-		kept := !slices.ContainsFunc(w.vaults, func(v *simVault) bool { return p.header.Born < v.store.Stats().Floor })
+		homes := w.rings().Homes(p.header.Placement, p.header.Shape)
+		kept := !slices.ContainsFunc(w.vaults, func(v *simVault) bool {
+			return slices.Contains(homes, v.name) && p.header.Born < v.store.Stats().Floor
+		})
 		return kept && w.shardsOn(p, w.vaults) < p.header.Shape.Data
 	})
 }

@@ -91,8 +91,10 @@ type Planner struct {
 	oldSegments  map[oldStream]shard.Shard     // the header of each oldStream's latest segment, until that is prunable
 	retried      time.Time                     // when the incomplete segments were last retried
 	state        State
-	doubts       uint64                     // see Doubts
-	doubtedBorn  map[shard.Placement]uint64 // the highest Born of the doubted segments
+	doubts       uint64 // see Doubts
+
+	// These cover the doubted segments, and those of them that Finish has forgotten.
+	doubtedBorn, forgottenBorn highestBorn
 
 	// These describe the round in progress.
 	began          time.Time
@@ -116,7 +118,7 @@ type oldStream struct {
 func New(self string, store Store) *Planner {
 	return &Planner{
 		self: self, store: store, state: State{self: self},
-		incomplete: map[shard.Segment]*repairItem{}, doubtedBorn: map[shard.Placement]uint64{},
+		incomplete: map[shard.Segment]*repairItem{}, forgottenBorn: highestBorn{},
 	}
 }
 
@@ -319,7 +321,7 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		} else {
 			item.waiting = true
 		}
-		if len(item.blocks) > 0 && item.torn() && item.swept != 0 {
+		if len(item.blocks) > 0 && item.torn() && segment.Stream.Kind == shard.Shared {
 			p.doubt(item)
 		}
 		// A gateway that dies can leave thousands of copies of long answers torn, each in a segment of its own.
@@ -331,6 +333,9 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		case stored && len(item.blocks) == 0, tornCopy && len(p.incomplete) >= maxIncomplete/4:
 			delete(p.incomplete, segment)
 			p.state.Backlog--
+			if len(item.blocks) > 0 {
+				p.forgottenBorn.cover(item)
+			}
 		case remembered || len(p.incomplete) < maxIncomplete:
 			p.incomplete[segment] = item
 		default:

@@ -13,11 +13,20 @@ import (
 // pruned, or never confirmed (see noteSwept). The vault then reads the recipes that could name it. One that was
 // confirmed, and that a draw may need, proves that its sources were confirmed and are needed too.
 
+// highestBorn has the highest Born of some doubted segments, for each placement.
+type highestBorn map[shard.Placement]uint64
+
+func (b highestBorn) cover(item *repairItem) {
+	if h := &item.header; item.doubted {
+		b[h.Placement] = max(b[h.Placement], h.Born)
+	}
+}
+
 // doubt notes a segment that an attempt has left doubted.
 func (p *Planner) doubt(item *repairItem) {
-	if h := &item.header; !item.doubted {
+	if !item.doubted {
 		item.doubted, p.doubts = true, p.doubts+1
-		p.doubtedBorn[h.Placement] = max(p.doubtedBorn[h.Placement], h.Born)
+		p.doubtedBorn.cover(item)
 	}
 }
 
@@ -63,14 +72,17 @@ func (p *Planner) AddSources(e *vaultpb.IndexEntry, sources []shard.Segment) {
 	}
 }
 
-// expireUsers forgets the recipes that no draw can need any more, and the doubts that are below the floor.
+// expireUsers forgets the recipes that no draw can need any more, and the doubts that have ended.
 func (p *Planner) expireUsers() {
-	maps.DeleteFunc(p.doubtedBorn, func(_ shard.Placement, born uint64) bool { return born < p.floor })
+	maps.DeleteFunc(p.forgottenBorn, func(_ shard.Placement, born uint64) bool { return born < p.floor })
+	p.doubtedBorn = maps.Clone(p.forgottenBorn)
 	for segment, item := range p.incomplete {
+		p.doubtedBorn.cover(item)
 		if len(item.users) == 0 {
 			continue
 		}
-		if maps.DeleteFunc(item.users, p.expired); len(item.users) > 0 {
+		maps.DeleteFunc(item.users, p.expired)
+		if len(item.users) > 0 {
 			continue
 		}
 		item.missing, item.lost = 0, 0
