@@ -18,6 +18,9 @@ import (
 type reportCmd struct {
 	Dir      string `required:"" help:"What prepare wrote."`
 	Counters bool   `help:"Also show how fast each of the nodes' counters rose."`
+	Seconds  bool   `help:"Also show each second's p99 to the first token, and how many of its requests were lost."`
+
+	Group load.Group `default:"ordinary" help:"The requests to report on, such as agents."`
 }
 
 // A total is one trial, added up over the hosts.
@@ -31,7 +34,7 @@ type total struct {
 	counters map[string]float64
 }
 
-func addUp(records []record, session, trial int) (*total, error) {
+func addUp(records []record, session, trial int, group load.Group) (*total, error) {
 	t := &total{links: map[string]*load.GroupResult{}, cores: map[string]float64{}, counters: map[string]float64{}}
 	all := newResult()
 	for _, r := range records {
@@ -54,10 +57,10 @@ func addUp(records []record, session, trial int) (*total, error) {
 					return nil, err
 				}
 			}
-			t.links[tap] = link.Group(load.Ordinary)
+			t.links[tap] = link.Group(group)
 		}
 	}
-	t.all = all.Group(load.Ordinary)
+	t.all = all.Group(group)
 	return t, nil
 }
 
@@ -75,11 +78,14 @@ func (c reportCmd) Run() error {
 			return err
 		}
 	}
-	type workload struct{ rate, skew, pace float64 }
+	type workload struct {
+		rate, skew, pace float64
+		flags            string
+	}
 	bare := map[workload]*total{} // the latest trial of the bare server under each workload
 	for i, s := range sessions {
 		for n, trial := range s.Trials {
-			t, err := addUp(records, i, n)
+			t, err := addUp(records, i, n, c.Group)
 			if err != nil {
 				return err
 			}
@@ -88,7 +94,10 @@ func (c reportCmd) Run() error {
 				continue
 			}
 			t.print(c.Counters)
-			w := workload{trial.Rate, trial.Skew, s.Pace}
+			if c.Seconds {
+				t.printSeconds()
+			}
+			w := workload{trial.Rate, trial.Skew, s.Pace, fmt.Sprint(s.Load)}
 			if s.Bare {
 				bare[w] = t
 			} else if bare[w] != nil {
@@ -147,6 +156,17 @@ func (t *total) print(counters bool) {
 			fmt.Printf(" %s%s %.0f×%.2f", stage, labels, rate, 1e3*t.counters[stage+"_seconds_sum"+labels]/rate)
 		} else if counters && strings.Contains(name, "_total") {
 			fmt.Printf(" %s %.1f", name, rate)
+		}
+	}
+	fmt.Println()
+}
+
+func (t *total) printSeconds() {
+	fmt.Print("  each second:")
+	for _, s := range t.all.Timeline {
+		fmt.Printf(" %.0f", ms(s.FirstToken.At(99)))
+		if s.Sent > s.Answered {
+			fmt.Printf("(%d lost)", s.Sent-s.Answered)
 		}
 	}
 	fmt.Println()

@@ -24,7 +24,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -114,20 +116,28 @@ func (p *part) print(r record) error {
 	return json.NewEncoder(os.Stdout).Encode(r)
 }
 
+// prepared returns the path of one of the folders that prepare made for the session.
+func (p *part) prepared(name string) string { return filepath.Join(p.Dir, fmt.Sprint(p.number), name) }
+
+func (p *part) onlySends() bool { return slices.Contains(p.Senders, p.Host) }
+
 func (p *part) play(ctx context.Context) error {
+	if p.onlySends() {
+		return p.measureAll(ctx)
+	}
 	if !slices.ContainsFunc(p.Hosts, func(h site.Host) bool { return h.Address == p.Host }) {
 		return nil
 	}
 	p.await(ctx, p.Begin)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	prepared := filepath.Join(p.Dir, fmt.Sprint(p.number))
 	if err := os.MkdirAll(p.folder, 0o700); err != nil {
 		return err
 	}
 	defer os.RemoveAll(p.folder)
 	// The copy keeps the files' modes, because a node refuses a key that others can read.
-	if out, err := exec.Command("cp", "-a", prepared+"/"+p.Host+"/.", prepared+"/certificate/.", p.folder).CombinedOutput(); err != nil {
+	copying := exec.Command("cp", "-a", p.prepared(p.Host)+"/.", p.prepared("certificate")+"/.", p.folder)
+	if out, err := copying.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	if p.runs("replica") {
@@ -152,7 +162,77 @@ func (p *part) play(ctx context.Context) error {
 		return err
 	}
 	defer up.Stop()
-	// Each trial keeps to the timetable, even if the one before it is still waiting for answers.
+	return p.measureAll(ctx)
+}
+
+// manifest waits until this host's nodes are serving.
+func (p *part) manifest(ctx context.Context, by time.Duration) (cluster.Manifest, error) {
+	if p.onlySends() {
+		return cluster.Manifest{}, nil
+	}
+	for {
+		m, err := cluster.ReadManifest(site.Dir(p.folder))
+		if err == nil {
+			return m, nil
+		}
+		if time.Now().After(p.at(by)) || ctx.Err() != nil {
+			return m, fmt.Errorf("the nodes were not ready in time: %s", cluster.LogTail(p.folder+".log", 2))
+		}
+		sleep.For(ctx, 50*time.Millisecond)
+	}
+}
+
+// A generator is a "tapseal load" that sends to one tap.
+type generator struct {
+	*exec.Cmd
+	tap string
+	out bytes.Buffer
+}
+
+func (p *part) startGenerators(ctx context.Context, n int) (generators []*generator, err error) {
+	t, timeout := p.Trials[n], 5*time.Second
+	if p.Pace > 0 {
+		timeout += time.Duration(4000/p.Pace) * time.Second // for a long answer that is not streamed
+	}
+	accordFile := site.Dir(p.prepared(p.Hosts[0].Address)).Accord()
+	accord, err := config.LoadAccord(accordFile)
+	if err != nil {
+		return nil, err
+	}
+	common := []string{"load", "--json", "--quiet", "--start", p.at(t.Begin).Format(time.RFC3339Nano),
+		fmt.Sprint("--pace=", p.Pace), fmt.Sprint("--warmup=", t.Steady-t.Begin),
+		fmt.Sprint("--duration=", t.End-t.Steady), fmt.Sprint("--timeout=", timeout)}
+	if !p.Bare {
+		common = append(common, "--accord", accordFile)
+	}
+	taps := accord.Names(wire.Tap)
+	for _, name := range taps {
+		_, link := site.SplitName(name)
+		if p.senderOf(link) != p.Host {
+			continue
+		}
+		rate, count := t.linkRate(link, len(taps)), 1
+		if p.Pace > 0 {
+			count = int(math.Ceil(rate * load.AnswerMean / p.Pace / streamsPerGenerator))
+		}
+		tap, _ := accord.Node(name)
+		for i := range count {
+			own := []string{"--links", tap.Public, fmt.Sprint("--rate=", rate/float64(count)),
+				fmt.Sprint("--seed=", n<<24|link<<8|i)}
+			g := &generator{tap: name, Cmd: exec.CommandContext(ctx, p.Binary, slices.Concat(common, own, p.Load)...)}
+			g.Env = append(os.Environ(), "SSL_CERT_FILE="+cluster.AuthorityFile(site.Dir(p.prepared("certificate"))))
+			g.Stdout, g.Stderr = &g.out, os.Stderr
+			if err := g.Start(); err != nil {
+				return nil, err
+			}
+			generators = append(generators, g)
+		}
+	}
+	return generators, nil
+}
+
+// measureAll keeps each trial to the timetable, even if the one before it is still waiting for answers.
+func (p *part) measureAll(ctx context.Context) error {
 	failures := make([]error, len(p.Trials)+1)
 	var trials sync.WaitGroup
 	for n := range p.Trials {
@@ -166,56 +246,6 @@ func (p *part) play(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// manifest waits until this host's nodes are serving.
-func (p *part) manifest(ctx context.Context, by time.Duration) (cluster.Manifest, error) {
-	for {
-		m, err := cluster.ReadManifest(site.Dir(p.folder))
-		if err == nil {
-			return m, nil
-		}
-		if time.Now().After(p.at(by)) || ctx.Err() != nil {
-			return m, fmt.Errorf("the nodes were not ready in time: %s", cluster.LogTail(p.folder+".log", 2))
-		}
-		sleep.For(ctx, 50*time.Millisecond)
-	}
-}
-
-// A generator is a "tapseal load" that sends to one of this host's taps.
-type generator struct {
-	*exec.Cmd
-	tap string
-	out bytes.Buffer
-}
-
-func (p *part) startGenerators(ctx context.Context, m cluster.Manifest, n int) (generators []*generator, err error) {
-	t, timeout := p.Trials[n], 5*time.Second
-	if p.Pace > 0 {
-		timeout += time.Duration(4000/p.Pace) * time.Second // for a long answer that is not streamed
-	}
-	for _, node := range m.Nodes {
-		if node.Role != "tap" {
-			continue
-		}
-		_, link := site.SplitName(node.Name)
-		rate, count := t.linkRate(link, len(m.Links)), 1
-		if p.Pace > 0 {
-			count = int(math.Ceil(rate * load.AnswerMean / p.Pace / streamsPerGenerator))
-		}
-		for i := range count {
-			g := &generator{tap: node.Name, Cmd: exec.CommandContext(ctx, p.Binary, "load", "--json", "--quiet",
-				"--dir", p.folder, "--links", m.Links[link], "--start", p.at(t.Begin).Format(time.RFC3339Nano),
-				fmt.Sprint("--rate=", rate/float64(count)), fmt.Sprint("--seed=", n<<24|link<<8|i), fmt.Sprint("--pace=", p.Pace),
-				fmt.Sprint("--warmup=", t.Steady-t.Begin), fmt.Sprint("--duration=", t.End-t.Steady), fmt.Sprint("--timeout=", timeout))}
-			g.Stdout, g.Stderr = &g.out, os.Stderr
-			if err := g.Start(); err != nil {
-				return nil, err
-			}
-			generators = append(generators, g)
-		}
-	}
-	return generators, nil
-}
-
 // measure plays this host's part in trial n, and prints its record.
 func (p *part) measure(ctx context.Context, n int) error {
 	t := p.Trials[n]
@@ -224,7 +254,7 @@ func (p *part) measure(ctx context.Context, n int) error {
 	if err != nil {
 		return err
 	}
-	generators, err := p.startGenerators(ctx, m, n)
+	generators, err := p.startGenerators(ctx, n)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,10 @@ type session struct {
 	Bare   bool
 	Up     []string `sep:"none" help:"A further flag for tapseal up."`
 
+	Rehearse []string `sep:"none" help:"A further flag for tapseal rehearse."`
+	Load     []string `sep:"none" help:"A further flag for tapseal load."`
+	Senders  []string `help:"Hosts with no nodes that send the load (default: each tap's own host)."`
+
 	Hosts      []site.Host   `kong:"-"`
 	FloorPort  int           `kong:"-"`
 	Begin, End time.Duration `kong:"-"` // like every time in a timetable, since its start
@@ -40,7 +45,7 @@ type trial struct {
 }
 
 type prepareCmd struct {
-	List string `arg:"" type:"existingfile" help:"One session a line: NAME BINARY HOSTS --rate R[,R...] [--skew S] [--pace P] [--bare] [--up=FLAG]."`
+	List string `arg:"" type:"existingfile" help:"One session a line: NAME BINARY HOSTS --rate R[,R...] [--skew S] [--pace P] [--bare] [--up=FLAG] [--rehearse=FLAG] [--load=FLAG] [--senders A,B]."`
 	Dir  string `required:"" help:"Where to write. It is then copied to every host."`
 
 	Startup  time.Duration `default:"7s" help:"Time for a cluster to start, and for the generators to connect."`
@@ -114,8 +119,9 @@ func (s *session) rehearse(dir string, firstPort int) error {
 		return err
 	}
 	s.FloorPort = firstPort - 1
-	out, err := exec.Command(s.Binary, "rehearse", "--https", "--epoch=10s", "--samples=200",
-		"--hosts", s.Layout, "--dir", dir, fmt.Sprint("--first-port=", firstPort)).CombinedOutput()
+	args := []string{"rehearse", "--https", "--epoch=10s", "--samples=200",
+		"--hosts", s.Layout, "--dir", dir, fmt.Sprint("--first-port=", firstPort)}
+	out, err := exec.Command(s.Binary, append(args, s.Rehearse...)...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
@@ -140,6 +146,16 @@ func (s *session) hostsOf(role string) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// senderOf returns the host that sends a link its load. Links are dealt to the senders there and back, so that the host
+// of a busy one also has a quiet one.
+func (s *session) senderOf(link int) string {
+	if n := len(s.Senders); n > 0 {
+		return s.Senders[min(link%(2*n), 2*n-1-link%(2*n))]
+	}
+	tap := fmt.Sprint("tap-", link)
+	return s.Hosts[slices.IndexFunc(s.Hosts, func(h site.Host) bool { return slices.Contains(h.Nodes, tap) })].Address
 }
 
 // linkRate returns a link's part of the trial's requests. As in the reference load, link 0 is the busiest.
