@@ -80,7 +80,7 @@ func (p *Piece) Extend(next *Piece) {
 // sent, it sends an empty message anyway, so that the tap can tell it from one that has hung.
 const HeartbeatInterval = 50 * time.Millisecond
 
-// SilenceLimit is how long a gateway may send nothing at all before a tap fails the requests that are on it.
+// SilenceLimit is how long a gateway may send nothing at all before a tap takes its requests away.
 const SilenceLimit = 3 * time.Second
 
 // A tap takes at most FrameRate frames a second from each of its gateways, and FrameBurst more at once. Every frame gets

@@ -61,6 +61,7 @@ type hashedPiece struct {
 	ending       wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
 	part         api.Part  // for its client, if it has one
 	leaf         uint32    // that part's position in the tree of receipts
+	repeated     repeated
 	wantsCounts  bool
 	wantsReceipt bool // set by handOver
 }
@@ -209,8 +210,11 @@ func (c *conn) check(m *commit) error {
 			return err
 		}
 		// This is what keeps the operator from a profile that is withdrawn, or that the checkers cannot replay.
-		if named := f.Pieces[i].Profile; named != (wire.Hash{}) && !slices.Contains(x.profiles, named) {
-			return errors.New("an answer names another profile than those that the tap offered")
+		if named := f.Pieces[i].Profile; named != (wire.Hash{}) {
+			x.named = slices.Index(x.profiles, named)
+			if x.named < 0 {
+				return errors.New("an answer names another profile than those that the tap offered")
+			}
 		}
 		f.Pieces[i].Cached = x.shownCached(&f.Pieces[i])
 		x.checked = f.Number
@@ -219,7 +223,7 @@ func (c *conn) check(m *commit) error {
 }
 
 // disconnect records the end of the connection, and of every exchange still open on it. The commit that
-// it returns has no pieces, so release sends those exchanges' clients an error.
+// it returns has no pieces, so release resumes those exchanges, or fails them.
 func (c *conn) disconnect() *commit {
 	s := c.session
 	defer s.writer.Flush()
@@ -274,6 +278,9 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 	}
 	if !x.isSeed() && reason == wire.OverAge {
 		c.session.counters.OverAge++
+	}
+	if reason != wire.Disconnected {
+		x.letGo()
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil

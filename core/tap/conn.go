@@ -81,7 +81,7 @@ type conn struct {
 }
 
 // connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
-// connection has ended, and each of its exchanges has been either released or failed.
+// connection has ended, and each of its exchanges has been released, failed or left to resume.
 func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Limiter, refusals *rate.Sometimes) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
@@ -236,8 +236,7 @@ func vaultsLeftSince(a *wire.Accord, amendments uint64) int {
 // notListening is conn.awaited while receive is busy with a message. It never adds up to [link.SilenceLimit].
 const notListening = math.MinInt64
 
-// dropIfSilent closes the connection if clients are waiting on a gateway that has stopped speaking. Their requests fail,
-// and are not sent to another gateway, because one of them may be what stopped this one.
+// dropIfSilent closes the connection if clients are waiting on a gateway that has stopped speaking.
 //
 // It is called every heartbeatInterval, with session.mu held. Counting the calls, and not the time, keeps a pause of the
 // tap's own from being held against the gateway.

@@ -18,7 +18,10 @@ func (s *session) encode(m *commit) wire.Nonce {
 	cryptorand.Read(blind[:])
 	m.order = m.order[:0]
 	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many calls at once
-		if x.hasReceipts() {
+		if x.resumed {
+			m.pieces[i].repeated = x.catchUp(&m.frame.Pieces[i])
+		}
+		if x.hasReceipts() && !m.pieces[i].repeated.withheld {
 			m.order, m.pieces[i].wantsCounts = append(m.order, i), x.call.WantsCounts
 		}
 	}
@@ -30,6 +33,10 @@ func (s *session) encode(m *commit) wire.Nonce {
 	m.hashes = slices.Grow(m.hashes, 2*len(m.order)+20)
 	for leaf, i := range m.order {
 		x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
+		if had := hashed.repeated.bytes; had > 0 {
+			p = new(*p)
+			p.Text = p.Text[had:]
+		}
 		if hashed.wantsCounts {
 			p = x.withCounts(*p)
 		}

@@ -26,8 +26,11 @@ func (c *conn) release(ctx context.Context, m *commit) {
 		s.signRelease(m)
 	}
 	err := s.writer.Wait(ctx, m.end)
-	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end, which fails every exchange that was still open
-		err = errGone
+	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end
+		if lost := slices.Clone(m.exchanges); s.ticker == nil {
+			s.connections.Go(func() { s.resume(ctx, lost, c.refusing.Load()) })
+		}
+		return
 	}
 	if err == nil {
 		s.committed(m.received)
@@ -65,6 +68,14 @@ func (s *session) handOver(m *commit, uncommitted error) {
 				x.call.Fail(x.scheduled.refusal)
 				continue
 			}
+			again := m.pieces[i].repeated
+			if again.broken {
+				x.fail()
+			}
+			if again.withheld {
+				continue
+			}
+			p.Text = p.Text[again.bytes:]
 			var receipt []byte
 			if m.pieces[i].wantsReceipt {
 				receipt = r.of(s, m, i)
@@ -146,5 +157,8 @@ func (x *exchange) fail() {
 		x.failed = true
 		x.cancel(wire.Uncommitted)
 		x.call.Fail(openai.ErrUnavailable)
+		x.session.mu.Lock()
+		defer x.session.mu.Unlock()
+		x.letGo()
 	}
 }

@@ -69,17 +69,23 @@ type session struct {
 	appended bool              // whether any record was appended since the last heartbeat
 	renewal  renewal
 
+	// For resume.go, and guarded by mu.
+	kept        int    // bytes of the exchanges' requests
+	lastResumed uint64 // the number of the last exchange that was
+	stopping    bool   // the tap has cut its exchanges
+
 	ticker *ticker // nil unless the accord sets a release schedule
 }
 
 // An exchange is one request and its answer. It is open from its admission until its record is
 // appended to the lane, even if its client has gone.
 type exchange struct {
-	// Releasing a piece first reads these four, so they are kept in one cache line.
+	// Releasing a piece first reads these five, so they are kept in one cache line.
 	call      *api.Call
 	scheduled *scheduled // nil unless the accord sets a release schedule
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
+	resumed   bool       // it has begun again on another connection; see resume.go
 
 	// Owned by session.handOver.
 	soFar      wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
@@ -101,6 +107,7 @@ type exchange struct {
 
 	// Guarded by session.mu.
 	inOpen     *list.Element     // its element of session.open; nil once it has its record
+	request    *link.Exchange    // nil unless it may yet be resumed
 	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
 	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
@@ -109,6 +116,8 @@ type exchange struct {
 	size        uint32 // bytes of output so far; written under session.mu
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
+	named       int    // which of profiles its answer has
+	repetition  repetition
 	length      length
 	transcript  link.Transcript
 }
@@ -216,6 +225,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	if !c.sliced.fits(len(request.Prompt)) {
 		return s.turnAway(wire.ByInput, openai.ErrOverloaded)
 	}
+	x.keep(request)
 	c.begin(x, request)
 	if x.scheduled != nil {
 		s.enqueue(x, &request.Request, profile)
@@ -288,10 +298,10 @@ func (x *exchange) cancel(why wire.FinishReason) {
 
 func (x *exchange) cancelLocked(why wire.FinishReason) {
 	if x.inOpen != nil && x.cancelled == wire.Open {
-		x.cancelled = why
 		x.conn.batch.Cancel = append(x.conn.batch.Cancel, x.number)
 		x.conn.wake()
 	}
+	x.cancelled = cmp.Or(x.cancelled, why)
 }
 
 var errNoGateway = errors.New("no gateway is serving")
@@ -376,8 +386,10 @@ func (s *session) expire() {
 	for e := s.open.Front(); e != nil; e = e.Next() {
 		x := e.Value.(*exchange)
 		age := time.Since(x.admitted)
-		if age < limit {
+		if age < limit && x.number > s.lastResumed { // A resumed one keeps its age, and so is out of order.
 			return
+		} else if age < limit {
+			continue
 		}
 		x.cancelLocked(wire.OverAge)
 		if age > limit+wire.CancelTime && !slices.Contains(dropped, x.conn) {

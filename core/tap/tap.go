@@ -18,6 +18,7 @@
 //   - release.go waits for the replicas, and hands the text to the client;
 //   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
+// resume.go moves it to another gateway, if its own is lost.
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
 // the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
 //
@@ -84,7 +85,7 @@ type tap struct {
 	terms        atomic.Pointer[wire.Accord]       // whose models it serves, or nil; see provedTerms
 	catalogue    atomic.Pointer[catalogue]         // a cache; see models.go
 
-	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
+	idleCredit, servedCredit, resumes atomic.Uint64 // since the tap started, for its metrics
 
 	rounding rounding // of what answers earn
 
@@ -112,6 +113,10 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
+	self.Counter("tap_resumed_total", "Calls that have moved to another gateway.",
+		func() float64 { return float64(t.resumes.Load()) })
+	t.gauge("kept_request_bytes", "Prompts kept in case their gateway fails. Near 1 GiB, large ones are not.",
+		func(s *session) int { return s.kept })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
@@ -259,6 +264,7 @@ func (t *tap) cut() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.stopping = true
 	for _, c := range s.conns {
 		for _, x := range c.open {
 			x.cancelLocked(wire.Uncommitted)
@@ -349,7 +355,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Headers: call.Headers}
-	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
+	call.Request.Prompt = nil // only x.keep may hold on to it
 	rand.Read(request.MetaSalt[:])
 	profiles := models.profiles[model.Name]
 	request.Profile, request.OtherProfiles = profiles[0], profiles[1:]

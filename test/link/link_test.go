@@ -59,6 +59,7 @@ type rig struct {
 	capacity     atomic.Uint32 // what the gateway tells the tap
 	refusing     atomic.Bool   // likewise
 	paused       atomic.Bool   // the gateway sends no heartbeats
+	closed       atomic.Bool   // the gateway takes no new connection
 	recordKey    []byte        // without one, the tap masks and pads nothing
 }
 
@@ -77,12 +78,18 @@ type conn struct {
 	capacity *atomic.Uint32
 	refusing *atomic.Bool
 	key      []byte
+	stopping atomic.Bool // this gateway alone refuses
+	prompts  []uint32    // the counts that its frames state
 }
 
 func (c *conn) send(data []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := &linkpb.Message{Data: data, Capacity: c.capacity.Load(), Refusing: c.refusing.Load(), RecordKey: c.key}
+	m.Refusing = m.Refusing || c.stopping.Load()
+	if data != nil {
+		m.PromptTokens = c.prompts
+	}
 	return c.stream.Send(m)
 }
 
@@ -108,7 +115,7 @@ func (x exchange) answer(text string, finish wire.FinishReason) {
 // Connect implements the gateway's side of the link. It sends heartbeats, and leaves all frames to the test.
 func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 	c := &conn{stream: stream, capacity: &r.capacity, refusing: &r.refusing, key: r.recordKey}
-	if _, err := stream.Recv(); err != nil {
+	if _, err := stream.Recv(); err != nil || r.closed.Load() {
 		return err
 	}
 	go func() {
@@ -154,7 +161,11 @@ func pass[T any](ctx context.Context, to chan<- T, value T) {
 func newRig(t *testing.T, edits ...func(*wire.Terms)) *rig { return newRigWithKey(t, nil, edits...) }
 
 func newRigWithKey(t *testing.T, recordKey []byte, edits ...func(*wire.Terms)) *rig {
-	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
+	return newRigOf(t, nil, recordKey, edits...)
+}
+
+func newRigOf(t *testing.T, counts nodetest.Counts, recordKey []byte, edits ...func(*wire.Terms)) *rig {
+	r := &rig{Cluster: nodetest.New(t, counts, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
 	r.seeds, r.recordKey = make(chan exchange, 1024), recordKey
 	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.Machine("client"))}}
 	r.capacity.Store(100)
@@ -164,11 +175,13 @@ func newRigWithKey(t *testing.T, recordKey []byte, edits ...func(*wire.Terms)) *
 		}
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
 	}
-	r.run("gateway-0", func(ctx context.Context, self *node.Self) error {
-		srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
-		linkpb.RegisterLinkServer(srv, r)
-		return self.RPC.Serve(ctx, srv)
-	})
+	for _, name := range r.Accord.Names(wire.Gateway) {
+		r.run(name, func(ctx context.Context, self *node.Self) error {
+			srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
+			linkpb.RegisterLinkServer(srv, r)
+			return self.RPC.Serve(ctx, srv)
+		})
+	}
 	r.attest()
 	r.stopTap = r.run("tap-0", runTap)
 	n, _ := r.Accord.Node("tap-0")
