@@ -32,7 +32,7 @@ type candidate struct {
 
 // place chooses a server for a client's exchange, and counts the exchange there until [Pool.release]. It reports false
 // if there is none.
-func (p *Pool) place(marks *placement.Marks, client tenant.ID, except []*member) (candidate, bool) {
+func (p *Pool) place(marks *placement.Marks, client tenant.ID, except []*member, s *splice) (candidate, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	all := p.candidates[:0]
@@ -42,7 +42,12 @@ func (p *Pool) place(marks *placement.Marks, client tenant.ID, except []*member)
 		}
 	}
 	p.candidates = all
-	allowed := p.crashes.allowed(client, all, p.members)
+	var allowed []candidate
+	if s.lost == nil {
+		allowed = p.crashes.allowed(client, all, p.members)
+	} else {
+		allowed = p.crashes.heirs(client, s, all, p.members)
+	}
 	if len(allowed) == 0 {
 		return candidate{}, false
 	}

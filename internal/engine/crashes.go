@@ -158,7 +158,10 @@ func (p *Pool) noteCrash(c candidate, suspects []tenant.ID) {
 	if c.crashed == c.target {
 		return
 	}
-	c.crashed = c.target
+	c.crashed, c.mostTrust = c.target, 0
+	for _, client := range suspects {
+		c.mostTrust = max(c.mostTrust, p.crashes.clients[client].trust())
+	}
 	least := p.crashes.leastTrust(suspects)
 	p.fleet.placements.TellCrash(c.placed, least)
 	time.AfterFunc(placement.SameCrash, func() {

@@ -49,10 +49,11 @@ type member struct {
 	resting atomic.Bool // it is in service, and is polled too seldom to be in sight
 
 	// Guarded by Pool.mu.
-	clients map[tenant.ID]int // how many exchanges of each are placed here
-	used    time.Time         // when one last began or ended
-	crashed *target           // the last whose crash has been recorded
-	removed bool
+	clients   map[tenant.ID]int // how many exchanges of each are placed here
+	used      time.Time         // when one last began or ended
+	crashed   *target           // the last whose crash has been recorded
+	mostTrust float64           // in any client that was running at that crash
+	removed   bool
 
 	// Only watch writes these, except that spotCheck may take the server out of service.
 	inService atomic.Pointer[target] // nil while it is out of service; see setService

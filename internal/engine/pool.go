@@ -40,7 +40,10 @@ type PoolConfig struct {
 	// RestartTime is how long a server may be down before the refusals that follow count against the operator. A client
 	// can crash a server, and nobody can tell which crashes were a client's. To bring it back is the operator's job.
 	RestartTime time.Duration
-	Log         *slog.Logger
+	// Scheduled says that the accord has a release schedule, under which no answer is resumed: the pause would count
+	// as the operator's signal.
+	Scheduled bool
+	Log       *slog.Logger
 }
 
 // A Pool is the [inference.Engine] of one profile. It gives each exchange to one of its servers that is in
@@ -68,6 +71,7 @@ type Pool struct {
 type fleet struct {
 	placements         placement.Table
 	members, inService atomic.Int64
+	resumed            atomic.Int64        // answers that a second server has finished
 	vetting            *semaphore.Weighted // of maxVetting
 }
 
@@ -213,7 +217,7 @@ func (p *Pool) start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 // serve emits an exchange's answer. It returns Open if the answer was complete, and otherwise the reason to end
 // it with.
 //
-// It goes on to another server only if the first has not read the request. One that it has read may be what crashed it.
+// It goes on to another server if the first has not read the request, and once if it has died: see resume.go.
 func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piece)) wire.FinishReason {
 	if strings.ContainsFunc(strings.Join(x.Headers[:], ""), func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
 		return wire.Unauthorized // no HTTP header can carry it
@@ -221,22 +225,49 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 	client := tenant.Of(&x.Headers)
 	x = withTenantsSalt(x, client) // The marks cover it, so the choice of server betrays no prompt either.
 	marks := placement.MarksOf(&x.Request)
+	s := &splice{emit: emit}
+	reason, last := p.attempt(ctx, x, &marks, client, s)
+	died := last.member != nil && last.inService.Load() != last.target
+	if reason == wire.Open || reason == wire.Cancelled || !died || p.config.Scheduled {
+		return reason
+	}
+	s.lost = last.member
+	again, heir := p.attempt(ctx, x, &marks, client, s)
+	switch {
+	case s.differs:
+		p.config.Log.Error("two engines began one answer differently; run tapseal engine check on both",
+			"first", last.server.url, "second", heir.server.url)
+	case again == wire.Open:
+		p.fleet.resumed.Add(1)
+		id := openai.IDOf(x.TextSalt) // The vaults record only the first server.
+		p.config.Log.Info("an answer was resumed", "id", string(id[:]), "on", heir.server.url)
+		return again
+	case again == wire.Cancelled:
+		return again
+	}
+	return reason
+}
+
+// attempt is serve, up to the first server that reads the request. It also returns that server, if there was one.
+func (p *Pool) attempt(
+	ctx context.Context, x *link.Exchange, marks *placement.Marks, client tenant.ID, s *splice,
+) (wire.FinishReason, candidate) {
 	for unreachable := []*member(nil); ; {
-		c, ok := p.place(&marks, client, unreachable)
+		c, ok := p.place(marks, client, unreachable, s)
 		if !ok {
-			return p.noServer(ctx, unreachable)
+			return p.noServer(ctx, unreachable), candidate{}
 		}
-		reason, err := p.serveOn(ctx, c, x, emit)
+		reason, err := p.serveOn(ctx, c, x, s)
 		if reason == wire.Cancelled {
 			p.noteHangUp(c, client)
 		}
-		p.release(c.member, &marks, client, err == nil)
+		p.release(c.member, marks, client, err == nil)
 		if err == nil || reason != wire.Open {
-			return reason
+			return reason, c
 		}
 		unreachable = append(unreachable, c.member)
 		if err == errMayNotBegin {
-			return p.noServer(ctx, unreachable)
+			return p.noServer(ctx, unreachable), candidate{}
 		}
 		c.suspect()
 	}
@@ -244,23 +275,20 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 
 // serveOn is serve for one server. It returns Open with an error if the server was not there, or was not the declared
 // one.
-func (p *Pool) serveOn(
-	ctx context.Context, c candidate, x *link.Exchange, emit func(*link.Piece),
-) (wire.FinishReason, error) {
+func (p *Pool) serveOn(ctx context.Context, c candidate, x *link.Exchange, s *splice) (wire.FinishReason, error) {
 	measured := measurement{began: time.Now()}
 	silent := time.AfterFunc(recheckInterval, c.wake) // It may have frozen, and its next poll may be minutes away.
 	defer silent.Stop()
 	a := newAnswer(x, c.target.model, c.target.digest, func(p *link.Piece) bool {
 		p.Server, measured.finish, measured.usage = c.server.url, p.Finish, p.Usage
-		emit(p)
-		return true
+		return s.add(p)
 	})
 	// The first event settles which server is answering, and the gateway may have been paused since the request left.
 	// If nobody listens any more, the server is being drained. That is no excuse for one that may have taken another's
 	// place.
 	a.mayBegin = func() bool {
 		silent.Stop()
-		measured.first = time.Now()
+		measured.first, s.begun = time.Now(), true
 		err := p.confirm(ctx, c)
 		return err == nil || neverSent(err) && !c.sight.hasUncheckedSuccessor()
 	}

@@ -102,6 +102,7 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 			pool, started := r.fleet.startPool(ctx, PoolConfig{
 				Servers: servers.For(a, m), Model: a.Profile(profile), Unchecked: r.config.Unchecked,
 				RestartTime: r.config.RestartTime, Log: r.config.Log.With("model", m.Name, "profile", profile),
+				Scheduled: a.Limits().Schedule.On(),
 			})
 			next.pools[profile], starts = pool, append(starts, started)
 		}
@@ -199,6 +200,9 @@ func (r *Router) Starting() bool {
 	}
 	return false
 }
+
+// Resumed returns how many answers have been finished by another server than began them.
+func (r *Router) Resumed() float64 { return float64(r.fleet.resumed.Load()) }
 
 // Count returns how many servers are taking exchanges, for any profile, and how many are not.
 func (r *Router) Count() (inService, out int) {
