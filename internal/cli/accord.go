@@ -40,7 +40,9 @@ type accordAssembleCmd struct {
 	Keys   string   `required:"" type:"existingdir" placeholder:"DIR" help:"The folder of every party's .pub files."`
 	Out    string   `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
 	Models []string `required:"" type:"existingfile" placeholder:"FILE" help:"The models to declare. Each file has a model's name and profile, from \"tapseal engine profile\"."`
-	site.DeploymentFlags
+
+	site.DeploymentFlags `set:"epoch=5m" set:"samples=0" set:"deadline=0s"`
+
 	NoSchedule bool `help:"Set no release schedule, and accept that the timing of answers could carry secrets out."`
 
 	Accelerators  uint32  `group:"Training" and:"capacity" placeholder:"N" help:"Declare this many accelerators, whose time must then be accounted for."`
@@ -65,6 +67,7 @@ func (c accordAssembleCmd) Run() error {
 	if c.MaxSamples == 0 {
 		c.MaxSamples = min(accord.DefaultPolicy(c.Epoch, c.Samples, c.Deadline).MaxSamples, accord.MostSamples(c.Epoch))
 	}
+	c.PlanFlags = c.ForDeployment()
 	plan, err := c.Plan(models, compute)
 	if err != nil {
 		return err

@@ -3,11 +3,13 @@ package site
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -17,12 +19,12 @@ import (
 // PlanFlags are what the parties agree on in a new accord.
 type PlanFlags struct {
 	Name           string        `default:"rehearsal" help:"The accord's name."`
-	Epoch          time.Duration `default:"10s" help:"Time between seals."`
-	Samples        uint32        `default:"200" help:"Samples to draw from an epoch of that length."`
+	Epoch          time.Duration `default:"${epoch=10s}" help:"Time between seals."`
+	Samples        uint32        `default:"${samples=200}" placeholder:"N" help:"Samples to draw from an epoch of that length (default: 200, or for \"accord assemble\" 3,000 an hour)."`
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion. \"accord assemble\" requires it, since filler could otherwise dilute them."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
-	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
+	Deadline       time.Duration `default:"${deadline=10s}" placeholder:"DURATION" help:"Time that the operator has to reveal an epoch's samples (default: 10s, or for \"accord assemble\" 2m, and 10m in an epoch of an hour)."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them."`
 	Pace           float64       `placeholder:"TOKENS_PER_S" help:"The speed of each stream, for a release schedule (default: 50). \"tapseal up\" also holds the stand-in to it (default: no limit)."`
@@ -47,7 +49,19 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 			return plan, err
 		}
 	}
+	if plan.Policy.Hold > 0 { // The parties should see the quota that they agree to.
+		plan.Policy.FollowUps = int64(evidence.FollowUpQuota(plan.Policy))
+	}
 	return plan, nil
+}
+
+// ForDeployment returns the flags with a deployment's defaults in the place of those that are zero or left out.
+func (f PlanFlags) ForDeployment() PlanFlags {
+	const samplesAnHour = 3000
+	f.Samples = cmp.Or(f.Samples, uint32(max(2, math.Round(samplesAnHour*f.Epoch.Hours()))))
+	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute)))
+	f.Policy = append([]string{"hold=12"}, f.Policy...)
+	return f
 }
 
 func countTaps(hosts []Host) (n int) {

@@ -34,17 +34,19 @@ var (
 const fewSeeds, manySeeds = "1-2", "1-100"
 
 // totals is what all the runs did.
-var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges atomic.Int64 }
+var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges, reserves atomic.Int64 }
 
 func TestMain(m *testing.M) {
 	status := m.Run()
-	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, %d exchanges (%d whole), %d challenges\n",
-		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(), totals.whole.Load(), totals.challenges.Load())
+	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, %d exchanges (%d whole), %d challenges, "+
+		"%d reserves\n",
+		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(), totals.whole.Load(), totals.challenges.Load(),
+		totals.reserves.Load())
 	os.Exit(status)
 }
 
 func TestNoMixOfFaultsAndAmendmentsBreaksAPromise(t *testing.T) {
-	eachSeed(t, explore)
+	eachSeed(t, func(t *testing.T, seed uint64) { explore(t, seed) })
 }
 
 // eachSeed runs a cluster for each of the seeds, side by side.
@@ -125,9 +127,9 @@ func startRun(t *testing.T, rng *rand.Rand, flags ...string) *run {
 	return r
 }
 
-func explore(t *testing.T, seed uint64) {
+func explore(t *testing.T, seed uint64, flags ...string) {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	r := startRun(t, rng)
+	r := startRun(t, rng, flags...)
 	defer r.checker.Close()
 	defer r.report(seed)
 
@@ -137,8 +139,13 @@ func explore(t *testing.T, seed uint64) {
 	if seed%2 == 0 {
 		r.vaultTrouble = rand.New(rand.NewPCG(seed, 1))
 	}
+	stopOrdering, tasks := r.startOrdering(seed), tasks
+	defer stopOrdering()
+	if r.holds() {
+		tasks = slices.Concat(tasks, slices.Repeat([]func(*action){(*action).changeHold}, 4))
+	}
 	r.rage(rng, tasks)
-	for _, check := range []func(){r.checkRecovery, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
+	for _, check := range []func(){r.checkRecovery, stopOrdering, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
 		if r.healthy.Err() == nil {
 			check()
 		}
@@ -224,6 +231,7 @@ func (r *run) report(seed uint64) {
 	totals.exchanges.Add(int64(r.checker.Count("exchanges")))
 	totals.whole.Add(int64(r.checker.Count("exchanges whole")))
 	totals.challenges.Add(int64(r.checker.Count("challenges")))
+	totals.reserves.Add(int64(r.checker.Count("reserves opened")))
 	if !r.t.Failed() {
 		return
 	}

@@ -144,6 +144,7 @@ func (r *run) readBundle(ctx context.Context, epoch uint64) error {
 func (r *run) tellBundle(asked time.Time, b *evidence.Bundle) {
 	epoch := b.Published.Seal.Epoch
 	rows, closed, bases := []map[string]any{}, true, b.Published.Seal.Bases(r.Accord())
+	bases = append(bases, slices.Repeat([]wire.Basis{wire.ByFollowUp}, len(b.Challenges)-len(bases))...)
 	for i, c := range b.Challenges {
 		votes, verdict := map[string]string{}, c.Verdict().Outcome().String()
 		for _, vote := range c.Votes {

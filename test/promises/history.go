@@ -23,6 +23,8 @@ import (
 // Reports overlap in time, so each item is kept with the time when it was first heard. A report that
 // was requested after that time must include the item. One that was requested earlier need not.
 type history struct {
+	opened map[string]uint64 // the epoch that opened each reserve
+
 	*recorder
 	cheat, withhold, checkerLies bool // as in Config
 
@@ -315,6 +317,7 @@ func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
 		h.extend(b.Epoch, e)
 	}
 	h.checkNoneHidden(b.Epoch)
+	h.sawOrders(b)
 	for i, c := range b.Challenges {
 		h.judge(fmt.Sprintf("challenge %d/%d, of record %d of lane %v,", b.Epoch, i, c.Index, c.Lane), c)
 	}

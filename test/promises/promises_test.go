@@ -119,6 +119,15 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
+func TestPromisesHoldWhileReservesAreOpened(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	out := wantKept(t, "--seed=19", "--duration=3m", "--storm=10s", "--amend", "--up=--policy=hold=3")
+	if !strings.Contains(out, " reserves opened") {
+		t.Error("the run shows nothing, since no reserve was opened")
+	}
+}
+
 func TestPromisesHoldWhileManyVaultsCannotDeliver(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

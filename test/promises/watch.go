@@ -49,6 +49,9 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
 	every(r.Poll*5/6, r.complain)
 	every(30*time.Millisecond, r.gatherBlobs)
+	if r.upHas("--policy=hold=") {
+		every(followUpEvery, r.followUp)
+	}
 	if r.Liar != "" {
 		every(2*time.Second, r.watchAsNewReader)
 	}

@@ -38,6 +38,7 @@ type Seal struct {
 	LogRoot        Hash
 	Latest         []Lane // each tap's highest lane so far
 	Entries        []Entry
+	Orders         []Order
 
 	time uint64
 }
@@ -58,6 +59,7 @@ type Challenge struct {
 	Lane             Lane
 	ByByte, ByCredit bool // neither, if it is by request
 	ByWork           bool
+	FollowsUp        uint64 // the earlier epoch that it is from, or 0
 	Position, Index  uint64
 	Record           Record
 	Blob             Hash
@@ -68,6 +70,8 @@ type Challenge struct {
 // By returns the name of the challenge's basis.
 func (c Challenge) By() string {
 	switch {
+	case c.FollowsUp > 0:
+		return "follow-up"
 	case c.ByByte:
 		return "byte"
 	case c.ByCredit:
@@ -137,10 +141,16 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	}
 	a.draw(r, b)
 	answers := a.answerSamples(b.Seal)
-	count := answers + a.creditSamples(b.Seal)
+	own, followUps := answers+a.creditSamples(b.Seal), b.followUps()
+	count := own + uint64(len(followUps))
 	r.require(uint64(r.u32()) == count, "the number of challenges is wrong")
 	for i := uint32(0); r.err == nil && uint64(i) < count; i++ {
-		c := b.prove(r, i, answers)
+		var c Challenge
+		if uint64(i) < own {
+			c = b.pick(i, answers).prove(r)
+		} else {
+			c = followUps[uint64(i)-own].prove(r)
+		}
 		if r.err != nil {
 			break
 		}
@@ -157,6 +167,9 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	ended := map[uint32]Reason{}
 	if version == 4 {
 		ended = a.endings(r, b.Epoch)
+	}
+	if len(b.Orders) > 0 {
+		a.reopened(r, b.Seal)
 	}
 	for i, c := range b.Challenges {
 		ending := ended[uint32(i)]
@@ -200,11 +213,17 @@ func (r *reader) totals() Totals {
 func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
 	s.Epoch, s.Previous = r.u64(), r.hash()
+	hasOrders := s.Epoch >= 1<<63
+	s.Epoch %= 1 << 63
 	r.require(a.fits(s.Epoch, r.hash()), "a seal names other terms than the accord's")
 	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
 	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
 	s.Length, s.time = r.u64(), r.u64()
 	r.each(func() { s.Latest = append(s.Latest, r.lane()) })
+	if hasOrders {
+		r.each(func() { s.Orders = append(s.Orders, a.order(r)) })
+		r.require(len(s.Orders) > 0, "an empty list of orders is not left out")
+	}
 	leaves := [][]byte{append(tag("epoch"), r.since(body)...)}
 	r.each(func() {
 		head := r.at
@@ -328,18 +347,24 @@ func (s Seal) Totals() (t Totals) {
 func (a *Accord) draw(r *reader, b *Bundle) {
 	body := r.at
 	r.require(r.u64() == b.Epoch && r.hash() == b.Root, "it is for another root")
-	for _, public := range a.at(b.Epoch).drawKeys {
+	b.Seed = a.seed(r, b.Epoch, b.Root)
+	b.At, b.Due = r.u64(), r.u64()
+	a.signed(r, body, b.Epoch, "draw", "replica")
+}
+
+// seed reads the two proofs of a draw, and returns their outputs.
+func (a *Accord) seed(r *reader, epoch uint64, root Hash) (seed []byte) {
+	for _, public := range a.at(epoch).drawKeys {
 		var output []byte
 		proof, badProof := vrf.NewProof(r.take(80))
 		key, err := vrf.NewPublicKey(public)
 		if err = errors.Join(badProof, err); err == nil {
-			output, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(b.Epoch), b.Root[:]))
+			output, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(epoch), root[:]))
 		}
 		r.require(err == nil, "its proof is not the VRF of the sealed root")
-		b.Seed = append(b.Seed, output...)
+		seed = append(seed, output...)
 	}
-	b.At, b.Due = r.u64(), r.u64()
-	a.signed(r, body, b.Epoch, "draw", "replica")
+	return seed
 }
 
 func scaled(samples uint32, amount, per uint64) uint64 {
@@ -399,12 +424,18 @@ func (a *Accord) answerSamples(s Seal) uint64 {
 	}))
 }
 
-// prove works out sample i, and reads the proof of the record that holds it.
-func (b *Bundle) prove(r *reader, i uint32, answers uint64) (c Challenge) {
-	all := b.Totals()
+// pick returns how the epoch's own sample i is drawn.
+func (b *Bundle) pick(i uint32, answers uint64) pick {
+	all, c := b.Totals(), Challenge{}
 	c.ByCredit = uint64(i) >= answers
 	c.ByWork = !c.ByCredit && all.Work > 0 && answers-uint64(i) <= scaled(uint32(answers), all.Work, all.Work+all.Exchanges)/3
 	c.ByByte = !c.ByCredit && !c.ByWork && (all.Exchanges == 0 || i%2 == 1 && all.Bytes > 0)
+	return pick{c, b.Seed, i, b.Entries}
+}
+
+// prove works out the sample, and reads the proof of the record that holds it.
+func (p pick) prove(r *reader) Challenge {
+	c, all := p.Challenge, Seal{Entries: p.from}.Totals()
 	count := func(t Totals) uint64 {
 		if c.ByWork {
 			return t.Work
@@ -417,16 +448,20 @@ func (b *Bundle) prove(r *reader, i uint32, answers uint64) (c Challenge) {
 		}
 		return t.Exchanges
 	}
+	r.require(count(all) > 0, "a sample has nothing to be drawn from")
+	if r.err != nil {
+		return c
+	}
 	var k uint64
 	for try, n := uint32(0), count(all); ; try++ {
-		h := sum(tag("sample"), b.Seed, u32(i), u32(try))
+		h := sum(tag("sample"), p.seed, u32(p.number), u32(try))
 		if v := binary.BigEndian.Uint64(h[:]); v/n < math.MaxUint64/n {
 			k = v % n
 			break
 		}
 	}
 	var e Entry
-	for _, e = range b.Entries {
+	for _, e = range p.from {
 		share := count(e.To) - count(e.From)
 		if k < share {
 			break

@@ -26,7 +26,7 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		b = []byte{0}
 	}
 	var keys [][]byte
-	for _, key := range []string{"give_up", "headroom", "keep_failed", "volume_samples"} {
+	for _, key := range []string{"follow_ups", "give_up", "headroom", "hold", "keep_failed", "volume_samples"} {
 		if number(key) != 0 {
 			keys = append(keys, slices.Concat(name(key), u64(number(key))))
 		}

@@ -24,6 +24,7 @@ type terms struct {
 	samples, maxTokens uint32
 	volume             Totals
 	volumeSamples      uint64
+	hold, followUps    uint64
 	maxSamples         uint32
 	restartBudget      uint32
 
@@ -65,6 +66,7 @@ func (r *reader) terms() terms {
 	}
 	var keys map[string]uint64
 	t.schedule, keys = r.schedule()
+	t.hold, t.followUps = keys["hold"], cmp.Or(keys["follow_ups"], 24)
 	t.volumeSamples = keys["volume_samples"]
 	t.maxSamples = uint32(min(uint64(t.maxSamples)*max(keys["headroom"], 1), 1<<20))
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
