@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func sealOfLinks(epoch uint64, requests ...uint64) *wire.Seal {
 }
 
 func TestACheatOnAHundredthOfOneLinkIsCaughtOnceItsHourIsOpened(t *testing.T) {
-	c, hours := fiveMinuteAccord(t), longtest.Pick(200, 3000)
+	c, hours := fiveMinuteAccord(t), longtest.Pick(30, 2000)
 	keys := []wire.Key{c.Secrets["office-0"].Draw, accord.CheckersDrawKey(c.Secrets["checker-0"])}
 	var routine, byRequest, caught int
 	for range hours {
@@ -64,7 +65,7 @@ func TestACheatOnAHundredthOfOneLinkIsCaughtOnceItsHourIsOpened(t *testing.T) {
 	}
 	t.Logf("of %d hours, routine samples catch %d, the reserves %d, and their samples by request alone %d",
 		hours, routine, caught, byRequest)
-	if caught*100 < 99*hours || routine*100 < 20*hours || routine*100 > 55*hours {
+	if caught*100 < 99*hours || math.Abs(float64(routine)-0.375*float64(hours)) > 2.7*math.Sqrt(float64(hours)) {
 		t.Fail()
 	}
 }

@@ -187,6 +187,8 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	for epoch, want := range map[uint64]evidence.Reason{4: evidence.UndeclaredModel, 5: evidence.Replayed} {
 		sample := wire.Sample{Epoch: epoch, By: wire.ByRequest}
 		b.want(want, sample, b.committed(o), b.blob(sample, o))
+		sample.Epoch, sample.FollowsUp = 6, epoch
+		b.want(want, sample, b.committed(o), b.blob(sample, o))
 	}
 }
 

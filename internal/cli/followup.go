@@ -15,9 +15,9 @@ import (
 type followUpCmd struct {
 	ClientFlags
 	Link  string  `placeholder:"TAP" help:"The link, by the name of its tap."`
-	Epoch *uint64 `xor:"which" required:"" placeholder:"N" help:"Open the link's reserve of this epoch."`
-	All   bool    `xor:"which" required:"" help:"Open the link's reserves of all the epochs that are held."`
-	List  bool    `xor:"which" required:"" help:"Open nothing, and list the reserves that are held."`
+	Epoch *uint64 `xor:"which" placeholder:"N" help:"Open the link's reserve of this epoch."`
+	All   bool    `xor:"which" help:"Open the link's reserves of all the epochs that are held."`
+	List  bool    `xor:"which" help:"Open nothing, and list the reserves that are held."`
 	OutputFlags
 }
 
@@ -29,8 +29,8 @@ func (c followUpCmd) Run(ctx context.Context) error {
 			return errEpochZero
 		}
 	}
-	if c.Link == "" && !c.List {
-		return errors.New("say whose reserve to open, as in --link tap-1")
+	if !c.List && (c.Link == "" || c.Epoch == nil && !c.All) {
+		return errors.New("say which reserves to open, as in --link tap-1 --epoch 5, or --link tap-1 --all; or give --list")
 	}
 	self, err := c.Self()
 	if err != nil {

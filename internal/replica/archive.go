@@ -162,10 +162,16 @@ func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) 
 	return summary, nil
 }
 
-// published returns a published seal, and the epoch's draw if it is under review or forgotten.
+// published returns a published seal, and the epoch's draw if it is under review, held or forgotten.
 func (r *replica) published(ctx context.Context, state rules.State, epoch uint64) (*wire.Published, *wire.Draw, error) {
 	if p := state.Published(epoch); p != nil {
-		return p, state.Draw(epoch), nil
+		draw := state.Draw(epoch)
+		if archive := state.Archive(epoch); archive != nil && epoch > state.Accord.Unheld(state.LastSealed()) {
+			if bundle, err := r.archivedBundle(ctx, archive); err == nil { // Most callers want only the seal.
+				draw = &bundle.Draw
+			}
+		}
+		return p, draw, nil
 	}
 	if epoch == 0 || epoch > state.LastArchived() {
 		return nil, nil, fmt.Errorf("%w: epoch %d is not published", rules.ErrNotYet, epoch)

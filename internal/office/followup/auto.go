@@ -2,7 +2,6 @@ package followup
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -70,23 +69,35 @@ func (w *watcher) round(ctx context.Context, oldest uint64) error {
 
 // orderSuspects orders the reserves that the violations call for, beginning with the earliest violation.
 func (w *watcher) orderSuspects(ctx context.Context, l *Listing) error {
+	var chosen []*Reserve
 	for _, failedIn := range slices.Sorted(maps.Keys(w.counted)) {
-		for _, f := range w.counted[failedIn].Where.Failed {
+		for _, link := range suspects(w.counted[failedIn]) {
 			for i := range l.Reserves {
-				r := &l.Reserves[i]
-				if 2*l.Waiting >= l.Quota {
-					return nil
-				}
-				if f.Reason == evidence.NotReplayable || r.Link != f.Tap || r.Epoch > failedIn || r.State != Held {
-					continue
-				}
-				if err := w.order(ctx, l, r); err == nil {
-					w.client.Self.Log.Info("ordered a follow-up", "link", r.Link, "epoch", r.Epoch, "samples", r.Samples)
-				} else if !errors.Is(err, quorum.ErrRejected) { // as it is if the epoch is about to be pruned
-					return err
+				r, room := &l.Reserves[i], 2*(l.Waiting+len(chosen)) < l.Quota
+				if room && r.Link == link && r.Epoch <= failedIn && r.State == Held && !slices.Contains(chosen, r) {
+					chosen = append(chosen, r)
 				}
 			}
 		}
 	}
-	return nil
+	refusals, err := w.order(ctx, l, chosen) // Only the next seal can lift a refusal.
+	for _, r := range chosen {
+		if r.State == Ordered {
+			w.client.Self.Log.Info("ordered a follow-up", "link", r.Link, "epoch", r.Epoch, "samples", r.Samples)
+		}
+	}
+	if refusals != nil {
+		w.client.Self.Log.Warn("the replicas refused some follow-ups", "error", refusals)
+	}
+	return err
+}
+
+// suspects returns the links that have violations in an epoch.
+func suspects(s *evidence.Summary) (links []string) {
+	for _, f := range s.Where.Failed {
+		if f.Reason != evidence.NotReplayable && !slices.Contains(links, f.Tap) {
+			links = append(links, f.Tap)
+		}
+	}
+	return links
 }

@@ -149,7 +149,7 @@ func (d *Desk) Check(l *Listing, link string) error {
 
 // Open orders a link's reserve of one epoch or, if epoch is 0, of every held epoch. It returns those
 // reserves as they then are, even if the replicas refuse some. An order that they take is in one of the next two seals.
-func (d *Desk) Open(ctx context.Context, link string, epoch uint64) ([]Reserve, error) {
+func (d *Desk) Open(ctx context.Context, link string, epoch uint64) (reserves []Reserve, _ error) {
 	l, err := d.List(ctx)
 	if err != nil {
 		return nil, err
@@ -162,58 +162,48 @@ func (d *Desk) Open(ctx context.Context, link string, epoch uint64) ([]Reserve, 
 	case epoch > 0 && epoch < l.Oldest:
 		return nil, fmt.Errorf("epoch %d is no longer held: the oldest that can be opened is %d", epoch, l.Oldest)
 	}
-	var chosen []Reserve
-	var errs []error
+	var chosen []*Reserve
 	for i := range l.Reserves {
-		r := &l.Reserves[i]
-		if r.Link != link || epoch > 0 && r.Epoch != epoch {
+		if r := &l.Reserves[i]; r.Link == link && (epoch == 0 || r.Epoch == epoch) {
+			chosen = append(chosen, r)
+		}
+	}
+	refusals, err := d.order(ctx, l, chosen)
+	if !slices.ContainsFunc(chosen, func(r *Reserve) bool { return r.State != None }) {
+		err = fmt.Errorf("%s was too quiet to have a reserve, which would single out its users", link)
+	}
+	for _, r := range chosen {
+		reserves = append(reserves, *r)
+	}
+	return reserves, errors.Join(refusals, err)
+}
+
+// order places the orders for some of a listing's reserves, apart from those with nothing to open. It does so again
+// for one that is ordered, since that may be the word of one replica. After an error, any may have been placed.
+func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refusals, _ error) {
+	var orders []wire.Fact
+	for _, r := range reserves {
+		if r.State == None || r.State == Opened {
 			continue
 		}
-		err := d.order(ctx, l, r)
-		if err != nil && !errors.Is(err, quorum.ErrRejected) && !errors.Is(err, errUndrawn) {
-			return chosen, err
+		seal, draw, err := d.client.Drawn(ctx, r.Epoch)
+		if errors.Is(err, quorum.ErrNotYet) {
+			refusals = fmt.Errorf("epoch %d is not drawn yet, so its reserves are not fixed: order it once it is", r.Epoch)
+			break // Nor is any later one.
+		} else if err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", r.Epoch, err)
 		}
-		chosen, errs = append(chosen, *r), append(errs, err)
-	}
-	if !slices.ContainsFunc(chosen, func(r Reserve) bool { return r.State != None }) {
-		errs = append(errs, fmt.Errorf("%s was too quiet to have a reserve, which would single out its users", link))
-	}
-	return chosen, errors.Join(errs...)
-}
-
-var errUndrawn = errors.New("it is not drawn yet, so its reserves are not fixed: order it again once it is")
-
-// order places the order for one of a listing's reserves, unless there is nothing to open. It does so again for one
-// that is ordered, since that may be the word of one replica.
-func (d *Desk) order(ctx context.Context, l *Listing, r *Reserve) error {
-	if r.State == None || r.State == Opened {
-		return nil
-	}
-	b, err := d.drawn(ctx, r.Epoch)
-	if err == nil {
-		o := evidence.NewOrder(d.client.Self.Accord(), &b.Published.Seal, &b.Draw, r.Link)
+		o := evidence.NewOrder(d.client.Self.Accord(), seal, draw, r.Link)
 		d.client.Self.Sign(o)
-		err = d.client.Save(ctx, o)
+		orders = append(orders, o)
 	}
-	if err != nil {
-		return fmt.Errorf("epoch %d: %w", r.Epoch, err)
+	results, err := d.client.Submit(ctx, orders...)
+	for i, result := range results {
+		if o := orders[i].(*wire.Order); result == nil {
+			l.noteOrdered(l.find(o.Draw.Epoch, o.Link))
+		} else {
+			refusals = errors.Join(refusals, fmt.Errorf("epoch %d: %w", o.Draw.Epoch, result))
+		}
 	}
-	l.noteOrdered(r)
-	return nil
-}
-
-// drawn returns a sealed epoch's bundle, which is the only place that keeps its draw. It waits a little for a draw,
-// since that normally follows the seal at once.
-func (d *Desk) drawn(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
-	b, err := d.client.Bundle(ctx, epoch)
-	if errors.Is(err, quorum.ErrNotYet) {
-		waiting, cancel := context.WithTimeout(ctx, quorum.CallTimeout)
-		defer cancel()
-		_, _ = d.client.Await(waiting, func(s quorum.Status) bool { return s.Drawn >= epoch }) // The next call tells.
-		b, err = d.client.Bundle(ctx, epoch)
-	}
-	if errors.Is(err, quorum.ErrNotYet) {
-		return nil, errUndrawn
-	}
-	return b, err
+	return refusals, err
 }

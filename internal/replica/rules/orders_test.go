@@ -132,7 +132,7 @@ func TestAProposerCannotLeaveOutAnOrderAndTheOfficeCannotHoldUpASeal(t *testing.
 
 func TestRaisingTheHoldReopensNothingAndLoweringItFreesAtOnce(t *testing.T) {
 	w := holdingWorld(t)
-	for _, hold := range []int64{0, 5} { // from epochs 6 and 7
+	for _, hold := range []int64{0, 5} { // from epochs 5 and 6
 		enact(w, func(terms *wire.Terms) { terms.Policy.Hold = hold })
 		settleNext(w)
 	}
@@ -140,13 +140,13 @@ func TestRaisingTheHoldReopensNothingAndLoweringItFreesAtOnce(t *testing.T) {
 	for epoch := range uint64(14) {
 		unheld = append(unheld, w.Accord.Unheld(epoch))
 	}
-	if got := fmt.Sprint(unheld); got != "[0 0 0 0 1 2 6 6 6 6 6 6 7 8]" {
+	if got := fmt.Sprint(unheld); got != "[0 0 0 0 1 5 5 5 5 5 5 6 7 8]" {
 		t.Errorf("the unheld epochs are %s", got)
 	}
 	settleNext(w)
 	settleNext(w)
-	wantRefusal(t, w.Offer(orderFor(w, 6, "tap-0"), "office-0", nil), "no longer held")
-	must(t, w.Offer(orderFor(w, 7, "tap-0"), "office-0", nil))
+	wantRefusal(t, w.Offer(orderFor(w, 5, "tap-0"), "office-0", nil), "no longer held")
+	must(t, w.Offer(orderFor(w, 6, "tap-0"), "office-0", nil))
 }
 
 func TestRecordsAndRetiredVaultsStayWhileAnOrderCanNeedThem(t *testing.T) {
