@@ -1,6 +1,6 @@
 # Prometheus alert rules. Scrape each node's --monitor address under the job name "tapseal".
 # Every party can load the whole file: it scrapes only its own nodes, so the rules about other
-# roles never fire. The durations suit epochs of an hour.
+# roles never fire. The durations suit epochs of five minutes to an hour.
 groups:
   - name: tapseal
     rules:

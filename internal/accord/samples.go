@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // sampleRate is the most samples a second that a deployment may ask for. Eight cores kept up with about so many of the
@@ -14,8 +15,11 @@ const sampleRate = 500
 // MostSamples returns the most samples that a deployment may ask of an epoch.
 func MostSamples(epoch time.Duration) uint32 { return uint32(min(sampleRate*epoch.Seconds(), 1<<20)) }
 
-// CheckSampleRate refuses a policy that asks for more than [MostSamples], unless the one before it asked for as high a
-// rate. before may be nil.
+// MostFollowUps returns the highest quota of reserves that a deployment may have, so that no order stops its service.
+func MostFollowUps(epoch time.Duration) int { return int(MostSamples(epoch)) / evidence.MaxReserve }
+
+// CheckSampleRate refuses a policy that asks for more than [MostSamples] or [MostFollowUps], unless the one before it
+// asked for as high a rate. before may be nil.
 func CheckSampleRate(before, p *wire.Policy) error {
 	asked := func(p *wire.Policy) uint32 {
 		if p.DeclaresVolume() {
@@ -27,6 +31,12 @@ func CheckSampleRate(before, p *wire.Policy) error {
 	if most := MostSamples(p.Epoch.Duration); asked(p) > most && (before == nil || rate(p) > rate(before)) {
 		return fmt.Errorf("the audit may not keep up with %d samples in %v, and links would then refuse requests: "+
 			"lengthen the epoch, or make samples and max_samples at most %d", asked(p), p.Epoch.Duration, most)
+	}
+	reserves := func(p *wire.Policy) int { return int(min(p.Hold, 1)) * evidence.FollowUpQuota(*p) }
+	rate = func(p *wire.Policy) float64 { return float64(reserves(p)) / p.Epoch.Seconds() }
+	if most := MostFollowUps(p.Epoch.Duration); reserves(p) > most && (before == nil || rate(p) > rate(before)) {
+		return fmt.Errorf("the audit may not keep up with %d reserves in %v, so orders could make links refuse requests: "+
+			"lengthen the epoch, or make follow_ups at most %d", reserves(p), p.Epoch.Duration, most)
 	}
 	return nil
 }

@@ -32,3 +32,16 @@ func TestARateOfSamplesBeyondTheMeasuredOneIsRefusedUnlessItIsNotNew(t *testing.
 		}
 	}
 }
+
+func TestAQuotaOfFollowUpsThatCouldStopServiceIsRefused(t *testing.T) {
+	p := accord.DefaultPolicy(2*time.Second, 10, time.Second)
+	before := p
+	p.Hold = 12
+	if accord.CheckSampleRate(&before, &p) == nil {
+		t.Error("24 reserves in 2 s are allowed")
+	}
+	p.FollowUps = 7
+	if err := accord.CheckSampleRate(&before, &p); err != nil {
+		t.Error(err)
+	}
+}

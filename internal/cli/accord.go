@@ -52,6 +52,7 @@ type accordAssembleCmd struct {
 }
 
 func (c accordAssembleCmd) Run() error {
+	c.PlanFlags = c.ForDeployment()
 	var models []wire.Model
 	for _, path := range c.Models {
 		m, err := accord.LoadModel(path)
@@ -67,7 +68,6 @@ func (c accordAssembleCmd) Run() error {
 	if c.MaxSamples == 0 {
 		c.MaxSamples = min(accord.DefaultPolicy(c.Epoch, c.Samples, c.Deadline).MaxSamples, accord.MostSamples(c.Epoch))
 	}
-	c.PlanFlags = c.ForDeployment()
 	plan, err := c.Plan(models, compute)
 	if err != nil {
 		return err

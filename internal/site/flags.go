@@ -60,7 +60,8 @@ func (f PlanFlags) ForDeployment() PlanFlags {
 	const samplesAnHour = 3000
 	f.Samples = cmp.Or(f.Samples, uint32(max(2, math.Round(samplesAnHour*f.Epoch.Hours()))))
 	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute)))
-	f.Policy = append([]string{"hold=12"}, f.Policy...)
+	quota := max(1, min(evidence.FollowUpQuota(wire.Policy{}), accord.MostFollowUps(f.Epoch)))
+	f.Policy = append([]string{"hold=12", fmt.Sprint("follow_ups=", quota)}, f.Policy...)
 	return f
 }
 
