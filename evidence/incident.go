@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -253,6 +254,9 @@ func (in Incidents) With(facts ...wire.Fact) Incidents {
 
 // Get returns the fact that has a key, or nil. It is the same value in any union that adds nothing to it.
 func (in Incidents) Get(key string) wire.Fact { return in.byKey[key] }
+
+// All returns every fact, in no order.
+func (in Incidents) All() iter.Seq[wire.Fact] { return maps.Values(in.byKey) }
 
 // Findings returns every finding that the incidents and the epochs give, oldest first. The epochs may be any
 // that the reader has verified, and each brings its own [Summary.Findings].

@@ -67,12 +67,19 @@ func (c *Console) accord(ctx context.Context) (answer servedAccord, _ error) {
 	return answer, err
 }
 
-// AccordID returns the identity of the accord that the console serves. That is only the console's word: see
+// AccordID returns the identity of the accord or the roster that the console serves. That is only its word: see
 // [Config.AccordID].
 func (c *Console) AccordID(ctx context.Context) (wire.Hash, error) {
 	served, err := c.accord(ctx)
 	if err != nil {
 		return wire.Hash{}, err
+	}
+	if len(served.Roster) > 0 {
+		roster, err := evidence.Roster{}.MergeEncoded(served.Roster)
+		if err != nil {
+			return wire.Hash{}, fmt.Errorf("the roster: %w", err)
+		}
+		return roster.ID(), nil
 	}
 	a, err := evidence.ParseAccord(served.Accord)
 	if err != nil {
@@ -87,6 +94,10 @@ type servedAccord struct {
 	Earlier     []wire.Hash // those before that
 	Stale       bool        // the office cannot tell whether there are more amendments
 	Retired     []string    // the taps whose retirement has begun
+
+	// A register gives these instead.
+	Roster  []byte
+	Accords [][]byte // of its sites
 }
 
 // LookUp returns the status of each release, in order. These are the office's word: [Verifier.ProveReleases] gets proofs.

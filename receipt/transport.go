@@ -51,7 +51,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	x := &arrival{
-		Transport: t, ctx: r.Context(), known: t.Verifier.Accord(), sent: link.NewSent(request),
+		Transport: t, ctx: r.Context(), verifier: t.Verifier, known: t.Verifier.Accord(), sent: link.NewSent(request),
 		exchange: Exchange{Request: request, Path: r.URL.Path, Sent: time.Now().UTC().Truncate(time.Second)},
 	}
 	response, err := cmp.Or(t.Base, http.DefaultTransport).RoundTrip(r)
@@ -109,6 +109,7 @@ func withReceipts(r *http.Request) (_ *http.Request, body []byte, err error) {
 type arrival struct {
 	*Transport
 	ctx      context.Context
+	verifier *Verifier    // the transport's, and from the first receipt on, that of its site
 	known    *wire.Accord // the verifier's, when the request was sent; may be nil
 	exchange Exchange     // its response is kept only for Verified
 	sent     link.Sent
@@ -130,9 +131,12 @@ func (t *arrival) check(more []byte, receipt, first string) error {
 	}
 	ctx := t.ctx
 	t.sent.Add(more)
+	if err := t.findSite(more, receipt); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
 	r, err := t.checkReceipt(receipt, first)
-	if err != nil && (t.Verifier.SignerIsUnknown(receipt) || t.Verifier.SignerIsUnknown(first)) {
-		refreshErr := t.Verifier.CatchUp(ctx)
+	if err != nil && (t.verifier.SignerIsUnknown(receipt) || t.verifier.SignerIsUnknown(first)) {
+		refreshErr := t.verifier.CatchUp(ctx)
 		if r, err = t.checkReceipt(receipt, first); err != nil {
 			err = errors.Join(err, refreshErr)
 		}
@@ -140,16 +144,16 @@ func (t *arrival) check(more []byte, receipt, first string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if _, listed := t.Verifier.Accord().Node(r.Release.Lane.Tap); !listed && !t.Verifier.hasRetired(r.Release.Lane.Tap) {
-		t.Verifier.recheck(ctx, time.Minute) // Its retirement may have begun by now.
+	if _, listed := t.verifier.Accord().Node(r.Release.Lane.Tap); !listed && !t.verifier.hasRetired(r.Release.Lane.Tap) {
+		t.verifier.recheck(ctx, time.Minute) // Its retirement may have begun by now.
 	}
-	retired := t.Verifier.hasRetired(r.Release.Lane.Tap)
+	retired := t.verifier.hasRetired(r.Release.Lane.Tap)
 	ended := retired || t.known != nil && keyWasReplaced(t.known, &r.Release)
-	if ended && !t.Verifier.isOnRecord(ctx, &r.Release) {
+	if ended && !t.verifier.isOnRecord(ctx, &r.Release) {
 		return fmt.Errorf("%w: its key has been replaced or retired, and the office does not say that the answer is on record", ErrInvalid)
 	}
 	if retired {
-		t.Verifier.recheck(ctx, 5*time.Second) // It still records, so it may have been listed again.
+		t.verifier.recheck(ctx, 5*time.Second) // It still records, so it may have been listed again.
 	}
 	t.last, t.exchange.Receipt = r, receipt
 	if t.Verified != nil {
@@ -161,7 +165,7 @@ func (t *arrival) check(more []byte, receipt, first string) error {
 // checkReceipt checks a receipt for all that has come. Unlike a saved one, it must show that replicas vouch for its
 // lane.
 func (t *arrival) checkReceipt(receipt, first string) (*wire.Receipt, error) {
-	checker, err := t.Verifier.current()
+	checker, err := t.verifier.current()
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +183,21 @@ func (t *arrival) checkReceipt(receipt, first string) (*wire.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, evidence.VerifyVouchers(&r.Release, vouched.Vouchers, t.Verifier.Accord())
+	return r, evidence.VerifyVouchers(&r.Release, vouched.Vouchers, t.verifier.Accord())
+}
+
+// findSite replaces a roster's verifier with that of the site which gave a receipt for all that has come.
+func (t *arrival) findSite(response []byte, receipt string) error {
+	if t.verifier.Roster() == nil {
+		return nil
+	}
+	site, err := t.verifier.findSite(t.ctx, func(a *wire.Accord) bool {
+		return bodies.Covers(a, t.exchange.Request, response, receipt)
+	})
+	if err == nil {
+		t.verifier, t.known = site, site.Accord()
+	}
+	return err
 }
 
 // end checks all that followed the last receipt, and hands the exchange to Verified.
@@ -213,7 +231,7 @@ func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 func (v *Verifier) hasRetired(tap string) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.Contains(v.retired, tap)
+	return v.site.HasLeft() || slices.Contains(v.retired, tap)
 }
 
 // recheckWithin is the longest that an answer waits for [Verifier.recheck].

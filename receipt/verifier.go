@@ -65,6 +65,10 @@ type Config struct {
 	// Accord is a copy that you trust already. It pins the accord as AccordID does.
 	Accord *wire.Accord
 
+	// Roster is likewise a copy of the list of an operator's sites. A receipt from any of them is then accepted. Or else
+	// give the roster's identity as AccordID. Either way, Console is the address of the office's register.
+	Roster evidence.Roster
+
 	// HTTPClient calls the console. If it is nil, a client with a timeout of a minute is used.
 	HTTPClient *http.Client
 
@@ -90,6 +94,9 @@ type Exchange struct {
 	// These are set by [Verifier.Prove]. With them, checking the exchange needs only the accord's identity.
 	Proof  []byte `json:"proof,omitempty"`  // an encoded evidence.Inclusion
 	Accord []byte `json:"accord,omitempty"` // from wire.Accord.Marshal
+
+	// Roster is set too if the verifier is for a roster, whose identity is then enough.
+	Roster []byte `json:"signed_roster,omitempty"`
 }
 
 // UnmarshalJSON refuses a line that readers could understand differently: one that has a name twice, or one of the names
@@ -119,6 +126,9 @@ func (e *Exchange) UnmarshalJSON(line []byte) error {
 }
 
 // A Verifier checks receipts against one accord, and follows its amendments. It is safe for concurrent use.
+//
+// It may instead be for a roster. It then has no accord of its own, so call the methods that take no [Exchange] on the
+// result of [Verifier.Site].
 type Verifier struct {
 	console *Console // nil if it works offline
 	legacy  func(*wire.Accord, []byte, []byte, *wire.Receipt) error
@@ -131,11 +141,16 @@ type Verifier struct {
 	earlier []wire.Hash // the accords before it, by its file or the console's word; they only change why a check fails
 	retired []string    // taps, by the console's word; it only ever has their new answers looked up
 
+	roster evidence.Roster // nil unless id is that of a roster
+	sites  []*Verifier     // one for each of its sites
+	site   evidence.Site   // set in each of those, and never changed
+
 	rechecking chan struct{} // has a value during [Verifier.recheck], and so guards rechecked
 	rechecked  time.Time
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
+// Given a copy of a roster, it fetches nothing until a receipt needs it.
 func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 	v = &Verifier{legacy: c.CoversLegacy, rechecking: make(chan struct{}, 1)}
 	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == wire.Hash{}) {
@@ -149,14 +164,21 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 			v.earlier = loss.Ended()
 		}
 	}
+	if c.Console != "" {
+		if v.console, err = NewConsole(c.Console, c.HTTPClient); err != nil {
+			return nil, err
+		}
+	}
+	if c.Roster != nil {
+		if err := v.learnRoster(c.Roster.Marshal(), nil); err != nil {
+			return nil, err
+		}
+	}
 	if v.id == (wire.Hash{}) {
 		return nil, errors.New("pin the accord's identity, in AccordID: get it from somebody whom you trust")
 	}
-	if c.Console == "" {
+	if c.Roster != nil {
 		return v, nil
-	}
-	if v.console, err = NewConsole(c.Console, c.HTTPClient); err != nil {
-		return nil, err
 	}
 	if err := v.Refresh(ctx); err != nil {
 		return nil, err
@@ -195,6 +217,9 @@ func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
 	served, err := v.console.accord(ctx)
 	if err != nil {
 		return false, err
+	}
+	if len(served.Roster) > 0 {
+		return false, v.learnRoster(served.Roster, served.Accords)
 	}
 	v.mu.Lock()
 	v.retired = served.Retired
@@ -271,6 +296,10 @@ type Result struct {
 	Release wire.Release
 	// Proof is the exchange's proof of inclusion, verified, or nil if it has none.
 	Proof *evidence.Inclusion
+	// Site is the name of the site that gave the receipt, if the verifier is for a roster.
+	Site string
+
+	verifier *Verifier // that site's
 }
 
 // Check checks that one of the accord's taps gave the receipt for this request and this response, and verifies the proof
@@ -280,7 +309,7 @@ type Result struct {
 // A stream may stop early, and is then checked as far as it goes.
 func (v *Verifier) Check(e *Exchange) (*Result, error) {
 	result, err := v.CheckUnderAnyKey(e)
-	if err == nil && result.Proof == nil && v.KeyIsReplaced(&result.Release) {
+	if err == nil && result.Proof == nil && result.verifier.KeyIsReplaced(&result.Release) {
 		return nil, ErrUnproven
 	}
 	return result, err
@@ -289,13 +318,17 @@ func (v *Verifier) Check(e *Exchange) (*Result, error) {
 // KeyIsReplaced reports whether a valid release is signed with a key that has been replaced, or whose tap has retired.
 func (v *Verifier) KeyIsReplaced(r *wire.Release) bool {
 	_, listed := v.Accord().Node(r.Lane.Tap)
-	return !listed || keyWasReplaced(v.Accord(), r)
+	return !listed || v.site.HasLeft() || keyWasReplaced(v.Accord(), r)
 }
 
 // CheckUnderAnyKey is like Check, but never gives [ErrUnproven]. It is for a caller that goes on to look the release up.
 func (v *Verifier) CheckUnderAnyKey(e *Exchange) (*Result, error) {
 	if e.Receipt == "" {
 		return nil, ErrMissing
+	}
+	v, err := v.knownSite(v.coveredBy(e))
+	if err != nil {
+		return nil, err
 	}
 	result, err := v.check(e)
 	if err == nil {
@@ -352,7 +385,7 @@ func (v *Verifier) check(e *Exchange) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Release: r.Release}
+	result := &Result{Release: r.Release, Site: v.site.Name, verifier: v}
 	if len(e.Proof) > 0 {
 		result.Proof, err = v.checkProof(e.Proof, &r.Release)
 	}
@@ -429,6 +462,18 @@ var errOffline = errors.New("only the office's console can make a proof of inclu
 // A proof can be had from when the answer's epoch is published until the accord's receipt window ends. If the office says too soon that
 // it has ended, the error is [ErrExpiredEarly].
 func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
+	site, err := v.Site(ctx, e)
+	if err != nil {
+		return Status{}, err
+	}
+	status, err := site.prove(ctx, e)
+	if site != v && status.State == Sealed {
+		e.Roster = v.Roster().Marshal()
+	}
+	return status, err
+}
+
+func (v *Verifier) prove(ctx context.Context, e *Exchange) (Status, error) {
 	if v.SignerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
 		if err := v.CatchUp(ctx); err != nil && v.SignerIsUnknown(e.Receipt) && !v.isOfEarlierAccord(e) {
 			return Status{}, err

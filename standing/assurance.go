@@ -50,6 +50,11 @@ func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
 // The amount of bytes is padded, since the draw is. Its share is of the bytes that were delivered, and not of the padded
 // ones, which the operator can multiply at no cost by sending many small frames.
 func Bound(confidence float64, epochs ...*evidence.Summary) Bounds {
+	return bound(confidence, epochs, Undrawable(epochs...))
+}
+
+// bound is like [Bound], for epochs that may be those of several sites.
+func bound(confidence float64, epochs []*evidence.Summary, undrawable uint64) Bounds {
 	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
 	work := make([]Sampled, len(epochs))
 	var drawable, delivered, allWork uint64
@@ -63,9 +68,9 @@ func Bound(confidence float64, epochs ...*evidence.Summary) Bounds {
 		AssureAlways(confidence, work...),
 	}
 	b.Work.Share = float64(b.Work.Amount) / float64(max(allWork, 1))
-	if n := Undrawable(epochs...); n > 0 {
-		b.Requests.Amount += n
-		b.Requests.Share = min(1, float64(b.Requests.Amount)/float64(drawable+n))
+	if undrawable > 0 {
+		b.Requests.Amount += undrawable
+		b.Requests.Share = min(1, float64(b.Requests.Amount)/float64(drawable+undrawable))
 	}
 	b.Bytes.Share = min(1, float64(b.Bytes.Amount)/float64(max(delivered, 1)))
 	return b

@@ -189,10 +189,17 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Range: e.Period, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers: assessAnswers(a, e), Coverage: e.Coverage, Compute: assessCompute(a, e), Channels: assessChannels(a, e),
 	}}
+	s.conclude(e.Doubt)
+	s.countExplained(a, e)
+	return s
+}
+
+// conclude derives the overall standing from the claims. doubt is as in [Evidence].
+func (s *Standing) conclude(doubt string) {
 	var violations, doubts, holding, unseen []string
 	for _, c := range s.Claims.All() {
-		if c.State == Holds && e.Doubt != "" {
-			*c.Claim = Claim{Unconfirmed, e.Doubt}
+		if c.State == Holds && doubt != "" {
+			*c.Claim = Claim{Unconfirmed, doubt}
 		}
 		switch c.State {
 		case Holds:
@@ -215,11 +222,11 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	switch {
 	case len(violations) > 0:
 		s.Overall, s.Reason = NotCompliant, strings.Join(violations, " ")
-		if e.Doubt != "" {
-			s.Reason += " There may be more. " + e.Doubt
+		if doubt != "" {
+			s.Reason += " There may be more. " + doubt
 		}
-	case e.Doubt != "":
-		s.Overall, s.Reason = ComplianceUnconfirmed, e.Doubt
+	case doubt != "":
+		s.Overall, s.Reason = ComplianceUnconfirmed, doubt
 	case len(doubts) > 0:
 		s.Overall, s.Reason = ComplianceUnconfirmed, strings.Join(doubts, " ")
 	default:
@@ -227,8 +234,6 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	}
 	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
 	s.Grade = s.grade()
-	s.countExplained(a, e)
-	return s
 }
 
 func (s *Standing) grade() Grade {
@@ -250,36 +255,10 @@ func (s *Standing) grade() Grade {
 func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	period := e.Period.Of(e.Epochs)
 	due := Due(a, period, e.Age)
-	c := AnswersClaim{BadShare: 1}
-	for _, epoch := range period[len(due):] {
-		c.AwaitingRequests += epoch.Totals.Exchanges
-		c.AwaitingBytes += epoch.Totals.Bytes
-	}
-	c.ByRequest, c.ByByte = EstimateIn(due, wire.ByRequest), EstimateIn(due, wire.ByByte)
-	c.ByWork, c.FailedAnswers = EstimateIn(due, wire.ByWork), failedAnswers(due)
-	var match uint64
-	for _, epoch := range due {
-		match += uint64(epoch.ByRequest.Match) + uint64(epoch.ByByte.Match)
-		c.Requests += epoch.Totals.Exchanges
-		c.Bytes += epoch.Totals.Bytes
-		c.DeliveredBytes += epoch.Service.Delivered
-		c.Refused.add(epoch.Service.Refused)
-		c.CutShort.add(epoch.Service.CutShort)
-		c.OverAge += epoch.Service.OverAge
-		c.TurnedAway.add(epoch.Service.TurnedAway)
-		c.Shed += epoch.Service.Shed
-		c.UnservedSeconds += epoch.Service.Unserved.Seconds()
-		c.Through = epoch.Epoch
-	}
-	c.Unended = Undrawable(due...)
-	c.Requests += c.Unended
+	var c AnswersClaim
+	c.await(period[len(due):])
+	match := c.measure(due)
 	diluted := slices.IndexFunc(due, func(epoch *evidence.Summary) bool { return epoch.Diluted(a) })
-	if c.Requests > 0 || c.Bytes > 0 {
-		bound := Bound(StandingConfidence, due...)
-		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
-		c.BadWorkShare = bound.Work.Share
-	}
-
 	failures := describeFailures(due, "did not match the declared model", func(s *evidence.Summary) []evidence.Verdicts {
 		return []evidence.Verdicts{s.ByRequest, s.ByByte, s.ByWork, s.FailedAnswersByCredit, s.FollowUps}
 	})
@@ -294,7 +273,7 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	case diluted >= 0:
 		c.Claim = Claim{Unconfirmed, fmt.Sprintf("Epoch %d had more traffic than the accord's ceiling on samples covers, so its draw was thinner than agreed.", due[diluted].Epoch)}
 	case match == 0:
-		c.Claim = Claim{Unconfirmed, "No answer from this period has been checked yet."}
+		c.Claim = Claim{Unconfirmed, nothingChecked}
 	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
@@ -305,6 +284,45 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	}
 	return c
 }
+
+// await adds epochs that the bounds leave out.
+func (c *AnswersClaim) await(epochs []*evidence.Summary) {
+	for _, epoch := range epochs {
+		c.AwaitingRequests += epoch.Totals.Exchanges
+		c.AwaitingBytes += epoch.Totals.Bytes
+	}
+}
+
+// measure fills in the figures, from the epochs that are due at each site. It returns how many samples matched.
+func (c *AnswersClaim) measure(sites ...[]*evidence.Summary) (match uint64) {
+	due := slices.Concat(sites...)
+	c.ByRequest, c.ByByte = EstimateIn(due, wire.ByRequest), EstimateIn(due, wire.ByByte)
+	c.ByWork, c.FailedAnswers = EstimateIn(due, wire.ByWork), failedAnswers(due)
+	for _, epoch := range due {
+		match += uint64(epoch.ByRequest.Match) + uint64(epoch.ByByte.Match)
+		c.Requests += epoch.Totals.Exchanges
+		c.Bytes += epoch.Totals.Bytes
+		c.DeliveredBytes += epoch.Service.Delivered
+		c.Refused.add(epoch.Service.Refused)
+		c.CutShort.add(epoch.Service.CutShort)
+		c.OverAge += epoch.Service.OverAge
+		c.TurnedAway.add(epoch.Service.TurnedAway)
+		c.Shed += epoch.Service.Shed
+		c.UnservedSeconds += epoch.Service.Unserved.Seconds()
+		c.Through = max(c.Through, epoch.Epoch)
+	}
+	for _, epochs := range sites {
+		c.Unended += Undrawable(epochs...)
+	}
+	c.Requests, c.BadShare = c.Requests+c.Unended, 1
+	if c.Requests > 0 || c.Bytes > 0 {
+		b := bound(StandingConfidence, due, c.Unended)
+		c.BadRequests, c.BadBytes, c.BadShare, c.BadWorkShare = b.Requests.Amount, b.Bytes.Amount, b.Worse(), b.Work.Share
+	}
+	return match
+}
+
+const nothingChecked = "No answer from this period has been checked yet."
 
 const unreplayed = "The checkers could not replay some random samples. They count as bad, and accuse nobody."
 
@@ -344,20 +362,40 @@ func countSamples(n uint64) string {
 // But it never leaves out an epoch that is overdue or has a failed challenge, so that delay cannot
 // improve the bound. age is how long ago the last of the epochs was cut.
 func Due(a *wire.Accord, epochs []*evidence.Summary, age time.Duration) []*evidence.Summary {
-	end := len(epochs)
+	return epochs[:countDue(stages(a, epochs, age))]
+}
+
+// A stage is how far the audit of an epoch has come.
+type stage uint8
+
+const (
+	checking stage = iota
+	passed
+	troubled // it has a failed challenge, or is overdue
+)
+
+func stages(a *wire.Accord, epochs []*evidence.Summary, age time.Duration) []stage {
+	list := make([]stage, len(epochs))
 	for i, e := range slices.Backward(epochs) {
-		v := e.Verdicts()
-		failed := v.Mismatch+v.Missed+v.Unreplayed > 0
-		overdue := !e.Closed() && Overdue(a, e, age)
-		if failed || overdue {
-			break
-		}
-		if !e.Closed() {
-			end = i
+		switch v := e.Verdicts(); {
+		case v.Mismatch+v.Missed+v.Unreplayed > 0, !e.Closed() && Overdue(a, e, age):
+			list[i] = troubled
+		case e.Closed():
+			list[i] = passed
 		}
 		age = evidence.SaturatingAdd(age, realLength(nil, e))
 	}
-	return epochs[:end]
+	return list
+}
+
+func countDue(stages []stage) int {
+	end := len(stages)
+	for i := end - 1; i >= 0 && stages[i] != troubled; i-- {
+		if stages[i] == checking {
+			end = i
+		}
+	}
+	return end
 }
 
 // Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is. age is as for [Due].

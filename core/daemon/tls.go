@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // TLSFlags name the certificate of a node that has a public address: a tap or the office.
@@ -32,7 +33,11 @@ const certificatePoll = 500 * time.Millisecond
 // PublicTLS returns the TLS settings for the node's public address, or nil for plain HTTP. Until ctx ends,
 // new connections get a renewed certificate soon after it appears in the files. Open connections are left alone.
 func (f TLSFlags) PublicTLS(ctx context.Context, self *node.Self) (*tls.Config, error) {
-	n := self.Node()
+	return f.TLSFor(ctx, self, self.Node())
+}
+
+// TLSFor is like PublicTLS, for the name and the public address in n.
+func (f TLSFlags) TLSFor(ctx context.Context, self *node.Self, n wire.Node) (*tls.Config, error) {
 	public, err := url.Parse(n.Public)
 	if err != nil {
 		return nil, err

@@ -66,7 +66,7 @@ func Keygen(dir, name string, previous config.Secrets) error {
 	case wire.Office:
 		retire(&s, s.Draw)
 		s.Draw, public.Draw = NewDrawKey()
-	case wire.Tap, wire.Replica, wire.Checker:
+	case wire.Tap, wire.Replica, wire.Checker, RegisterName:
 	case wire.Replayer:
 		return errors.New(`a replayer's key is made from its checker's: run "tapseal keys replayer"`)
 	default:

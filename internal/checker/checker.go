@@ -86,6 +86,9 @@ type Options struct {
 
 	// Probes names a file of probe templates. Without one, the checker makes up its probes.
 	Probes string
+
+	// Roster names the file that lists the operator's other sites, to which a link may fail over.
+	Roster string
 }
 
 // A checker is a pipeline. One goroutine takes reveals from the ledger and starts a goroutine for each,

@@ -56,6 +56,9 @@ func (f ClientFlags) currentOrKnown(ctx context.Context) (*node.Self, *quorum.St
 type accordFetchCmd struct{ ClientFlags }
 
 func (c accordFetchCmd) Run(ctx context.Context) error {
+	if c.hasSites() {
+		return c.runForSites(ctx)
+	}
 	self, err := c.anySelf()
 	if err != nil {
 		return err
@@ -79,6 +82,9 @@ type accordTermsCmd struct {
 }
 
 func (c accordTermsCmd) Run(ctx context.Context) error {
+	if c.hasSites() {
+		return c.runForSites(ctx)
+	}
 	self, _, err := c.currentOrKnown(ctx)
 	if err != nil {
 		return err
@@ -177,54 +183,69 @@ type newKeyFlag struct {
 }
 
 func (c accordProposeCmd) Run(ctx context.Context) error {
-	self, status, err := c.currentOrKnown(ctx)
+	if c.hasSites() {
+		return c.runForSites(ctx)
+	}
+	m, err := c.propose(ctx, func(*wire.Accord) (wire.Terms, error) { return accord.LoadTerms(c.Terms) })
 	if err != nil {
 		return err
 	}
+	return os.WriteFile(c.Out, []byte(config.EncodeAmendment(m)+"\n"), 0o644)
+}
+
+var errNoChange = errors.New("changes nothing: edit it first")
+
+// propose returns an amendment that the operator has signed. terms gives the new terms for the current accord.
+func (c accordProposeCmd) propose(ctx context.Context, terms func(*wire.Accord) (wire.Terms, error)) (
+	*wire.Amendment, error) {
+	self, status, err := c.currentOrKnown(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if status == nil && c.In > 0 {
-		return errors.New("--in needs the ledger: ask the office which epoch is open, and give --from")
+		return nil, errors.New("--in needs the ledger: ask the office which epoch is open, and give --from")
 	}
 	a := self.Accord()
 	keyFile := site.Dir(c.Dir).Key(accord.OperatorName)
 	operator, err := config.LoadSecrets(keyFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if operator.Public() != a.Latest().Operator {
-		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
+		return nil, fmt.Errorf("%s is not the operator's key in the accord", keyFile)
 	}
 	m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: c.From}
 	if c.In > 0 {
 		m.From = accord.EpochAfter(a, status.Sealed, c.In)
 	}
-	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
-		return err
+	if m.Terms, err = terms(a); err != nil {
+		return nil, err
 	}
 	if err := evidence.CheckChange(a, m.Terms); err != nil {
-		return fmt.Errorf("%s: %w", c.Terms, err)
+		return nil, fmt.Errorf("%s: %w", c.Terms, err)
 	}
 	if err := accord.CheckSampleRate(&a.Latest().Policy, &m.Terms.Policy); err != nil && !isRehearsal(a, &m.Terms) {
-		return fmt.Errorf("%s: %w", c.Terms, err)
+		return nil, fmt.Errorf("%s: %w", c.Terms, err)
 	}
 	if err := accord.CheckHeld(a, &m.Terms, accord.OperatorName, filepath.Dir(keyFile), c.NewKey); err != nil {
-		return err
+		return nil, err
 	}
 	if len(accord.Describe(a, m)) == 0 {
-		return fmt.Errorf("%s changes nothing: edit it first", c.Terms)
+		return nil, fmt.Errorf("%s %w", c.Terms, errNoChange)
 	}
 	if err := review(a, m, status); err != nil {
-		return err
+		return nil, err
 	}
 	if !c.Force {
 		if err := c.checkVaults(ctx, a, m.Terms); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	m.Agree(a, operator.SigningKey())
 	if _, err := a.Proposed(m); err != nil {
-		return fmt.Errorf("%s: %w", c.Terms, err)
+		return nil, fmt.Errorf("%s: %w", c.Terms, err)
 	}
-	return os.WriteFile(c.Out, []byte(config.EncodeAmendment(m)+"\n"), 0o644)
+	return m, nil
 }
 
 // checkVaults asks the vaults whether they can do without those that the terms t add, and spare the one that t takes out of service.
@@ -326,9 +347,8 @@ type accordEnactCmd struct {
 }
 
 func (c accordEnactCmd) Run(ctx context.Context) error {
-	self, status, err := c.current(ctx)
-	if err != nil {
-		return fmt.Errorf("this run has signed nothing: %w", err)
+	if c.hasSites() {
+		return c.runForSites(ctx)
 	}
 	text, err := config.ReadText(c.Proposal)
 	if err != nil {
@@ -337,6 +357,14 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	m, err := config.DecodeAmendment(text)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Proposal, err)
+	}
+	return c.enact(ctx, m)
+}
+
+func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
+	self, status, err := c.current(ctx)
+	if err != nil {
+		return fmt.Errorf("this run has signed nothing: %w", err)
 	}
 	a := self.Accord()
 	// Merge accepts only an amendment with both signatures, so sign now. Without --sign, this signature never

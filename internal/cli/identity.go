@@ -84,6 +84,9 @@ func (f ClientFlags) anySelf() (*node.Self, error) {
 // the folder has no such key, but not both.
 func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	dir := site.Dir(f.Dir)
+	if dir.HasSites() {
+		return nil, nil, f.errOneSite()
+	}
 	a, err := config.LoadAccord(dir.Accord())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf(`%s has no accord.toml: give --dir the folder that holds it and keys/, such as that of "tapseal up"`, f.Dir)

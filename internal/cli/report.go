@@ -23,6 +23,9 @@ func (c reportCmd) Run(ctx context.Context) error {
 	if strings.EqualFold(filepath.Ext(c.Out), ".pdf") {
 		return errors.New("the report is HTML: give --out a name that ends in .html, and print that to PDF from a browser")
 	}
+	if c.hasSites() {
+		return c.runForSites(ctx)
+	}
 	j, err := c.judge(ctx)
 	if err != nil {
 		return err

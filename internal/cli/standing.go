@@ -36,6 +36,9 @@ type periodFlags struct {
 
 // Run succeeds whenever it can state the standing, even if the operator is not compliant, unless Check is set.
 func (c standingCmd) Run(ctx context.Context) error {
+	if c.hasSites() {
+		return c.runForSites(ctx)
+	}
 	j, err := c.judge(ctx)
 	if err != nil {
 		return err
@@ -65,8 +68,12 @@ func gradeError(grade standing.Grade) error {
 func printStanding(r *console.PeriodReport) {
 	fmt.Printf("%s. %s.\n%s\n", capitals(r.Overall), r.Summary.Headline, r.Because)
 	printPeriod(r)
-	fmt.Printf("\nHow sure: %s\nWhat to do: %s\n", r.Summary.Sure, r.Summary.Advice)
-	for _, card := range r.Summary.Cards {
+	printSummary(r.Summary)
+}
+
+func printSummary(s console.Summary) {
+	fmt.Printf("\nHow sure: %s\nWhat to do: %s\n", s.Sure, s.Advice)
+	for _, card := range s.Cards {
 		fmt.Printf("\n%-9s %s: %s %s.\n", card.Name, capitals(card.State), card.Question, card.Answer)
 		fmt.Printf("%-9s %s\n", "", strings.TrimSpace(card.Figure+" "+card.Because))
 	}

@@ -36,6 +36,7 @@ type Flags struct {
 	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
 	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
+	Roster   string   `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
 	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 }
 
@@ -109,7 +110,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		return hooks.Replica.Run(ctx, self)
 	case wire.Checker:
 		options := hooks.Checker
-		options.Probes = f.Probes
+		options.Probes, options.Roster = f.Probes, f.Roster
 		return checker.Run(ctx, self, options)
 	case wire.Office:
 		options := console.Options{Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS}

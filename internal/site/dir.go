@@ -22,6 +22,8 @@ import (
 //	accord.toml     the accord, with the amendments that are known here
 //	keys/NAME.key   the secret keys that are held here
 //	data/NAME/      each node's state
+//
+// The folder of several sites has roster.toml in place of the accord, and a Dir for each site.
 type Dir string
 
 func (d Dir) path(parts ...string) string {
@@ -30,6 +32,19 @@ func (d Dir) path(parts ...string) string {
 
 // Accord is the path of the accord.
 func (d Dir) Accord() string { return d.path("accord.toml") }
+
+// Roster is the path of the roster.
+func (d Dir) Roster() string { return d.path("roster.toml") }
+
+// HasSites reports whether the folder is that of a roster, and not of one site.
+func (d Dir) HasSites() bool {
+	_, noRoster := os.Stat(d.Roster())
+	_, noAccord := os.Stat(d.Accord())
+	return noRoster == nil && noAccord != nil
+}
+
+// Site is the folder of one of the roster's sites.
+func (d Dir) Site(name string) Dir { return Dir(d.path(name)) }
 
 // Key is the path of a node's secret key.
 func (d Dir) Key(name string) string { return d.path("keys", name+".key") }

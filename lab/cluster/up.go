@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Options struct {
 
 	// Serving is called once every node is ready and cluster.json is written.
 	Serving func(Manifest)
+
+	cores int // how many this cluster may take for its own, if not all
 }
 
 // Up runs the nodes of the cluster in dir until ctx ends, and returns once all
@@ -40,40 +43,17 @@ type Options struct {
 // lists the nodes that run from this folder. The manifest, cluster.json, has this run's command lines and pids.
 func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 	for who := range opts.Flags {
-		role, number := site.SplitName(who)
-		if !slices.Contains(site.Roles, role) || who != role && who != fmt.Sprintf("%s-%d", role, max(number, 0)) {
-			return fmt.Errorf("flags are given to %q, which is neither a role nor a node such as tap-0", who)
+		if err := checkRecipient(who); err != nil {
+			return err
 		}
 	}
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return err
-	}
-	d := site.Dir(dir)
-	lock, err := process.Lock(dir)
+	d, lock, err := claim(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := os.MkdirAll(filepath.Join(string(d), "logs"), 0o755); err != nil {
+	if err := createOnce(ctx, d, plan, opts); err != nil {
 		return err
-	}
-	if err := os.RemoveAll(manifestFile(d)); err != nil { // a killed supervisor leaves it behind
-		return err
-	}
-	if _, err := os.Stat(layoutFile(d)); errors.Is(err, fs.ErrNotExist) {
-		if plan.Models, err = opts.Engines.declare(ctx, plan.Models); err != nil {
-			return err
-		}
-		if plan.HTTPS && !opts.givesCertificate() {
-			if err := WriteCertificate(d, plan.Hosts); err != nil {
-				return err
-			}
-		}
-		sameFolder := func(host string) site.Dir { return d } // every host's files go in this one folder
-		if err := create(plan, sameFolder); err != nil {
-			return err
-		}
 	}
 	if err := opts.Engines.remember(d); err != nil {
 		return err
@@ -84,6 +64,48 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 	}
 	s := &supervisor{dir: d, opts: opts, manifest: manifest}
 	return s.run(ctx)
+}
+
+func checkRecipient(who string) error {
+	role, number := site.SplitName(who)
+	if !slices.Contains(site.Roles, role) || who != role && who != fmt.Sprintf("%s-%d", role, max(number, 0)) {
+		return fmt.Errorf("flags are given to %q, which is neither a role nor a node such as tap-0", who)
+	}
+	return nil
+}
+
+// claim readies a folder for a supervisor. The caller closes the lock.
+func claim(dir string) (d site.Dir, lock *os.File, err error) {
+	dir, err = filepath.Abs(dir)
+	if err == nil {
+		lock, err = process.Lock(dir)
+	}
+	if err != nil {
+		return "", nil, err
+	}
+	d = site.Dir(dir)
+	// A killed supervisor leaves its manifest behind.
+	err = errors.Join(os.MkdirAll(filepath.Join(dir, "logs"), 0o755), os.RemoveAll(manifestFile(d)))
+	if err != nil {
+		lock.Close()
+	}
+	return d, lock, err
+}
+
+// createOnce creates a cluster in d, unless that holds one.
+func createOnce(ctx context.Context, d site.Dir, plan site.Plan, opts Options) (err error) {
+	if _, err := os.Stat(layoutFile(d)); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if plan.Models, err = opts.Engines.declare(ctx, plan.Models); err != nil {
+		return err
+	}
+	if plan.HTTPS && !opts.givesCertificate() {
+		if err := WriteCertificate(d, plan.Hosts); err != nil {
+			return err
+		}
+	}
+	return create(plan, func(host string) site.Dir { return d }) // Every host's files go in this one folder.
 }
 
 // plannedManifest returns the folder's manifest, with no pids yet.
@@ -136,7 +158,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		}
 		m.Nodes = append(m.Nodes, n)
 	}
-	for i, threads := range shareThreads(m.Nodes, runtime.GOMAXPROCS(0)) {
+	for i, threads := range shareThreads(m.Nodes, cmp.Or(opts.cores, runtime.GOMAXPROCS(0))) {
 		n := &m.Nodes[i]
 		n.Argv = slices.Insert(n.Argv, slices.Index(n.Argv, "--key"), fmt.Sprint("--threads=", threads))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -138,6 +139,9 @@ func (c *loadCmd) target(settings *load.Config) (err error) {
 			return err
 		}
 		if c.Accord == "" && !manifest.Bare() {
+			if dir.HasSites() {
+				return loadSites(dir, settings)
+			}
 			c.Accord = dir.Accord()
 		}
 	}
@@ -151,6 +155,24 @@ func (c *loadCmd) target(settings *load.Config) (err error) {
 	}
 	if len(settings.Links) == 0 {
 		return errors.New("say where to send the load, with --dir, --accord or --links")
+	}
+	return nil
+}
+
+// loadSites sets the accords of all the sites in a roster's folder.
+func loadSites(dir site.Dir, settings *load.Config) error {
+	roster, err := accord.LoadRoster(dir.Roster())
+	if err != nil {
+		return err
+	}
+	for _, s := range roster.Latest().Sites {
+		if s.HasLeft() {
+			continue
+		}
+		if settings.Accord, err = config.LoadAccord(dir.Site(s.Name).Accord()); err != nil {
+			return err
+		}
+		settings.Others = append(settings.Others, settings.Accord)
 	}
 	return nil
 }

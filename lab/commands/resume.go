@@ -20,7 +20,7 @@ func checkShape(dir string, line *kong.Context) error {
 		return f != nil && f.Group != nil && f.Group.Title == "For a new cluster" && f.Name != "pace"
 	}
 	path, made := filepath.Join(dir, "made-with.json"), map[string]string{}
-	if _, err := os.Stat(site.Dir(dir).Accord()); err != nil {
+	if _, err := os.Stat(site.Dir(dir).Accord()); err != nil && !site.Dir(dir).HasSites() {
 		for _, f := range line.Flags() {
 			if forNew(f) {
 				made[f.Name] = fmt.Sprint(f.Target)

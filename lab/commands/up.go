@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -19,6 +20,8 @@ type upCmd struct {
 	cluster.Flags
 	Restart bool `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
 	Bare    bool `help:"Serve the model with no audit, as a baseline for what the audit costs."`
+
+	Sites uint8 `group:"For a new cluster" placeholder:"N" help:"Make N clusters, in D/site-0 and on, with a register."`
 
 	engineFlags `group:"For a real engine"`
 }
@@ -36,7 +39,11 @@ func (c upCmd) Run(ctx context.Context, line *kong.Context) error {
 		return err
 	}
 	return c.up(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)), func(m cluster.Manifest) {
-		fmt.Printf("%d nodes are serving. Ctrl-C stops them.\n  links    %s\n", len(m.Nodes), strings.Join(m.Links, " "))
+		what := fmt.Sprint(len(m.Nodes), " nodes")
+		if site.Dir(c.Dir).HasSites() {
+			what = "The sites"
+		}
+		fmt.Printf("%s are serving. Ctrl-C stops them.\n  links    %s\n", what, strings.Join(m.Links, " "))
 		if m.Console != "" {
 			fmt.Printf("  console  %s\n", m.Console)
 		}
@@ -52,5 +59,8 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 	opts.Restart, opts.Bare, opts.Log, opts.Serving = c.Restart, c.Bare, log, serving
 	opts.Engines.Serve, opts.Engines.ServeKeyFile = c.Engine, c.EngineKeyFile
 	opts.Engines.Replay, opts.Engines.ReplayKeyFile = c.ReplayEngine, c.ReplayEngineKeyFile
+	if c.Sites > 0 || site.Dir(c.Dir).HasSites() {
+		return cluster.UpSites(ctx, c.Dir, int(c.Sites), plan, opts)
+	}
 	return cluster.Up(ctx, c.Dir, plan, opts)
 }

@@ -27,7 +27,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
-	"github.com/tapseal/tapseal/receipt/bodies"
 )
 
 // A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link
@@ -39,9 +38,10 @@ const (
 
 // A Config describes a run.
 type Config struct {
-	Links  []string     // base URLs
-	Accord *wire.Accord // has the keys that receipts are checked against; nil for a server with no audit
-	TLS    *tls.Config  // for https links; nil trusts the system's roots
+	Links  []string       // base URLs
+	Accord *wire.Accord   // has the keys that receipts are checked against; nil for a server with no audit
+	Others []*wire.Accord // of other sites, for the links that those list
+	TLS    *tls.Config    // for https links; nil trusts the system's roots
 	// Dial, if set, makes the connections, as on a simulated network.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
@@ -111,7 +111,6 @@ func (c *Config) Threads() int {
 // A generator is the state of one run.
 type generator struct {
 	Config
-	verifier *bodies.Verifier // nil for a bare server
 
 	ctx     context.Context
 	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
@@ -159,9 +158,6 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	defer stop()
 	g := &generator{Config: c, ctx: running, stopped: sync.OnceValue(time.Now)}
 	defer context.AfterFunc(ctx, func() { g.stopped(); stop() })()
-	if c.Accord != nil {
-		g.verifier = bodies.NewVerifier(c.Accord)
-	}
 	if c.History != nil {
 		g.history = bufio.NewWriterSize(c.History, 1<<20)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/receipt/bodies"
 )
 
 // portsPerSource keeps each source address to half of Linux's 28,232
@@ -31,6 +32,8 @@ const maxJoining = 16
 // latency.
 type pool struct {
 	*generator
+	verifier *bodies.Verifier // nil for a bare server
+
 	url     *url.URL
 	address string
 	tap     string // the tap that must sign the link's receipts, or empty if it is not known
@@ -72,9 +75,11 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 			return nil, nil, fmt.Errorf("the link %q is not an http or https URL", g.Links[i])
 		}
 		newPool := func(share float64) *pool {
+			tap, verifier := g.tapAt(g.Links[i])
 			return &pool{
-				generator: g, url: u, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)), tap: g.tapAt(g.Links[i]),
-				limit: max(1, int(share*weight*float64(g.Connections))), result: newResult(time.Time{}),
+				generator: g, url: u, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)), tap: tap,
+				verifier: verifier,
+				limit:    max(1, int(share*weight*float64(g.Connections))), result: newResult(time.Time{}),
 			}
 		}
 		orderly, unruly = append(orderly, newPool(1-g.Unruly)), append(unruly, newPool(g.Unruly))
@@ -86,16 +91,20 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 	return orderly, unruly, nil
 }
 
-// tapAt returns the name of the tap that the accord lists at a URL, or "" if there is none.
-func (g *generator) tapAt(link string) string {
-	if g.Accord != nil {
-		for _, n := range g.Accord.Nodes {
+// tapAt returns the name of the tap that an accord lists at a URL, or "" if there is none. It also returns a verifier
+// of the link's receipts, or nil for a bare server.
+func (g *generator) tapAt(link string) (string, *bodies.Verifier) {
+	if g.Accord == nil {
+		return "", nil
+	}
+	for _, a := range append([]*wire.Accord{g.Accord}, g.Others...) {
+		for _, n := range a.Nodes {
 			if n.Role == wire.Tap && n.Public == link {
-				return n.Name
+				return n.Name, bodies.NewVerifier(a)
 			}
 		}
 	}
-	return ""
+	return "", bodies.NewVerifier(g.Accord)
 }
 
 // open connects clients ahead of the run, enough for the given number of overlapping requests.

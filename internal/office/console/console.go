@@ -72,6 +72,8 @@ type console struct {
 	notes  *cases.Notebook
 	desk   *followup.Desk
 
+	cookie, url string // the name of the session cookie, and where the pages are served
+
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
 	// The log is rebuilt at each start. Until it has reached the newest epoch, its latest checkpoint would pass for a
@@ -100,6 +102,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: cases.NewNotebook(self),
 		pages: parsePages(), desk: followup.NewDesk(ledger.New(self)),
+		cookie: sessionCookie, url: self.Node().Public,
 		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
@@ -221,7 +224,7 @@ func (c *console) handler() http.Handler {
 		{"/accord", "", "accord", (*query).terms},
 		{"", "/standing", "", (*query).standing},
 		{"/guide", "", "guide", (*query).terms},
-		{"/", "/", "error", func(*query) (any, error) { return nil, notFound("There is nothing at this address.") }},
+		{"/", "/", "error", nothingHere},
 	} {
 		if route.page != "" {
 			private.Handle("GET "+route.page, c.page(route.template, route.view))
@@ -232,22 +235,35 @@ func (c *console) handler() http.Handler {
 	}
 	c.formRoutes(private)
 
-	mux := http.NewServeMux()
-	mux.Handle("/", c.guard(private))
-	mux.Handle("GET /static/", http.FileServerFS(files))
+	mux := c.guarded(private)
 	mux.HandleFunc("GET /readyz", c.ready)
-	mux.HandleFunc("POST /login", c.login)
-	mux.HandleFunc("POST /logout", c.logout)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
-	return c.slowGuesses(c.withPublicRoutes(http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return c.slowGuesses(c.withPublicRoutes(withSafeHeaders(mux)))
+}
+
+func nothingHere(*query) (any, error) { return nil, notFound("There is nothing at this address.") }
+
+// guarded returns the private routes behind the sign-in, with those that signing in needs.
+func (c *console) guarded(private http.Handler) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("/", c.guard(private))
+	mux.Handle("GET /static/", http.FileServerFS(files))
+	mux.HandleFunc("POST /login", c.login)
+	mux.HandleFunc("POST /logout", c.logout)
+	return mux
+}
+
+// withSafeHeaders keeps other sites from framing the pages or posting to them, and limits a request's size.
+func withSafeHeaders(mux http.Handler) http.Handler {
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		mux.ServeHTTP(w, r)
-	}))))
+	}))
 }
 
 const apiPrefix = "/api/v1"

@@ -118,7 +118,7 @@ func (c *console) sessionMAC(text string) string {
 
 // sessionOf returns a request's session cookie and its expiry time, if that session is under way.
 func (c *console) sessionOf(r *http.Request) (value string, expiry int64, ok bool) {
-	cookie, err := r.Cookie(sessionCookie)
+	cookie, err := r.Cookie(c.cookie)
 	if err != nil || c.Token == "" {
 		return "", 0, false
 	}
@@ -182,7 +182,7 @@ func (c *console) logout(w http.ResponseWriter, r *http.Request) {
 
 func (c *console) setSession(w http.ResponseWriter, value string, maxAge int) {
 	http.SetCookie(w, &http.Cookie{
-		Name: sessionCookie, Value: value, Path: "/", MaxAge: maxAge,
-		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(c.self.Node().Public, "https:"),
+		Name: c.cookie, Value: value, Path: "/", MaxAge: maxAge,
+		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(c.url, "https:"),
 	})
 }

@@ -105,7 +105,7 @@ func NewPeriodReport(
 }
 
 // File returns the report as one HTML file.
-func (r *PeriodReport) File() ([]byte, error) { return r.file(parsePages()) }
+func (r *PeriodReport) File() ([]byte, error) { return reportFile(parsePages(), r) }
 
 func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from, to, now time.Time) *PeriodReport {
 	epochs := standing.Range.Of(s.Epochs)
@@ -229,8 +229,8 @@ func (r *PeriodReport) Query() template.URL {
 	return template.URL(values.Encode())
 }
 
-// file renders the report with its style sheets inside it.
-func (r *PeriodReport) file(pages *template.Template) ([]byte, error) {
+// reportFile renders a report with its style sheets inside it.
+func reportFile(pages *template.Template, r any) ([]byte, error) {
 	var style []byte
 	for _, name := range []string{"console", "report"} {
 		sheet, err := files.ReadFile("static/" + name + ".css")
@@ -242,7 +242,7 @@ func (r *PeriodReport) file(pages *template.Template) ([]byte, error) {
 	var page bytes.Buffer
 	err := pages.ExecuteTemplate(&page, "report-file", struct {
 		Style  template.CSS
-		Report *PeriodReport
+		Report any
 	}{template.CSS(style), r})
 	return page.Bytes(), err
 }
@@ -298,6 +298,9 @@ type ReportPage struct {
 	Form url.Values `json:"-"`
 }
 
+// Report is for the template, which the register shares.
+func (p ReportPage) Report() *PeriodReport { return p.PeriodReport }
+
 func (q *query) periodReport() (any, error) {
 	r, err := q.newPeriodReport()
 	if err != nil {
@@ -311,6 +314,10 @@ func (q *query) periodReportFile() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	page, err := r.file(q.console.pages)
-	return file{"text/html; charset=utf-8", "tapseal-report-" + r.Made.Format("2006-01-02-150405") + ".html", page}, err
+	page, err := reportFile(q.console.pages, r)
+	return r.download(page), err
+}
+
+func (r *PeriodReport) download(page []byte) file {
+	return file{"text/html; charset=utf-8", "tapseal-report-" + r.Made.Format("2006-01-02-150405") + ".html", page}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 )
 
-// tokenFile is in the office's data folder. It is plain text, since people read it and may replace it.
-const tokenFile = "console-token"
+// TokenFile is in the office's data folder. It is plain text, since people read it and may replace it.
+const TokenFile = "console-token"
 
 // Token returns the token that the office was given. Without one, it returns the token in the data folder, which it
 // makes if there is none. A deployed console needs one even on loopback, where a proxy could pass anybody in.
@@ -24,7 +24,7 @@ func Token(self *node.Self, given string) (string, error) {
 	if given != "" {
 		return tidyToken(given)
 	}
-	path := filepath.Join(self.Dir, tokenFile)
+	path := filepath.Join(self.Dir, TokenFile)
 	token, err := config.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		token = rand.Text()

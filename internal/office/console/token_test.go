@@ -13,7 +13,7 @@ import (
 
 func TestAnOfficeWithNoTokenMakesOneAndKeepsIt(t *testing.T) {
 	self := nodetest.New(t, nodetest.Counts{}).Self("office-0")
-	path := filepath.Join(self.Dir, tokenFile)
+	path := filepath.Join(self.Dir, TokenFile)
 	first, err := Token(self, "")
 	if again, _ := Token(self, ""); err != nil || len(first) < shortestToken || again != first {
 		t.Fatalf("%q and then %q: %v", first, again, err)

@@ -51,6 +51,7 @@ var helpers = template.FuncMap{
 // titles are what a browser's tab shows for each page, by the name of its template.
 var titles = map[string]string{
 	"overview":      "Overview",
+	"sites":         "All sites",
 	"technical":     "Technical details",
 	"findings":      "Findings",
 	"finding":       "Finding",
@@ -75,6 +76,9 @@ type label struct{ Text, Tone string }
 
 var labels = map[string]label{
 	"unconfirmed":    {"Unconfirmed", "warn"},
+	"silent-site":    {"Silent", "warn"},
+	"passed":         {"Passed", "good"},
+	"answers-only":   {"Answers only", "unknown"},
 	"holds":          {"Holds", "good"},
 	"violated":       {"Violated", "bad"},
 	"not-checked":    {"Not checked", "unknown"},

@@ -1,12 +1,6 @@
 package recount
 
 import (
-	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -19,13 +13,9 @@ import (
 // A cache keeps the verdict counts of archived epochs, which change only if a vote comes late. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// The cache's file has one line for each epoch: a MAC, a summary and its findings, in base64. The MAC is keyed with
-// this node's secret key, so nobody else can plant a count. A line that is torn or forged is skipped, at
-// the cost of verifying that epoch again. The file therefore needs no fsync, and several processes may
-// append to it.
+// Its file has a record for each epoch. One that is lost costs only verifying that epoch again, so it needs no fsync.
 type cache struct {
-	self *node.Self
-	path string
+	file recordFile
 
 	mu     sync.Mutex
 	epochs map[uint64]*evidence.Summary
@@ -38,15 +28,10 @@ type cache struct {
 type lateVote struct{ replica, key string }
 
 func newCache(self *node.Self, path string) *cache {
-	c := &cache{self: self, path: path, epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
-	data, _ := os.ReadFile(path)
-	for _, line := range bytes.Fields(data) {
-		record, err := base64.StdEncoding.AppendDecode(nil, line)
-		if err != nil || len(record) < sha256.Size {
-			continue
-		}
-		mac, encoded, s := record[:sha256.Size], record[sha256.Size:], new(evidence.Summary)
-		if hmac.Equal(mac, c.mac(encoded)) && canon.Decode(encoded, codeEntry(s)) == nil {
+	c := &cache{epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
+	c.file = recordFile{self, path, "verified-epoch"}
+	for _, encoded := range c.file.read() {
+		if s := new(evidence.Summary); canon.Decode(encoded, codeEntry(s)) == nil {
 			c.epochs[s.Epoch] = s
 		}
 	}
@@ -70,13 +55,6 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 		}
 		s.Where.Code(c)
 	}
-}
-
-func (c *cache) mac(encoded []byte) []byte {
-	h := hmac.New(sha256.New, c.self.Key.Seed())
-	h.Write(c.self.Accord().Domain("verified-epoch"))
-	h.Write(encoded)
-	return h.Sum(nil)
 }
 
 // get returns the count of the epoch that has the given root, or nil.
@@ -122,21 +100,7 @@ func (c *cache) put(s *evidence.Summary) {
 	if before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
 		return
 	}
-	if err := c.write(canon.Encode(codeEntry(s))); err != nil {
-		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
+	if err := c.file.add([][]byte{canon.Encode(codeEntry(s))}, false); err != nil {
+		c.file.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
 	}
-}
-
-func (c *cache) write(encoded []byte) error {
-	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
-		return err
-	}
-	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	// The newline comes first, so that a torn line before this one cannot spoil it.
-	_, err = f.Write(base64.StdEncoding.AppendEncode([]byte{'\n'}, append(c.mac(encoded), encoded...)))
-	return err
 }

@@ -123,9 +123,9 @@ func latest(old, fresh []*evidence.ProbeReport) []*evidence.ProbeReport {
 	})
 }
 
-// timeline returns the timeline up to the present. While the reading is fresh, that is when the observations were
+// Timeline returns the timeline up to the present. While the reading is fresh, that is when the observations were
 // listed. Once it is stale, the time since then shows as not recorded.
-func (r *Reading) timeline() standing.Timeline {
+func (r *Reading) Timeline() standing.Timeline {
 	if time.Since(r.Observed.At) <= StaleAfter || time.Since(r.Complete) <= StaleAfter {
 		return r.Observed.Timeline
 	}

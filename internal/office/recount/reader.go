@@ -247,17 +247,18 @@ func (r *Reading) Standing(a *wire.Accord, from time.Time, doubt string) standin
 	if from.IsZero() {
 		return r.StandingBetween(a, from, time.Time{}, doubt)
 	}
-	return r.assess(a, r.Observed.Timeline.Latest(r.Observed.At.Sub(from)), doubt)
+	return r.Assess(a, r.Observed.Timeline.Latest(r.Observed.At.Sub(from)), doubt)
 }
 
 // StandingBetween is like [Reading.Standing], for a period between two dates. If to is zero, the period runs until now.
 func (r *Reading) StandingBetween(a *wire.Accord, from, to time.Time, doubt string) standing.Standing {
-	return r.assess(a, r.timeline().Between(from, to), doubt)
+	return r.Assess(a, r.Timeline().Between(from, to), doubt)
 }
 
-func (r *Reading) assess(a *wire.Accord, p standing.Period, doubt string) standing.Standing {
+// Assess is like [Reading.Standing], for a range of epochs.
+func (r *Reading) Assess(a *wire.Accord, p standing.Period, doubt string) standing.Standing {
 	coverage := standing.AssessCoverage(a, standing.CoverageEvidence{
-		Period: p, Timeline: r.timeline(), Reports: r.Observed.Reports, Findings: r.Findings, Undated: r.undated,
+		Period: p, Timeline: r.Timeline(), Reports: r.Observed.Reports, Findings: r.Findings, Undated: r.undated,
 		Epochs: r.Epochs,
 	})
 	return standing.Assess(a, standing.Evidence{

@@ -83,7 +83,7 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evid
 	copy(epochs, known)
 	for i, epochHints := range hints {
 		first := epochHints[0]
-		if epochs[i] == nil {
+		if epochs[i] == nil || epochs[i].Root == (wire.Hash{}) { // A Keeper leaves the latter, for one that it lacks.
 			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &evidence.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier, Unverified: true})
 		}
 		for _, h := range epochHints {

@@ -1,0 +1,260 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/internal/typed"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// rosterCmd makes and changes the list of an operator's sites. As with an amendment, the operator proposes each edition,
+// and the office adds its signature. docs/operate/sites.md has the steps.
+type rosterCmd struct {
+	Propose rosterProposeCmd `cmd:"" help:"As the operator, sign the roster's first or next edition."`
+	Enact   rosterEnactCmd   `cmd:"" help:"As the office, review a proposed edition, and sign it."`
+	Check   rosterCheckCmd   `cmd:"" help:"Verify a roster, and print its identity and its sites."`
+}
+
+type rosterDirFlag struct {
+	Dir string `required:"" type:"path" placeholder:"D" help:"The folder for roster.toml, with keys/ and each SITE/accord.toml."`
+}
+
+type rosterProposeCmd struct {
+	rosterDirFlag
+	Add      []string `placeholder:"SITE" help:"Add the site whose accord is D/SITE/accord.toml."`
+	Leave    []string `sep:"none" placeholder:"SITE=EPOCH" help:"Let a site leave, after the last epoch in which it served."`
+	Name     string   `help:"The roster's name."`
+	Register string   `placeholder:"URL" help:"Where the office serves its register, as in https://office.example:443."`
+	Office   string   `type:"existingfile" placeholder:"FILE" help:"The office's register.pub, at first or to replace it."`
+	Operator string   `type:"existingfile" placeholder:"FILE" help:"A new operator.pub, to replace the operator's key."`
+	Out      string   `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
+}
+
+// rosterSoFar returns the folder's roster, which is empty before its first edition.
+func (f rosterDirFlag) rosterSoFar() (evidence.Roster, error) {
+	r, err := accord.LoadRoster(site.Dir(f.Dir).Roster())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return r, err
+}
+
+// key returns the folder's secret key of the given name, if it is the one that the roster expects.
+func (f rosterDirFlag) key(name string, expected wire.Key) (ed25519.PrivateKey, error) {
+	path := site.Dir(f.Dir).Key(name)
+	secrets, err := config.LoadSecrets(path)
+	if err == nil && secrets.Public() != cmp.Or(expected, secrets.Public()) {
+		err = fmt.Errorf("%s is not the key that the roster names, which is %s", path, expected)
+	}
+	return secrets.SigningKey(), err
+}
+
+func (c rosterProposeCmd) Run() error {
+	if c.Out == site.Dir(c.Dir).Roster() {
+		return errors.New("--out is for the proposal: the office makes roster.toml from that")
+	}
+	roster, err := c.rosterSoFar()
+	if err != nil {
+		return err
+	}
+	if len(roster) == 0 && (c.Name == "" || c.Register == "" || c.Office == "" || len(c.Add) == 0) {
+		return fmt.Errorf("%s has no roster.toml: copy it there, or begin one with --name, --register, --office and --add",
+			c.Dir)
+	}
+	e := roster.Draft()
+	key, err := c.key(accord.OperatorName, e.Operator)
+	if err != nil {
+		return err
+	}
+	e.Operator = wire.Key(key.Public().(ed25519.PublicKey))
+	if err := c.edit(&e); err != nil {
+		return err
+	}
+	if err := c.review(roster, &e); err != nil {
+		return err
+	}
+	e.OperatorSignature = e.Sign(key)
+	return accord.SaveEditions(c.Out, []evidence.Edition{e})
+}
+
+// edit makes the changes that the flags ask for. It also follows any console that an amendment has moved.
+func (c rosterProposeCmd) edit(e *evidence.Edition) error {
+	e.Name, e.Register = cmp.Or(c.Name, e.Name), cmp.Or(strings.TrimSuffix(c.Register, "/"), e.Register)
+	for key, path := range map[*wire.Key]string{&e.Office: c.Office, &e.Operator: c.Operator} {
+		if path == "" {
+			continue
+		}
+		var public accord.Public
+		if err := config.Read(path, &public); err != nil {
+			return err
+		}
+		*key = public.Key
+	}
+	for _, name := range c.Add {
+		e.Sites = append(e.Sites, evidence.Site{Name: filepath.Base(strings.TrimSpace(name))})
+	}
+	for _, leave := range c.Leave {
+		name, number, _ := strings.Cut(leave, "=")
+		digits, _ := typed.Whole(number)
+		last, err := strconv.ParseUint(digits, 10, 63)
+		i := slices.IndexFunc(e.Sites, func(s evidence.Site) bool { return s.Name == name })
+		if err != nil || i < 0 {
+			return fmt.Errorf("--leave %q should be one of the roster's sites and its last epoch, as in east=1200", leave)
+		}
+		e.Sites[i].Left, e.Sites[i].LastEpoch = time.Now().UTC().Truncate(time.Second), last
+	}
+	for i, s := range e.Sites {
+		if s.HasLeft() {
+			continue
+		}
+		a, err := config.LoadAccord(site.Dir(c.Dir).Site(s.Name).Accord())
+		if err != nil {
+			return err
+		}
+		e.Sites[i] = evidence.SiteOf(s.Name, a)
+	}
+	return nil
+}
+
+// review checks an edition against the folder's own copies of the accords, and prints what it changes.
+func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error {
+	if err := roster.CheckNext(e); err != nil {
+		return err
+	}
+	was := roster.Draft()
+	var density *wire.Policy // of the first site that stays
+	for i, s := range e.Sites {
+		if s.HasLeft() {
+			if s.Left.After(time.Now().Add(time.Hour)) || i >= len(was.Sites) {
+				return fmt.Errorf("%s cannot have left on %s", s.Name, s.Left.UTC().Format(time.DateTime))
+			}
+			continue
+		}
+		path := site.Dir(f.Dir).Site(s.Name).Accord()
+		a, err := config.LoadAccord(path)
+		if err != nil {
+			return err
+		}
+		if evidence.SiteOf(s.Name, a) != s {
+			return fmt.Errorf(`%s has another identity or console than the edition gives %s: try "tapseal accord fetch"`,
+				path, s.Name)
+		}
+		p := &a.Latest().Policy
+		density = cmp.Or(density, p)
+		if i >= len(was.Sites) && !standing.SameDensity(p, density) && !isRehearsal(a, a.Latest()) {
+			return fmt.Errorf("%s: every site needs volume_samples, in one proportion to its volume, "+
+				"or a cheat could choose the most thinly sampled: see docs/operate/sites.md", path)
+		}
+	}
+	changes := describeEdition(&was, e)
+	if len(changes) == 0 {
+		return errors.New("this edition changes nothing")
+	}
+	fmt.Printf("Edition %d of the roster:\n  %s\n", e.Number, strings.Join(changes, "\n  "))
+	return nil
+}
+
+// describeEdition returns a line for each thing in an edition that differs from the one before.
+func describeEdition(was, e *evidence.Edition) (lines []string) {
+	for _, field := range [][3]any{
+		{"name", was.Name, e.Name}, {"register", was.Register, e.Register},
+		{"operator's key", was.Operator, e.Operator}, {"office's key", was.Office, e.Office},
+	} {
+		if field[1] != field[2] {
+			lines = append(lines, fmt.Sprintf("The %s is %s", field[0], field[2]))
+		}
+	}
+	for i, s := range e.Sites {
+		var before evidence.Site
+		if i < len(was.Sites) {
+			before = was.Sites[i]
+		}
+		if s.Accord != before.Accord || s.Console != before.Console {
+			lines = append(lines, fmt.Sprintf("%s has the accord %s, and its console at %s", s.Name, s.Accord, s.Console))
+		}
+		if s.HasLeft() && (!s.Left.Equal(before.Left) || s.LastEpoch != before.LastEpoch) {
+			lines = append(lines, fmt.Sprintf("%s LEAVES after its epoch %d. Periods that begin after %s UTC leave it out.",
+				s.Name, s.LastEpoch, s.Left.UTC().Format(time.DateTime)))
+		} else if !s.HasLeft() && before.HasLeft() {
+			lines = append(lines, s.Name+" comes back.")
+		}
+	}
+	return lines
+}
+
+type rosterEnactCmd struct {
+	rosterDirFlag
+	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
+	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
+}
+
+func (c rosterEnactCmd) Run() error {
+	roster, err := c.rosterSoFar()
+	if err != nil {
+		return err
+	}
+	proposed, err := accord.ReadEditions(c.Proposal)
+	if err != nil {
+		return err
+	}
+	e, path := proposed[len(proposed)-1], site.Dir(c.Dir).Roster()
+	if n := e.Number; 0 < n && n <= uint64(len(roster)) {
+		if _, err := roster.Merge(append(slices.Clone(roster[:n-1]), e)); err != nil {
+			return fmt.Errorf("%w: send the operator your %s, to propose again", err, path)
+		}
+		fmt.Printf("%s has this edition already.\n", path)
+		return nil
+	}
+	if err := roster.CheckNext(&e); err != nil {
+		return fmt.Errorf("%s: %w", c.Proposal, err)
+	}
+	key, err := c.key(accord.RegisterName, roster.Signers(&e).Office)
+	if err != nil {
+		return err
+	}
+	e.OfficeSignature = e.Sign(key) // Without --sign, this never leaves the process.
+	next, err := roster.With(e)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Proposal, err)
+	}
+	if err := c.review(roster, &e); err != nil {
+		return err
+	}
+	if !c.Sign {
+		fmt.Println("Nothing was signed. To agree, run this again with --sign.")
+		return nil
+	}
+	if err := accord.SaveEditions(path, next); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s, whose identity is %s. Send the operator a copy.\n", path, next.ID())
+	return nil
+}
+
+type rosterCheckCmd struct {
+	File string `arg:"" type:"existingfile" help:"The roster."`
+}
+
+func (c rosterCheckCmd) Run() error {
+	roster, err := accord.LoadRoster(c.File)
+	if err != nil {
+		return Failed(err)
+	}
+	lines := describeEdition(new(evidence.Edition), roster.Latest())
+	fmt.Printf("Roster %s, edition %d:\n  %s\n", roster.ID(), len(roster), strings.Join(lines, "\n  "))
+	return nil
+}

@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/register"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// This file has "standing" and "report" for a roster's folder, which judge all the sites as one.
+
+// A sitesQuestion is a period to judge at all of a roster's sites.
+type sitesQuestion struct {
+	periodFlags
+	roster evidence.Roster
+	period register.Period
+	accord *wire.Accord // of any site
+}
+
+func (c periodFlags) aboutSites() (q sitesQuestion, err error) {
+	q.periodFlags, q.period.Last = c, time.Duration(c.Last)
+	q.period.From, q.period.To, err = console.ParsePeriod(c.From, c.To, time.Now())
+	if err != nil {
+		return q, err
+	}
+	q.roster, err = c.roster()
+	if err != nil {
+		return q, err
+	}
+	self, err := c.anySite(q.roster)
+	if err == nil {
+		q.accord = self.Accord()
+	}
+	return q, err
+}
+
+// read judges the period from the sites' own replicas, and from what the folder has kept of them.
+func (q sitesQuestion) read(ctx context.Context) (*register.Judgement, error) {
+	r, err := q.register(slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, err
+	}
+	r.Read(ctx)
+	j := r.Judge(q.period)
+	for _, s := range j.BySite {
+		if err := j.Views[s.Name].Err; err != nil {
+			why, _, _ := strings.Cut(err.Error(), "\n")
+			fmt.Fprintf(os.Stderr, "tapseal: %s: %s\n", s.Name, why)
+		}
+	}
+	return j, ctx.Err()
+}
+
+// askRegister returns a running register's judgement, which takes no time to read however long the history. It returns
+// nil unless that is signed with the roster's key, for this very question.
+func (q sitesQuestion) askRegister(ctx context.Context) *register.Judgement {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	edition, query := q.roster.Latest(), url.Values{"from": {q.From}, "to": {q.To}, "nonce": {rand.Text()}}
+	if q.Last > 0 {
+		query.Set("last", q.period.Last.String())
+	}
+	request, err := http.NewRequestWithContext(ctx, "GET", edition.Register+"/api/v1/standing?"+query.Encode(), nil)
+	if err != nil || request.URL.Scheme != "https" && !accord.IsLoopback(request.URL.Hostname()) {
+		return nil // Anybody on the way could read the token.
+	}
+	saved, _ := config.ReadText(filepath.Join(site.Dir(q.Dir).Data(accord.RegisterName), console.TokenFile))
+	if token := strings.TrimSpace(cmp.Or(os.Getenv("TAPSEAL_CONSOLE_TOKEN"), saved)); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 64<<20))
+	signature, _ := hex.DecodeString(response.Header.Get(console.SignatureHeader))
+	j := new(register.Judgement)
+	if !ed25519.Verify(edition.Office[:], console.AnswerMessage(request.URL.RawQuery, body), signature) ||
+		response.Header.Get("Tapseal-Incomplete") != "" || json.Unmarshal(body, j) != nil ||
+		j.RosterID != q.roster.ID().String() || j.Edition < len(q.roster) {
+		return nil
+	}
+	return j
+}
+
+func (c standingCmd) runForSites(ctx context.Context) error {
+	q, err := c.aboutSites()
+	if err != nil {
+		return err
+	}
+	j := q.askRegister(ctx)
+	if j == nil {
+		j, err = q.read(ctx)
+	}
+	switch {
+	case err != nil:
+	case c.JSON:
+		err = json.NewEncoder(os.Stdout).Encode(j)
+	default:
+		err = printSites(j, console.SummariseSites(q.accord, &j.AllSites))
+	}
+	if err == nil && c.Check {
+		return gradeError(j.Grade)
+	}
+	return err
+}
+
+func printSites(j *register.Judgement, summary console.Summary) error {
+	fmt.Printf("%s. %s.\n%s\n\nRoster %s, edition %d.\n", capitals(j.Overall), summary.Headline, j.Because,
+		j.RosterID, j.Edition)
+	if !j.Cut.IsZero() {
+		fmt.Printf("The bounds cover what was sealed at any site up to %s UTC.\n", j.Cut.Format(time.DateTime))
+	}
+	printSummary(summary)
+	fmt.Println()
+	return PrintRows(OutputFlags{}, j.BySite, "SITE\tGRADE\tREQUESTS\tWHY", siteRow)
+}
+
+func (c reportCmd) runForSites(ctx context.Context) error {
+	q, err := c.aboutSites()
+	if err != nil {
+		return err
+	}
+	j, err := q.read(ctx)
+	if err != nil {
+		return err
+	}
+	page, err := console.NewSitesReport(q.accord, j, q.period).File()
+	if err == nil {
+		err = os.WriteFile(c.Out, page, 0o644)
+	}
+	if err == nil {
+		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), j.Because, c.Out, len(j.BySite))
+	}
+	return err
+}
+
+func siteRow(s standing.Site) string {
+	if s.Overall == standing.Compliant {
+		s.Because = ""
+	}
+	return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, s.Because)
+}
+
+// errOneSite is the error of a command that is about one site, and was given a roster's folder.
+func (f ClientFlags) errOneSite() error {
+	roster, err := f.roster()
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, s := range roster.Latest().Sites {
+		names = append(names, s.Name)
+	}
+	return fmt.Errorf("this command is about one site: give its folder, as in --dir %s (the sites are %s)",
+		site.Dir(f.Dir).Site(names[0]), strings.Join(names, ", "))
+}

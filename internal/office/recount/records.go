@@ -1,0 +1,62 @@
+package recount
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/node"
+)
+
+// A recordFile has a line for each record: its MAC and its bytes, in base64. The MAC is keyed with this node's secret
+// key, so nobody else can plant a record. A line that is torn or forged is skipped, so several processes may append.
+type recordFile struct {
+	self    *node.Self
+	path    string
+	purpose string // of the MAC
+}
+
+func (f recordFile) mac(record []byte) []byte {
+	h := hmac.New(sha256.New, f.self.Key.Seed())
+	h.Write(f.self.Accord().Domain(f.purpose))
+	h.Write(record)
+	return h.Sum(nil)
+}
+
+func (f recordFile) read() (records [][]byte) {
+	data, _ := os.ReadFile(f.path)
+	for _, line := range bytes.Fields(data) {
+		b, err := base64.StdEncoding.AppendDecode(nil, line)
+		if err == nil && len(b) >= sha256.Size && hmac.Equal(b[:sha256.Size], f.mac(b[sha256.Size:])) {
+			records = append(records, b[sha256.Size:])
+		}
+	}
+	return records
+}
+
+func (f recordFile) add(records [][]byte, durably bool) error {
+	var lines []byte
+	for _, record := range records { // The newline comes first, so that a torn line before this one cannot spoil it.
+		lines = base64.StdEncoding.AppendEncode(append(lines, '\n'), append(f.mac(record), record...))
+	}
+	if lines == nil {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.Write(lines); err != nil || !durably {
+		return err
+	}
+	return errors.Join(file.Sync(), config.SyncName(f.path))
+}

@@ -1,0 +1,184 @@
+// Package register reads and verifies the evidence of every site in a roster, and judges the sites as one.
+//
+// A register only reads. No site waits for it or for another site, and it can be rebuilt from those that still run. It
+// keeps what it has verified of each, so that to cut a site off, or to destroy it, hides nothing that had been seen.
+//
+// Start at [Register.Judge]. follower.go reads one site. Package console has the register's pages.
+package register
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// refresh is the pause between readings of a site, and of the roster.
+const refresh = time.Second
+
+// A Config says where a register finds its roster and its sites.
+type Config struct {
+	// Roster returns the verified roster. It is called again and again, to follow new editions.
+	Roster func() (evidence.Roster, error)
+	// Open returns a new identity with which to ask a site's replicas. The register closes it.
+	Open func(evidence.Site) (*node.Self, error)
+	// Data is the folder for what has been verified. Several registers may share it.
+	Data string
+	Log  *slog.Logger
+}
+
+// A Register has the latest reading of each site. It is safe for concurrent use, but only one call of [Register.Run] or
+// [Register.Read] may be under way.
+type Register struct {
+	config Config
+	listed atomic.Pointer[listed]
+}
+
+// listed is a roster, with a follower for each of its sites.
+type listed struct {
+	roster    evidence.Roster
+	followers []*follower
+}
+
+// New returns a register that has read nothing but its own folder.
+func New(c Config) (*Register, error) {
+	r := &Register{config: c}
+	r.listed.Store(new(listed))
+	_, err := r.followRoster()
+	return r, err
+}
+
+// followRoster adopts any new editions, and returns the followers of the sites that they add.
+func (r *Register) followRoster() ([]*follower, error) {
+	was := r.listed.Load()
+	roster, err := r.config.Roster()
+	if err == nil {
+		roster, err = was.roster.Merge(roster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	sites := roster.Latest().Sites[len(was.followers):]
+	added := make([]*follower, len(sites))
+	each(sites, func(i int, s evidence.Site) { added[i] = newFollower(r.config, s) })
+	r.listed.Store(&listed{roster, slices.Concat(was.followers, added)})
+	return added, nil
+}
+
+// each calls do for all the items at once, and waits for them.
+func each[T any](items []T, do func(int, T)) {
+	var wg sync.WaitGroup
+	for i, item := range items {
+		wg.Go(func() { do(i, item) })
+	}
+	wg.Wait()
+}
+
+// Run keeps every site's reading up to date until ctx ends.
+func (r *Register) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var err error
+	for added := r.listed.Load().followers; ctx.Err() == nil; {
+		for _, f := range added {
+			wg.Go(func() { f.run(ctx) })
+		}
+		sleep.For(ctx, refresh)
+		wasFailing := err != nil
+		added, err = r.followRoster()
+		if err != nil && !wasFailing {
+			r.config.Log.Error("cannot read the roster, so the last edition still stands", "error", err)
+		}
+	}
+}
+
+// Read reads every site once, for a register that does not run.
+func (r *Register) Read(ctx context.Context) {
+	l := r.listed.Load()
+	each(l.followers, func(i int, f *follower) {
+		if !f.view.Load().isFinished(l.roster.Latest().Sites[i]) {
+			f.read(ctx)
+		}
+		f.close()
+	})
+}
+
+// freshWithin is the longest that [Register.Hurry] waits.
+const freshWithin = time.Second
+
+// Hurry has a running register read every site now. It waits only briefly, and not for sites that are silent.
+func (r *Register) Hurry(ctx context.Context) {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, freshWithin)
+	defer cancel()
+	each(r.listed.Load().followers, func(_ int, f *follower) {
+		select {
+		case f.wake <- struct{}{}:
+		default:
+		}
+		for v := f.view.Load(); v.Read.Before(asked) && v.Doubt(asked) == "" && sleep.For(ctx, freshWithin/100); {
+			v = f.view.Load()
+		}
+	})
+}
+
+// Sites returns the roster, and what is known of each of its sites.
+func (r *Register) Sites() (evidence.Roster, []*View) {
+	l := r.listed.Load()
+	views := make([]*View, len(l.followers))
+	for i, f := range l.followers {
+		views[i] = f.view.Load()
+	}
+	return l.roster, views
+}
+
+// Ready returns an error until the register has tried to read every site.
+func (r *Register) Ready() error {
+	roster, views := r.Sites()
+	for i, s := range roster.Latest().Sites {
+		if !s.HasLeft() && views[i].Read.IsZero() && views[i].Err == nil {
+			return fmt.Errorf("reading %s", s.Name)
+		}
+	}
+	return nil
+}
+
+// A Period is the time between two dates, either of which may be zero, or else the Last stretch of real time.
+type Period struct {
+	From, To time.Time
+	Last     time.Duration
+}
+
+// A Judgement is the standing of all the sites, with what it was made from.
+type Judgement struct {
+	standing.AllSites
+	RosterID string `json:"roster"`
+	Edition  int    `json:"edition"`
+
+	Roster evidence.Roster  `json:"-"`
+	Views  map[string]*View `json:"-"` // by the site's name
+}
+
+// Judge judges a period from the latest readings. It uses no network.
+func (r *Register) Judge(p Period) *Judgement {
+	roster, views := r.Sites()
+	j := &Judgement{RosterID: roster.ID().String(), Edition: len(roster), Roster: roster, Views: map[string]*View{}}
+	judged, now := make([]*standing.Site, len(views)), time.Now()
+	each(roster.Latest().Sites, func(i int, s evidence.Site) { judged[i] = views[i].judge(s, p, now) })
+	var sites []standing.Site
+	for i, s := range judged {
+		if s != nil {
+			sites, j.Views[s.Name] = append(sites, *s), views[i]
+		}
+	}
+	j.AllSites = standing.AssessSites(sites)
+	return j
+}
