@@ -17,8 +17,11 @@ const maxStream = 256 << 20;
  */
 const restFactor = 4;
 
-/** See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need be. */
-export function wrapFetch(verifier, mayBeStolen, { fetch = globalThis.fetch, onVerified } = {}) {
+/**
+ * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need be.
+ * findSite resolves to the verifier of the site under whose accord a check passes.
+ */
+export function wrapFetch(verifier, { mayBeStolen, findSite }, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
     const body = new Uint8Array(await original.arrayBuffer());
@@ -29,7 +32,7 @@ export function wrapFetch(verifier, mayBeStolen, { fetch = globalThis.fetch, onV
     const signal = init?.signal ?? input.signal;
     const sent = new Date().toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
-    const isStolen = (release) => mayBeStolen(known, release);
+    const isStolen = (site, release) => mayBeStolen(site, known ?? site.accord, release);
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)|\/health$/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -38,7 +41,7 @@ export function wrapFetch(verifier, mayBeStolen, { fetch = globalThis.fetch, onV
       // If the call itself failed, a library would take that for a network error, and send the prompt again.
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
-    const check = checkerFor(verifier, isStolen, { request: body, path: new URL(url).pathname, sent }, onVerified);
+    const check = checkerFor(findSite, isStolen, { request: body, path: new URL(url).pathname, sent }, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
@@ -48,10 +51,12 @@ export function wrapFetch(verifier, mayBeStolen, { fetch = globalThis.fetch, onV
  * Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended.
  * isStolen goes by the accord that the verifier had when the request was sent. first is a stream's first receipt.
  */
-function checkerFor(verifier, isStolen, { request, path, sent }, onVerified) {
+function checkerFor(findSite, isStolen, { request, path, sent }, onVerified) {
+  let verifier;
   return async (body, receipt, last, first = receipt) => {
     if (!receipt) throw missingReceipt();
     const parsed = await orInvalid(() => parseReceipt(receipt));
+    verifier ??= await orInvalid(() => findSite((site) => checkCovers(site, request, body, parsed)));
     const { release, vouchers } = parsed;
     const needsOwn = vouchers.length > 0 || parsed.finish !== Finish.open;
     const verifySigners = async () => {
@@ -64,7 +69,7 @@ function checkerFor(verifier, isStolen, { request, path, sent }, onVerified) {
       checkPath(path, parsed);
       return checkCovers(verifier.accord, request, body, parsed);
     });
-    if (await isStolen(release)) {
+    if (await isStolen(verifier, release)) {
       throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced or retired, and the office does not say that the answer is on record");
     }
     if (!last) return;

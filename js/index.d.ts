@@ -13,6 +13,8 @@ export interface Exchange {
   /** A proof of inclusion, and the accord that verifies it. `prove` adds both. */
   proof?: string;
   accord?: string;
+  /** It also adds the roster, if the verifier is for one. */
+  signed_roster?: string;
 }
 
 /** Whether the record that a receipt promises exists. `missing` is concealment. */
@@ -28,6 +30,8 @@ export interface Proved {
 export interface Checked extends Proved {
   model: string;
   tap: string;
+  /** The site of that tap, if the verifier is for a roster. */
+  site?: string;
   /** The response that the receipt covers. */
   body: string;
   /** False for a stream that was saved before its last event. */
@@ -49,7 +53,10 @@ export class ReceiptError extends Error {
 export class Verifier {
   private constructor();
 
-  /** Returns a verifier. If there is a console, it fetches the accord from there. */
+  /**
+   * Returns a verifier. If there is a console, it fetches the accord from there. To accept any of an operator's sites,
+   * give the address of the office's register, and the roster's identity.
+   */
   static create(options: {
     /** The address of the office's console. Leave it out to check saved proofs offline. */
     console?: string;

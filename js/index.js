@@ -8,6 +8,7 @@ import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
 import { checkCovers, checkPath, restoreLineEnds } from "./exchange.js";
 import { wrapFetch } from "./fetch.js";
 import { encodeRelease, parseReceipt, verifyProof, verifyRelease, verifySigners } from "./receipt.js";
+import { parseRoster } from "./roster.js";
 
 export { ReceiptError };
 
@@ -25,6 +26,9 @@ export class Verifier {
   #retired = []; // taps, by the console's word; it only ever has their new answers looked up
   #rechecked = -Infinity; // when #recheck last began to ask
   #rechecking; // its promise
+  #roster; // undefined unless #id is that of a roster
+  #sites; // then a verifier for each of its sites
+  #site; // and in each of those, its entry
   #fetch;
   #coversLegacy; // like checkCovers, for a legacy receipt; only the console's page has the parsers for that
 
@@ -52,7 +56,9 @@ export class Verifier {
   /** Resolves to true if the office cannot tell whether it has every amendment. */
   async #refresh(signal) {
     if (!this.#console) return false;
-    const { accord, predecessor, earlier, stale, retired } = await this.#call("accord", undefined, signal);
+    const served = await this.#call("accord", undefined, signal);
+    if (served.roster) return this.#learnRoster(served.roster, served.accords).then(() => false);
+    const { accord, predecessor, earlier, stale, retired } = served;
     this.#retired = Array.isArray(retired) ? retired : [];
     this.#earlier = [predecessor, earlier].flat().filter(Boolean).slice(0, maxEarlier);
     await this.#learn(accord);
@@ -75,15 +81,68 @@ export class Verifier {
     if (!this.#accord || accord.amendments > this.#accord.amendments) this.#accord = accord;
   }
 
+  /**
+   * Is like #learn, for a roster.
+   * @param {string} encoded
+   * @param {(string | null)[]} [accords] of its sites
+   */
+  async #learnRoster(encoded, accords) {
+    const roster = await parseRoster(fromBase64(encoded));
+    expect(roster.id === this.#id, `expected ${this.#id}, but got the roster ${roster.id}`);
+    if (roster.editions > (this.#roster?.editions ?? 0)) {
+      this.#roster = roster;
+      this.#sites = roster.sites.map((site, i) => {
+        const v = this.#sites?.[i] ?? new Verifier();
+        [v.#id, v.#site, v.#console] = [site.id, site, this.#console && site.console];
+        [v.#fetch, v.#coversLegacy] = [this.#fetch, checkCovers];
+        return v;
+      });
+    }
+    // If an accord is missing or wrong, the site's own console is asked when it is needed.
+    await Promise.allSettled(this.#sites.map((v, i) => v.#learn(accords?.[i])));
+  }
+
+  /**
+   * Resolves to the verifier of the site under whose accord a check passes, or to this one if it has no roster.
+   * @param {(site: import("./roster.js").Site) => Promise<unknown>} covers
+   */
+  async #knownSite(covers) {
+    for (const v of this.#sites ?? []) if (await covers(v.#site).then(() => true, () => false)) return v;
+    expect(!this.#sites, "it is not for this request and response, at any site that the roster is known to have");
+    return this;
+  }
+
+  /**
+   * Is like #knownSite, but fetches new editions and the site's accord if need be.
+   * @param {(site: import("./roster.js").Site) => Promise<unknown>} covers
+   */
+  async #findSite(covers) {
+    const known = () => orInvalid(() => this.#knownSite(covers));
+    const site = await known().catch(() => this.refresh().then(known));
+    if (!site.#accord) await site.refresh();
+    return site;
+  }
+
+  /**
+   * Returns the check for the site of a saved exchange. It first adopts any roster that was saved with that.
+   * @param {import("./index.js").Exchange} exchange
+   */
+  async #coveredBy(exchange) {
+    // It may fail, since the verifier may be for the site's own accord.
+    if (exchange.signed_roster) await this.#learnRoster(exchange.signed_roster).catch(() => {});
+    return async (site) => this.#covers(site, exchange, parseReceipt(exchange.receipt));
+  }
+
   wrapFetch(options) {
-    expect(this.#accord, "wrapping fetch needs the accord, and so a console");
-    return wrapFetch(this, (known, release) => this.#mayBeStolen(known, release), options);
+    expect(this.#accord || (this.#roster && this.#console), "wrapping fetch needs the accord, and so a console");
+    const mayBeStolen = (site, known, release) => site.#mayBeStolen(known, release);
+    return wrapFetch(this, { mayBeStolen, findSite: (covers) => this.#findSite(covers) }, options);
   }
 
   async #mayBeStolen(known, release) {
     // The retirement of a tap that is no longer listed may have begun by now.
     if (!this.#accord.listsTap(release.signer) && !this.#retired.includes(release.signer)) await this.#recheck(60_000);
-    const retired = this.#retired.includes(release.signer);
+    const retired = this.#site?.left || this.#retired.includes(release.signer);
     if (!retired && !(await known.keyWasReplaced(release))) return false;
     const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
     if (!["committed", "sealed"].includes(answer?.receipts?.[0]?.status)) return true;
@@ -101,8 +160,10 @@ export class Verifier {
   }
 
   async check(exchange) {
-    const checked = await this.#checkUnderAnyKey(exchange);
-    if (!checked.provedBy) await this.#checkKey(parseReceipt(exchange.receipt).release);
+    if (!exchange.receipt) throw missingReceipt();
+    const site = await orInvalid(async () => this.#knownSite(await this.#coveredBy(exchange)));
+    const checked = await site.#checkUnderAnyKey(exchange);
+    if (!checked.provedBy) await site.#checkKey(parseReceipt(exchange.receipt).release);
     return checked;
   }
 
@@ -111,7 +172,8 @@ export class Verifier {
    * @param {ReturnType<typeof parseReceipt>["release"]} release
    */
   async #checkKey(release) {
-    if (this.#accord.listsTap(release.signer) && !(await this.#accord.keyWasReplaced(release))) return;
+    const listed = !this.#site?.left && this.#accord.listsTap(release.signer);
+    if (listed && !(await this.#accord.keyWasReplaced(release))) return;
     const why = "its key has been replaced, and may have been stolen, and nothing shows that it is on record";
     throw new ReceiptError("unproven", why);
   }
@@ -166,11 +228,20 @@ export class Verifier {
       if (typeof exchange.path === "string" && exchange.path.includes("/v1/")) checkPath(exchange.path, receipt);
       const proved = exchange.proof ? await verifyProof(accord, release, fromBase64(exchange.proof)) : {};
       const { model } = JSON.parse(new TextDecoder().decode(fromBase64(exchange.request))); // as every API names it
-      return { model, tap: release.signer, ...covered, ...proved };
+      return { model, tap: release.signer, ...(this.#site && { site: this.#site.name }), ...covered, ...proved };
     });
   }
 
   async prove(exchange) {
+    if (!exchange.receipt) throw missingReceipt();
+    const site = await this.#findSite(await this.#coveredBy(exchange));
+    const proved = await site.#prove(exchange);
+    if (site === this || proved.status !== "sealed") return proved;
+    return { ...proved, exchange: { ...proved.exchange, signed_roster: base64(this.#roster.encoded) } };
+  }
+
+  /** @param {import("./index.js").Exchange} exchange */
+  async #prove(exchange) {
     // Behind a load balancer, any tap may have answered, even one added since the last refresh.
     const checked = await this.#checkUnderAnyKey(exchange).catch(async (error) => {
       if (!this.#console || !(exchange.proof || (await this.#signerIsUnknown(exchange.receipt)))) throw error;

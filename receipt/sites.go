@@ -24,6 +24,13 @@ func (v *Verifier) Roster() evidence.Roster {
 	return v.roster
 }
 
+// Sites returns a verifier for each site in the roster's latest edition, in its order.
+func (v *Verifier) Sites() []*Verifier {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Clone(v.sites)
+}
+
 // learnRoster adopts an encoded roster, from a source that need not be trusted. accords may have one for each site.
 func (v *Verifier) learnRoster(encoded []byte, accords [][]byte) error {
 	v.mu.Lock()
@@ -40,7 +47,7 @@ func (v *Verifier) learnRoster(encoded []byte, accords [][]byte) error {
 		v.id, v.roster, v.sites = roster.ID(), roster, v.verifiersOf(roster.Latest().Sites)
 	}
 	for i, accord := range accords[:min(len(accords), len(v.sites))] {
-		_ = v.sites[i].learn(accord) // If it is missing or wrong, the site's own console is asked when it is needed.
+		_ = v.sites[i].Learn(accord) // If it is missing or wrong, the site's own console is asked when it is needed.
 	}
 	return nil
 }
@@ -66,9 +73,7 @@ func (v *Verifier) verifiersOf(sites []evidence.Site) (verifiers []*Verifier) {
 
 // knownSite returns the verifier of the site under whose accord a test holds, or v itself if it has no roster.
 func (v *Verifier) knownSite(covers func(*wire.Accord) bool) (*Verifier, error) {
-	v.mu.Lock()
-	sites := v.sites
-	v.mu.Unlock()
+	sites := v.Sites()
 	if sites == nil {
 		return v, nil
 	}
@@ -111,3 +116,6 @@ func (v *Verifier) Site(ctx context.Context, e *Exchange) (*Verifier, error) {
 	}
 	return v.findSite(ctx, v.coveredBy(e))
 }
+
+// KnownSite is like [Verifier.Site], but uses no network.
+func (v *Verifier) KnownSite(e *Exchange) (*Verifier, error) { return v.knownSite(v.coveredBy(e)) }

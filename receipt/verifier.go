@@ -227,7 +227,7 @@ func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
 		v.earlier = append(served.Earlier[:min(len(served.Earlier), maxEarlier)], served.Predecessor)
 	}
 	v.mu.Unlock()
-	return served.Stale, v.learn(served.Accord)
+	return served.Stale, v.Learn(served.Accord)
 }
 
 // maxEarlier bounds the work that a console can add to a check that fails.
@@ -248,8 +248,8 @@ func (v *Verifier) CatchUp(ctx context.Context) error {
 	return err
 }
 
-// learn adopts an encoded accord, from a source that need not be trusted.
-func (v *Verifier) learn(encoded []byte) error {
+// Learn adopts an encoded accord, from a source that need not be trusted.
+func (v *Verifier) Learn(encoded []byte) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(encoded) > 0 && bytes.Equal(encoded, v.learned) {
@@ -326,7 +326,7 @@ func (v *Verifier) CheckUnderAnyKey(e *Exchange) (*Result, error) {
 	if e.Receipt == "" {
 		return nil, ErrMissing
 	}
-	v, err := v.knownSite(v.coveredBy(e))
+	v, err := v.KnownSite(e)
 	if err != nil {
 		return nil, err
 	}
@@ -377,7 +377,7 @@ func (v *Verifier) isOfEarlierAccord(e *Exchange) bool {
 
 func (v *Verifier) check(e *Exchange) (*Result, error) {
 	if len(e.Accord) > 0 {
-		if err := v.learn(e.Accord); err != nil {
+		if err := v.Learn(e.Accord); err != nil {
 			return nil, err
 		}
 	}

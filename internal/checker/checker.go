@@ -133,6 +133,9 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	}
 	probes := newProber(self, c.ledger, templates)
 	probes.servable = c.servableModels
+	if probes.siblings, err = newSiblings(self, o.Roster); err != nil {
+		return err
+	}
 	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })
 	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.HoldsOpeningKeys(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)

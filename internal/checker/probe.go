@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -56,6 +57,7 @@ type prober struct {
 	templates []probeTemplate
 	servable  func() []string    // the models that taps admit now; may be nil
 	sent      func(found string) // adds one to a metric
+	siblings  *receipt.Verifier  // of the roster; may be nil
 	counters  *probeCounters
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
 	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
@@ -431,6 +433,9 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 		probed := a
 		a = p.self.Accord()
 		found, release = x.examine(a, tap)
+		if found.mayBeUnrecorded() && p.siblings != nil {
+			found = p.atSibling(ctx, x, sent, found)
+		}
 		if found.mayBeUnrecorded() && !p.beganInTime(probed, tap, x) && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
 			return found, nil, false
 		}

@@ -1,17 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/oldreceipt"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -30,7 +35,7 @@ type receiptCmd struct {
 
 type receiptVerifyCmd struct {
 	Console string `xor:"console" placeholder:"URL" help:"Ask the office's console. No key and no token is needed."`
-	Accord  string `xor:"accord" placeholder:"ID|FILE" help:"Trust only this accord, given by its identity or its file. Without --console, check saved proofs offline."`
+	Accord  string `xor:"accord" placeholder:"ID|FILE" help:"Trust only this accord or roster, by its identity or file. Without --console, check saved proofs offline."`
 	Save    string `type:"path" placeholder:"OUT" help:"With --console: fetch proofs. Create OUT, or append to OUT.proofs the lines and proofs that it lacks. OUT may be FILE."`
 	Dir     string `xor:"console,accord" type:"path" placeholder:"D" help:"Ask the replicas, with a key from the folder that holds accord.toml and keys/."`
 	As      string `placeholder:"NAME" help:"With --dir: use this node's key (default: the office's, or else any usable key in keys/)."`
@@ -54,8 +59,9 @@ type receiptRow struct {
 	unfinished bool      // it is the last line, has no newline, and is not whole
 	unknownKey bool      // it is invalid, unless an amendment has added its key
 	sent       time.Time // as in [receipt.Exchange]
-	release    int       // an index into history.releases, if the status has to be asked for
-	alike      int       // in a table, how many later rows were merged into this one
+	site       *historySite
+	release    int // an index into its releases, if the status has to be asked for
+	alike      int // in a table, how many later rows were merged into this one
 }
 
 func (r receiptRow) bad() bool {
@@ -78,11 +84,12 @@ func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 	return kept
 }
 
-// A lookUp returns the status of each release. With an error it returns none, unless it has proofs to save.
-type lookUp func(context.Context, []wire.Release) ([]receipt.Status, error)
+// A lookUp returns the status of each of a site's releases. With an error it returns none, unless it has proofs
+// to save.
+type lookUp func(context.Context, *receipt.Verifier, []wire.Release) ([]receipt.Status, error)
 
-// A keyCheck reports whether the verifier began with every key that a tap has by now.
-type keyCheck func(context.Context) bool
+// A keyCheck reports whether a version of a site's accord has every key that a tap has by now.
+type keyCheck func(context.Context, *receipt.Verifier, *wire.Accord) bool
 
 func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	switch {
@@ -119,54 +126,61 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if len(h.rows) == 0 {
 		return fmt.Errorf("%s has no receipts, so nothing was checked", c.File)
 	}
-	statuses, askErr := ask(ctx, h.releases)
-	if statuses == nil && askErr != nil {
-		return askErr
-	}
-	h.fillIn(statuses, verifier)
-	if slices.ContainsFunc(h.rows, func(row receiptRow) bool { return row.unknownKey }) && !knewAll(ctx) {
-		h.excuseUnknownKeys(c.Console == "" && c.Dir == "")
+	var askErr error
+	for _, site := range h.sites {
+		known := site.Accord()
+		if known == nil { // None of its rows is valid.
+			continue
+		}
+		statuses, err := ask(ctx, site.Verifier, site.releases)
+		if statuses == nil && err != nil && len(h.sites) == 1 {
+			return err
+		}
+		askErr, site.accord = cmp.Or(askErr, err), evidence.MarshalAccord(site.Accord())
+		h.fillIn(statuses, site)
+		unknownKey := func(row receiptRow) bool { return row.unknownKey && row.site == site }
+		if slices.ContainsFunc(h.rows, unknownKey) && !knewAll(ctx, site.Verifier, known) {
+			h.excuseUnknownKeys(site, c.Console == "" && c.Dir == "")
+		}
 	}
 	if c.Save != "" {
 		if err := h.save(c.Save, inPlace, verifier); err != nil {
 			return err
 		}
 	}
-	if askErr != nil {
+	if askErr != nil && c.Save != "" {
 		return fmt.Errorf("saved %d proofs, but not all: run this again before the others expire: %w", len(h.proofs), askErr)
 	}
-	return c.print(h.rows)
+	return errors.Join(c.print(h.rows), askErr)
 }
 
 // proveSealed looks releases up, and then fetches the proofs of those that are sealed, which takes far longer. If that fails, it
 // returns the error together with the proofs so far, since those may be about to expire.
-func proveSealed(v *receipt.Verifier) lookUp {
-	return func(ctx context.Context, releases []wire.Release) ([]receipt.Status, error) {
-		statuses, err := v.Console().LookUp(ctx, releases)
-		if err != nil {
-			return nil, err
-		}
-		var sealed []int
-		for i := range statuses {
-			if statuses[i].State == receipt.Sealed {
-				sealed = append(sealed, i)
-			}
-		}
-		for indexes := range slices.Chunk(sealed, 16) {
-			var batch []wire.Release
-			for _, i := range indexes {
-				batch = append(batch, releases[i])
-			}
-			proved, err := v.ProveReleases(ctx, batch)
-			if err != nil {
-				return statuses, err
-			}
-			for k, i := range indexes {
-				statuses[i] = proved[k]
-			}
-		}
-		return statuses, nil
+func proveSealed(ctx context.Context, v *receipt.Verifier, releases []wire.Release) ([]receipt.Status, error) {
+	statuses, err := v.Console().LookUp(ctx, releases)
+	if err != nil {
+		return nil, err
 	}
+	var sealed []int
+	for i := range statuses {
+		if statuses[i].State == receipt.Sealed {
+			sealed = append(sealed, i)
+		}
+	}
+	for indexes := range slices.Chunk(sealed, 16) {
+		var batch []wire.Release
+		for _, i := range indexes {
+			batch = append(batch, releases[i])
+		}
+		proved, err := v.ProveReleases(ctx, batch)
+		if err != nil {
+			return statuses, err
+		}
+		for k, i := range indexes {
+			statuses[i] = proved[k]
+		}
+	}
+	return statuses, nil
 }
 
 // asUser returns the means to check receipts without a key: through the console, or else offline.
@@ -174,6 +188,10 @@ func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lo
 	settings := receipt.Config{Console: c.Console, CoversLegacy: oldreceipt.Covers}
 	if new(wire.Hash).UnmarshalText([]byte(c.Accord)) == nil {
 		settings.AccordID = c.Accord
+	} else if accord.IsRoster(c.Accord) {
+		if settings.Roster, err = accord.LoadRoster(c.Accord); err != nil {
+			return nil, nil, nil, err
+		}
 	} else if c.Accord != "" {
 		if settings.Accord, err = config.LoadAccord(c.Accord); err != nil {
 			return nil, nil, nil, fmt.Errorf("--accord takes an identity of 64 hexadecimal digits, or an accord's file: %w", err)
@@ -181,24 +199,37 @@ func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lo
 	} else if settings.AccordID, err = pinOnFirstUse(ctx, c.Console); err != nil {
 		return nil, nil, nil, err
 	}
-	if v, err = receipt.NewVerifier(ctx, settings); err != nil {
+	v, err = receipt.NewVerifier(ctx, settings)
+	if err == nil && settings.Roster != nil {
+		err = v.Refresh(ctx)
+	}
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	if c.Accord == "" && !c.JSON {
-		fmt.Fprintf(os.Stderr, "Trusting the console for the accord %q. To pin it, add --accord %s\n", v.Accord().Name, v.Accord().ID())
+		what := "the roster"
+		if a := v.Accord(); a != nil {
+			what = fmt.Sprintf("the accord %q", a.Name)
+		}
+		fmt.Fprintf(os.Stderr, "Trusting the console for %s. To pin it, add --accord %s\n", what, v.AccordID())
 	}
-	first := v.Accord()
-	knewAll := func(ctx context.Context) bool { return c.Console != "" && v.CatchUp(ctx) == nil && v.Accord() == first }
+	knewAll := func(ctx context.Context, site *receipt.Verifier, known *wire.Accord) bool {
+		return c.Console != "" && site.CatchUp(ctx) == nil && site.Accord() == known
+	}
 	switch {
 	case c.Save != "":
-		return v, proveSealed(v), knewAll, nil
+		return v, proveSealed, knewAll, nil
 	case c.Console != "":
-		return v, v.Console().LookUp, knewAll, nil
+		return v, askConsole, knewAll, nil
 	}
 	return v, askNobody, knewAll, nil
 }
 
-func askNobody(_ context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
+func askConsole(ctx context.Context, site *receipt.Verifier, releases []wire.Release) ([]receipt.Status, error) {
+	return site.Console().LookUp(ctx, releases)
+}
+
+func askNobody(_ context.Context, _ *receipt.Verifier, releases []wire.Release) (statuses []receipt.Status, _ error) {
 	for range releases {
 		statuses = append(statuses, receipt.Status{State: unproven})
 	}
@@ -207,18 +238,20 @@ func askNobody(_ context.Context, releases []wire.Release) (statuses []receipt.S
 
 // withKey returns the means to check receipts at the replicas.
 func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookUp, keyCheck, error) {
-	self, err := ClientFlags{Dir: c.Dir, As: c.As}.Self()
-	if err != nil {
-		return nil, nil, nil, err
+	connect := ClientFlags.connectSite
+	if site.Dir(c.Dir).HasSites() {
+		connect = ClientFlags.connectSites
 	}
-	client := ledger.New(self)
-	if _, err := client.UpdateAccord(ctx); err != nil { // a tap's key may be newer than the accord's file
-		return nil, nil, nil, err
+	v, clients, err := connect(ClientFlags{Dir: c.Dir, As: c.As}, ctx)
+	knewAll := func(ctx context.Context, _ *receipt.Verifier, known *wire.Accord) bool {
+		client := clients[known.ID()]
+		return client != nil && client.CatchUp(ctx) == nil && known.Includes(client.Self.Accord().Version())
 	}
-	first := self.Accord()
-	knewAll := func(ctx context.Context) bool { return client.CatchUp(ctx) == nil && self.Accord() == first }
-	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: first, CoversLegacy: oldreceipt.Covers})
-	return v, func(ctx context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
+	return v, func(ctx context.Context, v *receipt.Verifier, releases []wire.Release) (statuses []receipt.Status, _ error) {
+		client := clients[v.AccordID()]
+		if client == nil {
+			return nil, fmt.Errorf("%s has no key for the accord %s", c.Dir, v.AccordID())
+		}
 		found, err := client.Releases(ctx, releases)
 		if err != nil {
 			return nil, err
@@ -228,6 +261,52 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 		}
 		return statuses, nil
 	}, knewAll, err
+}
+
+// ledgers has a client of each site's replicas, by the identity of its accord.
+type ledgers map[wire.Hash]*ledger.Client
+
+func (f ClientFlags) connectSite(ctx context.Context) (*receipt.Verifier, ledgers, error) {
+	self, err := f.Self()
+	if err != nil {
+		return nil, nil, err
+	}
+	client := ledger.New(self)
+	if _, err := client.UpdateAccord(ctx); err != nil { // a tap's key may be newer than the accord's file
+		return nil, nil, err
+	}
+	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: self.Accord(), CoversLegacy: oldreceipt.Covers})
+	return v, ledgers{self.Accord().ID(): client}, err
+}
+
+// connectSites is connectSite for a roster's folder. A site that cannot be asked fails only its own receipts.
+func (f ClientFlags) connectSites(ctx context.Context) (*receipt.Verifier, ledgers, error) {
+	roster, err := f.roster()
+	if err != nil {
+		return nil, nil, err
+	}
+	v, err := receipt.NewVerifier(ctx, receipt.Config{Roster: roster})
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // A receipt with a key that this misses is left unproven.
+	defer cancel()
+	clients := ledgers{}
+	var wg sync.WaitGroup
+	for i, s := range roster.Latest().Sites {
+		self, err := f.openSite(s)
+		if err != nil {
+			continue
+		}
+		client := ledger.New(self)
+		clients[self.Accord().ID()] = client
+		wg.Go(func() {
+			_, _ = client.UpdateAccord(ctx)
+			_ = v.Sites()[i].Learn(evidence.MarshalAccord(self.Accord())) // It fails if the folder has another accord.
+		})
+	}
+	wg.Wait()
+	return v, clients, nil
 }
 
 // epochOrDash formats a receipt's epoch, which is 0 until it is sealed.

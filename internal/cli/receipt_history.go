@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -18,11 +19,29 @@ import (
 
 // A history is what "receipt verify" has read from a file of saved exchanges.
 type history struct {
-	rows     []receiptRow   // one for each line that is not blank
-	releases []wire.Release // the distinct releases of the rows that have no status yet
-	lines    [][]byte       // the rows' lines, only if they are to be saved again
-	proofs   map[int][]byte // the proofs that have just been fetched, by row
+	rows   []receiptRow   // one for each line that is not blank
+	sites  []*historySite // just one, unless the verifier is for a roster
+	lines  [][]byte       // the rows' lines, only if they are to be saved again
+	proofs map[int][]byte // the proofs that have just been fetched, by row
+}
 
+// A historySite is one site's part in a history.
+type historySite struct {
+	*receipt.Verifier
+	releases []wire.Release // the distinct releases of the rows that have no status yet
+	accord   []byte         // encoded, once proofs have been fetched
+}
+
+// siteOf returns the part of the site that gave an exchange's receipt.
+func (h *history) siteOf(verifier *receipt.Verifier, e *receipt.Exchange) *historySite {
+	if site, err := verifier.KnownSite(e); err == nil {
+		verifier = site
+	}
+	i := slices.IndexFunc(h.sites, func(s *historySite) bool { return s.Verifier == verifier })
+	if i < 0 {
+		i, h.sites = len(h.sites), append(h.sites, &historySite{Verifier: verifier})
+	}
+	return h.sites[i]
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -64,13 +83,14 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		result, err := checkLine(verifier, line, &e)
 		for _, p := range beside[e.Receipt] {
 			with := e
-			with.Proof, with.Accord = p.Proof, p.Accord
+			with.Proof, with.Accord, with.Roster = p.Proof, p.Accord, p.Roster
 			if proved, failed := verifier.CheckUnderAnyKey(&with); failed == nil && len(e.Proof) == 0 {
 				result = proved
-				line, err = withProof(line, p.Proof, p.Accord)
+				line, err = withProof(line, p.Proof, p.Accord, p.Roster)
 				break
 			}
 		}
+		row.site = h.siteOf(verifier, &e)
 		if keepLines {
 			h.lines = append(h.lines, bytes.Clone(line))
 		}
@@ -81,7 +101,7 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:
 			row.Status, row.Detail = invalid, err.Error()
-			row.unknownKey = len(e.Proof) == 0 && len(e.Accord) == 0 && verifier.SignerIsUnknown(e.Receipt)
+			row.unknownKey = len(e.Proof) == 0 && len(e.Accord) == 0 && row.site.SignerIsUnknown(e.Receipt)
 			if verifier.Console() == nil && holdsUnderAnotherAccord(verifier, &e) {
 				row.Status, row.Detail = unproven, "not checked, since it was saved under another accord: if that is one that you trust, as before or after a loss, give its identity"
 			}
@@ -90,8 +110,8 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			row.proved = true
 		default:
 			if _, ok := seen[result.Release]; !ok {
-				seen[result.Release] = len(h.releases)
-				h.releases = append(h.releases, result.Release)
+				seen[result.Release] = len(row.site.releases)
+				row.site.releases = append(row.site.releases, result.Release)
 			}
 			row.release, row.sent = seen[result.Release], e.Sent
 		}
@@ -118,10 +138,13 @@ func checkLine(verifier *receipt.Verifier, line []byte, e *receipt.Exchange) (*r
 		*e = receipt.Exchange{}
 		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}, with each name once and in lower case`)
 	}
-	if verifier.Accord() == nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
-		return nil, errNoAccord
+	result, err := verifier.CheckUnderAnyKey(e)
+	if err != nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
+		if site, _ := verifier.KnownSite(e); site != nil && site.Accord() == nil {
+			return nil, errNoAccord
+		}
 	}
-	return verifier.CheckUnderAnyKey(e)
+	return result, err
 }
 
 // holdsUnderAnotherAccord reports whether a line that failed would pass under the accord that was saved with it. Anybody can make
@@ -148,23 +171,26 @@ func describeProof(r *wire.Release) string {
 }
 
 // excuseUnknownKeys is for a check that may have lacked the latest amendments.
-func (h *history) excuseUnknownKeys(offline bool) {
+func (h *history) excuseUnknownKeys(site *historySite, offline bool) {
 	advice := "run this again once the replicas can be reached"
 	if offline {
 		advice = "ask with --console"
 	}
 	for i := range h.rows {
-		if row := &h.rows[i]; row.unknownKey {
+		if row := &h.rows[i]; row.unknownKey && row.site == site {
 			row.Status, row.Detail = unproven, "not checked, since it is signed with no key that is known here: a tap may have a newer one, so "+advice
 		}
 	}
 }
 
-// fillIn gives the remaining rows their statuses, from those of h.releases.
-func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) {
+// fillIn gives a site's remaining rows their statuses, from those of its releases. Those are nil if it did not answer.
+func (h *history) fillIn(statuses []receipt.Status, site *historySite) {
 	for i := range h.rows {
 		row := &h.rows[i]
-		if row.Status != "" {
+		if row.Status != "" || row.site != site {
+			continue
+		} else if statuses == nil {
+			row.Status, row.Detail = unproven, "the receipt is valid, but its site did not say whether it is on record"
 			continue
 		}
 		status, release := statuses[row.release], &h.releases[row.release]
@@ -172,7 +198,7 @@ func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) 
 		switch {
 		case status.Proof != nil:
 			h.proofs[i], row.Detail = status.Proof, describeProof(release)
-		case (status.State == unproven || status.State == receipt.Expired) && verifier.KeyIsReplaced(release):
+		case (status.State == unproven || status.State == receipt.Expired) && site.KeyIsReplaced(release):
 			row.Status, row.Detail = unproven, receipt.ErrUnproven.Error()
 		case status.State == unproven:
 			row.Detail = "the receipt is valid, but has no proof: get one with --console and --save"
@@ -180,7 +206,7 @@ func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) 
 			row.Detail = "no proof yet: run this again once its epoch is published"
 		case status.State == receipt.Expired && row.sent.IsZero():
 			row.Detail = `the line has no "sent" to say how old it is: if the answer is newer than the receipt window, it is forged`
-		case status.State == receipt.Expired && verifier.CheckExpired(row.sent) != nil:
+		case status.State == receipt.Expired && site.CheckExpired(row.sent) != nil:
 			row.Status, row.Detail = unproven, receipt.ErrExpiredEarly.Error()
 		case status.State == receipt.Missing:
 			row.Detail = `not on record: report it with "tapseal receipt complain"`
@@ -189,12 +215,15 @@ func (h *history) fillIn(statuses []receipt.Status, verifier *receipt.Verifier) 
 }
 
 // withProof adds a proof to a line, and keeps whatever else its writer put there.
-func withProof(object, proof, accord []byte) (_ []byte, err error) {
+func withProof(object, proof, accord, roster []byte) (_ []byte, err error) {
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(object, &fields); err != nil {
 		return nil, err
 	}
-	for name, value := range map[string][]byte{"proof": proof, "accord": accord} {
+	for name, value := range map[string][]byte{"proof": proof, "accord": accord, "signed_roster": roster} {
+		if value == nil && name == "signed_roster" {
+			continue
+		}
 		if fields[name], err = json.Marshal(value); err != nil {
 			return nil, err
 		}

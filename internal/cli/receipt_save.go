@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -46,7 +45,8 @@ func readProofs(path string) (proofs map[string][]receipt.Exchange, added [][]by
 		var e struct {
 			Receipt       string
 			Proof, Accord []byte
-			Added         bool `json:"tapseal_added"`
+			Roster        []byte `json:"signed_roster"`
+			Added         bool   `json:"tapseal_added"`
 		}
 		if json.Unmarshal(lines.Bytes(), &e) != nil {
 			continue
@@ -61,7 +61,7 @@ func readProofs(path string) (proofs map[string][]receipt.Exchange, added [][]by
 		if !bytes.Equal(accord, e.Accord) {
 			accord = e.Accord
 		}
-		proofs[e.Receipt] = append(proofs[e.Receipt], receipt.Exchange{Proof: e.Proof, Accord: accord})
+		proofs[e.Receipt] = append(proofs[e.Receipt], receipt.Exchange{Proof: e.Proof, Accord: accord, Roster: e.Roster})
 	}
 	return proofs, added, lines.Err()
 }
@@ -87,11 +87,15 @@ func (h *history) save(path string, inPlace bool, verifier *receipt.Verifier) (e
 			return err
 		}
 	}
-	return h.addTo(path, earlier, evidence.MarshalAccord(verifier.Accord()))
+	var roster []byte
+	if r := verifier.Roster(); r != nil {
+		roster = r.Marshal()
+	}
+	return h.addTo(path, earlier, roster)
 }
 
 // addTo is save, once the file has been read.
-func (h *history) addTo(path string, earlier *history, accord []byte) (err error) {
+func (h *history) addTo(path string, earlier *history, roster []byte) (err error) {
 	isProved := map[[sha256.Size]byte]bool{} // for each line that is there
 	for i, line := range earlier.lines {
 		id := identify(line)
@@ -104,7 +108,7 @@ func (h *history) addTo(path string, earlier *history, accord []byte) (err error
 		}
 		id, hasProof := identify(line), h.rows[i].proved || h.proofs[i] != nil
 		if h.proofs[i] != nil {
-			if line, err = withProof(line, h.proofs[i], accord); err != nil {
+			if line, err = withProof(line, h.proofs[i], h.rows[i].site.accord, roster); err != nil {
 				return err
 			}
 		}

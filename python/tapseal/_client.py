@@ -24,6 +24,7 @@ class Checking:
         """Fetches the accord, and raises if it cannot. This blocks, also for an AsyncClient.
 
         console is the address of the office's console. accord_id is the accord's identity, from somebody whom you trust.
+        To accept any of an operator's sites, give the address of the office's register, and the roster's identity.
 
         on_verified is given each exchange that has ended and passed. Saved as a line of JSON, that is the input of the command
         "tapseal receipt verify", which fetches proofs. For an AsyncClient it may be asynchronous.
@@ -35,7 +36,13 @@ class Checking:
         options.setdefault("limits", httpx2.Limits(max_connections=1000, max_keepalive_connections=100))  # as in OpenAI's own client
         super().__init__(**options)
 
-    def _checked(self, request: httpx2.Request, response: httpx2.Response, sent: float, known: Accord) -> httpx2.Response:
+    def _checked(
+        self,
+        request: httpx2.Request,
+        response: httpx2.Response,
+        sent: float,
+        known: Accord | None,
+    ) -> httpx2.Response:
         """Returns a copy of an unread response, whose body is verified as it is read. Errors and the list of models have no receipt."""
         lists_models = request.method == "GET" and re.search(r"/v1/models(/|$)|/health$", request.url.path)
         if response.status_code >= 400 or (response.status_code == 200 and lists_models):

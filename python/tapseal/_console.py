@@ -11,15 +11,19 @@ from typing import Any
 import httpx2
 
 from ._accord import Accord
+from ._roster import Roster, Site
 from ._wire import Signature, expect
 
 MAX_TRIES = 30  # a second apart, while the office limits the rate
 
 
 class Console:
-    """Holds the latest accord that a console has shown. It is safe for concurrent use."""
+    """Holds the latest accord that a console has shown. It is safe for concurrent use.
 
-    def __init__(self, url: str, accord_id: str, http_options: dict[str, Any]):
+    A register shows a roster instead. It then has no accord, and holds a Console for each site.
+    """
+
+    def __init__(self, url: str, accord_id: str, http_options: dict[str, Any], site: Site | None = None):
         expect(accord_id, "pin the accord's identity, in accord_id: get it from somebody whom you trust")
         expect(re.fullmatch("[0-9a-fA-F]{64}", accord_id), "an accord's identity is 64 hexadecimal digits")
         expect(url.startswith(("https://", "http://")), "the console's address must start with https:// or http://")
@@ -28,11 +32,31 @@ class Console:
         self._refreshing = threading.Lock()
         self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._rechecking, self._rechecked = threading.Lock(), float("-inf")
-        self._accord = self._fetch()
+        self._site = site
+        self._accord: Accord | None = None
+        self._sites: dict[Site, Console] = {}
+        self._editions = 0
+        if not site:
+            self._refresh()
 
     @property
-    def accord(self) -> Accord:
+    def accord(self) -> Accord | None:
         return self._accord
+
+    def has_retired(self, tap: str) -> bool:
+        return tap in self.retired or bool(self._site and self._site.left)
+
+    def site(self, covers: Callable[[Site], bool]) -> "Console":
+        """Returns the console of the site under whose accord a receipt covers its exchange, or else raises."""
+        if not self._sites:
+            return self
+        if not any(map(covers, self._sites)):
+            with self._refreshing, suppress(ValueError, httpx2.HTTPError):
+                self._refresh()
+        found = next((console for site, console in self._sites.items() if covers(site)), None)
+        if not found:
+            raise ValueError("it is not for this request and response, at any site that the roster is known to have")
+        return found
 
     def verify(self, release: Signature) -> Accord:
         """Raises unless a tap signed the release."""
@@ -45,29 +69,47 @@ class Console:
 
     def _require(self, holds: Callable[[Accord], bool], problem: str) -> Accord:
         """Raises unless a check of signatures holds. It asks the console again first, since a signer may have a new key."""
-        if holds(self._accord):
+        if self._accord and holds(self._accord):
             return self._accord
         with self._refreshing:
-            if holds(self._accord):  # another request has fetched the amendment meanwhile
+            if self._accord and holds(self._accord):  # another request has fetched the amendment meanwhile
                 return self._accord
             try:
-                self._adopt(self._fetch())
+                self._refresh()
             except (ValueError, httpx2.HTTPError) as error:
                 problem += f", and any new keys could not be fetched: {error}"
-        expect(holds(self._accord), problem)
-        return self._accord
+        if self._accord and holds(self._accord):
+            return self._accord
+        raise ValueError(problem)
 
     def recheck(self, every: float) -> None:
         """Asks which taps have retired, unless it has done so within some seconds. If that fails, the console's last word stands."""
         with self._rechecking:
             if time.monotonic() - self._rechecked >= every:
                 with suppress(ValueError, httpx2.HTTPError):
-                    self._adopt(self._fetch(tries=3, timeout=5))
+                    self._refresh(tries=3, timeout=5)
                 self._rechecked = time.monotonic()
 
-    def _adopt(self, fetched: Accord) -> None:
-        if len(fetched.versions) > len(self._accord.versions):
-            self._accord = fetched
+    def _adopt(self, encoded: str) -> None:
+        accord = Accord(base64.b64decode(encoded))
+        expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")
+        if not self._accord or len(accord.versions) > len(self._accord.versions):
+            self._accord = accord
+
+    def _adopt_roster(self, encoded: str, accords: list[str | None]) -> None:
+        roster = Roster(base64.b64decode(encoded))
+        expect(roster.id == self._id, f"expected {self._id.hex()}, but got the roster {roster.id.hex()}")
+        if roster.editions > self._editions:
+            sites = {
+                site: self._sites.get(site) or Console(site.console, site.accord.hex(), self._http_options, site)
+                for site in roster.sites
+            }
+            for old, new in zip(self._sites.values(), sites.values(), strict=False):
+                new._accord = old._accord
+            self._editions, self._sites = roster.editions, sites
+        for console, accord in zip(self._sites.values(), accords, strict=False):
+            with suppress(ValueError):  # The site's own console is then asked when it is needed.
+                console._adopt(accord or "")
 
     def is_on_record(self, release: Signature) -> bool:
         """Reports whether the office says that a release's record is in its lane. The release says nothing about the text."""
@@ -86,11 +128,13 @@ class Console:
             time.sleep(1)
         return response
 
-    def _fetch(self, tries: int = MAX_TRIES, timeout: float = 60) -> Accord:
+    def _refresh(self, tries: int = MAX_TRIES, timeout: float = 60) -> None:
         response = self._call("GET", "accord", tries=tries, timeout=timeout)
         is_json = response.status_code == 200 and response.content.startswith(b'{"')
         expect(is_json, f"{response.url} answered {response.status_code}, with no accord. Is that the address of the office's console?")
-        accord = Accord(base64.b64decode(response.json().get("accord", "")))
-        expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")
-        self.retired = response.json().get("retired") or []
-        return accord
+        served = response.json()
+        if served.get("roster"):
+            self._adopt_roster(served["roster"], served.get("accords") or [])
+        else:
+            self._adopt(served.get("accord", ""))
+            self.retired = served.get("retired") or []

@@ -83,8 +83,17 @@ class Exchange:
     Both return the bytes that a valid receipt now covers, without a stream's receipt comments. Neither may be called after an error.
     """
 
-    def __init__(self, console: Console, known: Accord, path: str, request: bytes, sent: float, streamed: bool, header_receipt: str):
-        self._known = known  # the accord as it was when the request was sent
+    def __init__(
+        self,
+        console: Console,
+        known: Accord | None,
+        path: str,
+        request: bytes,
+        sent: float,
+        streamed: bool,
+        header_receipt: str,
+    ):
+        self._known = known  # the accord as it was when the request was sent, unless that could go to any site
         self._console, self._request, self._streamed, self._header_receipt = console, request, streamed, header_receipt
         self._sent = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(sent))
         self._first = ""  # a stream's first receipt
@@ -150,19 +159,20 @@ class Exchange:
     def _check(self, more: bytes, text: str) -> None:
         """Checks the next bytes of the response against the receipt that follows them."""
         receipt = Receipt(text)
+        self._hash.add(more)
+        self._console = self._console.site(lambda site: self._hash.is_covered(site, receipt))
         accord = self._console.verify(receipt.signature)
         if receipt.vouchers or receipt.finish != OPEN or not self._receipt or receipt.lane != self._receipt.lane:
             self._check_vouchers(receipt)
         tap = receipt.signature.signer
         if not accord.lists_tap(tap) and tap not in self._console.retired:
             self._console.recheck(every=60)  # Its retirement may have begun by now.
-        retired = tap in self._console.retired
-        if retired or self._known.key_was_replaced(receipt.signature):
+        retired = self._console.has_retired(tap)
+        if retired or (self._known or accord).key_was_replaced(receipt.signature):
             on_record = self._console.is_on_record(receipt.signature)
             expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
         if retired:
             self._console.recheck(every=5)  # It still records, so it may have been listed again.
-        self._hash.add(more)
         self._hash.check(accord, receipt)
         expect(self._path.endswith(receipt.endpoint), f"the receipt is for a request to {receipt.endpoint}")
         self._receipt = receipt

@@ -4,6 +4,7 @@ import base64
 import hashlib
 
 from ._accord import Accord
+from ._roster import Site
 from ._wire import Reader, expect, includes, sha256, tag
 
 OPEN, STOP, LENGTH, LAST_REASON = 0, 1, 2, 14  # the finish reasons that a client treats specially
@@ -62,11 +63,14 @@ class Sent:
 
     def check(self, accord: Accord, receipt: Receipt) -> None:
         """Raises unless the receipt is for all that has been added. The caller checks the receipt's signature."""
-        leaf = self._hash.copy()
-        leaf.update(sha256(accord.domain("receipt") + receipt.preamble) + receipt.coverage)
         expect(receipt.leaf < receipt.pieces, "the receipt is for no piece of its frame")
-        included = includes(receipt.root, receipt.pieces, receipt.leaf, leaf.digest(), receipt.path)
         expect(
-            included and receipt.length == self._length,
+            self.is_covered(accord, receipt),
             "the receipt is not for this request and response: look for a proxy that rewrites them",
         )
+
+    def is_covered(self, under: Accord | Site, receipt: Receipt) -> bool:
+        leaf = self._hash.copy()
+        leaf.update(sha256(under.domain("receipt") + receipt.preamble) + receipt.coverage)
+        included = includes(receipt.root, receipt.pieces, receipt.leaf, leaf.digest(), receipt.path)
+        return included and receipt.length == self._length

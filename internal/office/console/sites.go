@@ -74,6 +74,7 @@ func (s RegisterServer) handler() http.Handler {
 
 	mux := c.guarded(private)
 	mux.Handle("GET "+apiPrefix+"/accord", c.servePublic(c.api(s.publicRoster)))
+	mux.Handle("POST "+apiPrefix+"/complaints", c.servePublic(c.api(s.refer)))
 	return c.slowGuesses(withSafeHeaders(mux))
 }
 
@@ -97,6 +98,25 @@ func (s RegisterServer) publicRoster(q *query) (any, error) {
 		}
 	}
 	return public, nil
+}
+
+// refer answers a complaint with the console of the site that it is about.
+func (s RegisterServer) refer(q *query) (any, error) {
+	var body struct{ Release []byte }
+	release := new(wire.Release)
+	if !q.decodeBody(&body) || wire.Unmarshal(body.Release, release) != nil {
+		return nil, badRequest("The body must have a release, in base64.")
+	}
+	roster, views := s.Register.Sites()
+	if !q.console.public.allow(q.Request, len(views)) {
+		return nil, errBusy
+	}
+	for i, site := range roster.Latest().Sites {
+		if a := views[i].Accord; a != nil && release.Verify(a) == nil {
+			return nil, badRequest("This receipt is from " + site.Name + ". Complain to its console, at " + site.Console)
+		}
+	}
+	return nil, badRequest("No tap at any of the roster's sites is known to have signed this receipt.")
 }
 
 // sitesPeriod is like [query.dates], but also takes the length of a period that runs until now, as in last=90m.
