@@ -3,6 +3,7 @@ package standing
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -175,6 +176,9 @@ func dueAtAllSites(sites []Site) (due [][]*evidence.Summary, cut time.Time) {
 	var epochs []dated
 	for i, s := range sites {
 		var at time.Time
+		if s.Silent { // Its verdicts may never come, so all that it lacks is overdue.
+			s.Age = math.MaxInt64
+		}
 		for k, stage := range stages(s.Accord, s.Epochs, s.Age) {
 			if e := s.Epochs[k]; !e.Unverified && e.Time.After(at) {
 				at = e.Time

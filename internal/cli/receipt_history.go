@@ -193,7 +193,7 @@ func (h *history) fillIn(statuses []receipt.Status, site *historySite) {
 			row.Status, row.Detail = unproven, "the receipt is valid, but its site did not say whether it is on record"
 			continue
 		}
-		status, release := statuses[row.release], &h.releases[row.release]
+		status, release := statuses[row.release], &site.releases[row.release]
 		row.Status, row.Epoch = status.State, status.Epoch
 		switch {
 		case status.Proof != nil:

@@ -24,6 +24,7 @@ type Machine struct {
 	ip       net.IP
 	skew     atomic.Int64 // of its wall clock, in nanoseconds
 	syncTime atomic.Int64 // likewise
+	distance atomic.Int64 // likewise
 
 	// The data folder is on Drive, except for a few caches that nodes write with package os. Those are in Dir, which is real.
 	// A dead process may still write there, so a new disk needs a new Dir, which only later processes use.
@@ -268,3 +269,6 @@ func (f file) Truncate(size int64) error {
 
 func (f file) Sync() error     { return f.p.sync(f.File.Sync) }
 func (f file) SyncData() error { return f.p.sync(f.File.SyncData) }
+
+// SetDistance adds a delay to all that the machine sends and receives.
+func (m *Machine) SetDistance(oneWay time.Duration) { m.distance.Store(int64(oneWay)) }

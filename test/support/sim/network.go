@@ -357,7 +357,8 @@ func (c *conn) send(b []byte) {
 		c.sent = now
 	}
 	c.sent = c.sent.Add(time.Duration(len(b)) * c.process.net.perByte)
-	to, arrives := c.peer, c.sent.Add(2*latency-1).Truncate(latency)
+	distance := time.Duration(c.process.distance.Load() + c.peer.process.distance.Load())
+	to, arrives := c.peer, c.sent.Add(distance+2*latency-1).Truncate(latency)
 	switch last := len(to.incoming) - 1; {
 	case to.lost:
 		c.unheard = true
