@@ -164,7 +164,7 @@ groups:
           summary: "{{ $labels.instance }} cannot rebuild {{ $value }} confirmed blocks; samples that fall in them will be reveal-missed"
           runbook: docs/operate/runbook.md#stored-data-is-lost
       - alert: TapsealDataAtRisk
-        expr: min(tapseal_vault_loss_margin) < 2 # normally 3, given four vaults or more; -1 means that some data may be unreadable
+        expr: min(tapseal_vault_loss_margin) < 2 # normally 3, or 4 with racks; -1 means that some data may be unreadable
         for: 1m
         labels: {severity: page}
         annotations:
@@ -172,10 +172,11 @@ groups:
           runbook: docs/operate/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealDataDegraded
         expr: min(tapseal_vault_loss_margin) == 2
+          or (min(tapseal_vault_loss_margin) == 3) < max(tapseal_vault_full_loss_margin)
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of 2 more"
+          summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of {{ $value }} more"
           runbook: docs/operate/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealOpeningsFailing
         expr: increase(tapseal_vault_openings_failed_total[5m]) > 0 and tapseal_vault_openings_pending > 0

@@ -148,6 +148,16 @@ tests:
           - {labels: '{alertname="TapsealDataAtRisk"}', value: 1}
           - {labels: '{alertname="TapsealDataLost"}', value: 1}
 
+  - name: with racks, a margin of three means that a vault is down
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_vault_loss_margin{instance="a"}', values: 3x40}
+      - {series: 'tapseal_vault_full_loss_margin{instance="a"}', values: 4x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="TapsealDataDegraded"}', value: 1}]
+
   - name: a tap that keeps refusing requests is named, and one whose clients send bad requests is not
     interval: 1m
     input_series:

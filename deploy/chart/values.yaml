@@ -26,6 +26,14 @@ podMonitor: false
 #   replica-2: {annotations: {...}, spec: {type: LoadBalancer}}
 services: {}
 
+# Each role's pods are spread over the values of this label of the machines.
+zoneLabel: topology.kubernetes.io/zone
+
+# Spreading cannot say which vault goes where. So if the accord names racks, make a StorageClass for each zone, with
+# allowedTopologies, and list that rack's vaults here before they first run. For example:
+#   {ssd-a: [vault-0, vault-1, vault-2], ssd-b: [...], ssd-c: [...]}
+vaultClasses: {}
+
 # Every role takes these settings, and may override any of them.
 defaults:
   count: 0

@@ -99,6 +99,8 @@ func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line
 	case maybeLost:
 		return Line{storedData, Degraded, "some of it may be gone, unless its writes were cut short: the tap that could tell is down or has restarted",
 			"restart any vault whose old disk still exists on that disk, one at a time; otherwise the next audit will show"}
+	case margin == shape.Parity && len(rings.Racks()) == 0:
+		return Line{Name: storedData, State: OK, Detail: bears + "; with no racks declared, a rack's loss may stop the links"}
 	case margin == shape.Parity:
 		return Line{Name: storedData, State: OK, Detail: bears}
 	case margin < 0:

@@ -208,6 +208,7 @@ func (c *Cluster) MovePublic(who ...string) Change {
 }
 
 // Add adds a vault, a gateway or a tap. A new tap has every gateway behind it, and a new gateway is behind every tap.
+// If there are racks, a vault or a gateway joins the one with fewest vaults.
 func (c *Cluster) Add(name string) Change {
 	return func(t *wire.Terms) {
 		role, _ := site.SplitName(name)
@@ -216,6 +217,9 @@ func (c *Cluster) Add(name string) Change {
 			added.Public, secrets = "http://"+c.net.FreeAddr(), config.Secrets{}
 		}
 		for i, n := range t.Nodes {
+			if n.Role == added.Role && (added.Rack == "" || inRack(t, n.Rack) < inRack(t, added.Rack)) {
+				added.Rack = n.Rack
+			}
 			if added.Role == wire.Tap && n.Role == wire.Gateway {
 				added.Gateways = append(added.Gateways, n.Name)
 			} else if added.Role == wire.Gateway && n.Role == wire.Tap {
@@ -225,6 +229,16 @@ func (c *Cluster) Add(name string) Change {
 		added.Key = c.withNewSigningKey(secrets)
 		t.Nodes = append(t.Nodes, added)
 	}
+}
+
+// inRack counts the vaults of a rack.
+func inRack(t *wire.Terms, rack string) (vaults int) {
+	for _, n := range t.Nodes {
+		if n.Role == wire.Vault && n.Rack == rack {
+			vaults++
+		}
+	}
+	return vaults
 }
 
 // Retire removes a node from the terms, and from each tap's gateways.

@@ -66,6 +66,23 @@ func TestTheChartMakesATokenForAnOfficeThatHasNone(t *testing.T) {
 	}
 }
 
+func TestTheChartSpreadsVaultsAndCanTieEachToItsZone(t *testing.T) {
+	t.Parallel()
+	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")
+	text := string(must(helm(t, "template", accordFile, "roles.vault.count=9,vaultClasses.ssd-b={vault-4}").Output()))
+	_, claim, _ := strings.Cut(text, "name: data-vault-4\n")
+	claim, _, _ = strings.Cut(claim, "---")
+	spread := strings.Contains(text, "topologyKey: topology.kubernetes.io/zone")
+	if !spread || !strings.Contains(claim, "storageClassName: ssd-b") {
+		t.Errorf("spread is %t, and the claim is %q", spread, claim)
+	}
+	for _, name := range []string{"vault-9", "valut-1"} {
+		if helm(t, "template", accordFile, "roles.vault.count=9,vaultClasses.ssd-b={"+name+"}").Run() == nil {
+			t.Errorf("%s is given a disk", name)
+		}
+	}
+}
+
 func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 	t.Parallel()
 	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")

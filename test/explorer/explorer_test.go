@@ -136,7 +136,7 @@ func explore(t *testing.T, seed uint64, flags ...string) {
 	stopLoad, stopWatching := r.startLoad(fork(rng)), r.startWatching(fork(rng))
 	defer stopWatching()
 	defer stopLoad()
-	if seed%2 == 0 {
+	if seed%2 == 0 || r.Accord().HasRacks() {
 		r.vaultTrouble = rand.New(rand.NewPCG(seed, 1))
 	}
 	stopOrdering, tasks := r.startOrdering(seed), tasks

@@ -21,7 +21,11 @@ func (r *run) troubleVaults() {
 	rng := r.vaultTrouble
 	for rng != nil && sleep.For(r.storm, around(rng, time.Second)) {
 		a := &action{run: r, rng: fork(rng), counter: &totals.faults, length: oneOf(rng, r.deadline/2, 2*r.deadline)}
-		oneOf(rng, vaultFaults...)(a)
+		fault := oneOf(rng, vaultFaults...)
+		if r.Accord().HasRacks() && rng.IntN(4) > 0 {
+			fault = (*action).loseRack
+		}
+		fault(a)
 		a.end()
 	}
 }

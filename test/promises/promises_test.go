@@ -155,6 +155,12 @@ func TestEveryChallengeEndsWhenOpeningsAreLost(t *testing.T) {
 	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-openings,not-replayable", "--up=--policy=give_up=1m")
 }
 
+func TestNoPromiseBreaksWhenRacksAreLost(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-racks", "--up=--racks=3")
+}
+
 // This one does not run beside the other soaks, because no request may fail in it.
 func TestNoRequestFailsWhileReplicasRestartBesideADeadOne(t *testing.T) {
 	longtest.Only(t)

@@ -25,6 +25,7 @@ var scenarios = []scenario{
 	{"dark-link", (*fault).darkLink},
 	{"replace-vaults", (*fault).replaceVaults},
 	{"two-then-two", (*fault).twoVaultsThenTwoMore},
+	{"lost-racks", (*fault).lostRacks},
 	{"lost-sources", (*fault).lostSources},
 	{"old-sources", (*fault).oldSources},
 	{"dead-replica", (*fault).deadReplica},
@@ -52,6 +53,7 @@ func Scenarios() (names []string) {
 func (r *run) chosenScenarios() []scenario {
 	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		return !slices.Contains(r.Scenarios, s.name) || s.name == "dead-replica" && r.Replicas < 5 ||
+			s.name == "lost-racks" && !r.upHas("--racks=3") ||
 			s.name == "not-replayable" && !r.upHas("--policy=give_up=")
 	})
 }

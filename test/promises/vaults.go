@@ -114,6 +114,37 @@ func (f *fault) twoVaultsThenTwoMore() {
 	f.awaitAudit(f.ctx)
 }
 
+// lostRacks takes the vaults' disks of each of three racks in turn. Service must go on each time. The last rack stays
+// away, one more vault dies, and the audit must finish without the four.
+func (f *fault) lostRacks() {
+	c, resume := f.holdDraws()
+	all := f.rig.Role("vault")
+	order := f.rng.Perm(3)
+	lose := func(rack int) (start func()) {
+		lost := nodes{all[rack], all[rack+3], all[rack+6]}
+		start = f.stop(lost, syscall.SIGKILL)
+		each(lost, (*rig.Node).Wipe)
+		f.awaitService(f.ctx)
+		sleep(f.ctx, 3*time.Second)
+		return start
+	}
+	sleep(f.ctx, 3*time.Second)
+	for _, rack := range order[:2] {
+		wanted := c.confirmed()
+		lose(rack)()
+		if f.await(f.ctx, "status calls the vaults well", f.vaultsUnwell) {
+			if err := c.check(wanted, holders.whole); err != nil {
+				f.violate("readiness", "status calls the vaults and their data well, though %v", err)
+			}
+		}
+	}
+	defer lose(order[2])()
+	defer f.stop(nodes{all[order[0]]}, syscall.SIGKILL)()
+	f.awaitService(f.ctx)
+	resume()
+	f.awaitAudit(f.ctx)
+}
+
 // vaultsUnwell returns what "tapseal status" says against the vaults and the stored data.
 func (f *fault) vaultsUnwell() (err error) {
 	stdout, _, _ := f.rig.Ask(f.ctx, nil, "status", "--json", "--dir", f.Dir)

@@ -118,25 +118,27 @@ func TestRacksCanBeLostOneAfterAnother(t *testing.T) {
 	})
 }
 
-// Neighbours share a rack, so stripes from before the amendment have four shards in one.
+// Every other vault is in rack 2, so each stripe from before the amendment has too many shards there.
 func TestRacksCanBeDeclaredInAClusterThatHasData(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--vaults=11", "--epoch=4s")
+		c := bubble.Start(t, "--vaults=12", "--epoch=4s")
 		c.Stop("office-0")
 		stop := c.StartLoad(bubble.Load{})
 		time.Sleep(time.Second)
 		c.Amend(func(t *wire.Terms) {
-			for i := range 11 {
-				bubble.Entry(t, vault(i)).Rack = fmt.Sprint(min(i/3, 2))
+			for i := range 12 {
+				bubble.Entry(t, vault(i)).Rack = []string{"2", "0", "2", "1"}[i%4]
 			}
 		})
-		c.WaitReady("vault")
+		awaitRacksLine(t, c, "degraded: the loss of rack 2 could")
 		c.Restart("office-0")
 		awaitRacksLine(t, c, bearsAnyRack)
 		c.Wipe(vaultsOf(c, "2")...)
 		time.Sleep(time.Second)
 		history := stop()
 		wantNoneHeldUp(t, history)
+		c.Crash("replica") // After a cold start, the six vaults that are left must be enough for a seal.
+		c.Restart("replica")
 		c.WantClean()
 		c.WantSealed(history...)
 	})

@@ -56,11 +56,18 @@ func rotFirstPack(c *bubble.Cluster, vaults ...string) {
 
 // Epochs are as many calls long as those of five minutes are for agents whose tools take 17 s.
 func TestAgentsStayWithinTheStorageBudget(t *testing.T) {
+	wantAgentsWithin(t, 1)
+}
+
+func TestAgentsInRacksTakeAtMostAFifthMore(t *testing.T) { wantAgentsWithin(t, 1.2, "--racks=3") }
+
+func wantAgentsWithin(t *testing.T, budgets float64, flags ...string) {
 	longtest.Only(t)
 	for epoch, length := range map[string]time.Duration{"1h": 30 * time.Second, "5s": 75 * time.Second} {
 		t.Run(epoch, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := bubble.Start(t, "--taps=4", "--gateways=4", "--epoch="+epoch, "--samples=6")
+				shape := []string{"--taps=4", "--gateways=4", "--epoch=" + epoch, "--samples=6"}
+				c := bubble.Start(t, append(shape, flags...)...)
 				stop := c.StartReferenceLoad(load.Config{Rate: 30, Seed: 7, Agents: 1, AgentPause: 17 * time.Second / 60})
 				sizes, stored := map[string]int64{}, int64(0)
 				for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second / 2) {
@@ -76,7 +83,7 @@ func TestAgentsStayWithinTheStorageBudget(t *testing.T) {
 				sent := stop().Bytes()
 				budget := sent.New + sent.Answers + sent.Repeated/100
 				t.Logf("%d bytes are stored for %+v, or %.2f of the budget", stored, sent, float64(stored)/float64(budget))
-				if stored > budget || sent.Repeated < 10*sent.New {
+				if float64(stored) > budgets*float64(budget) || sent.Repeated < 10*sent.New {
 					t.Fail()
 				}
 				if epoch != "1h" {

@@ -28,6 +28,12 @@ spec:
       labels: {{- include "tapseal.labels" $name | nindent 8 }}
     spec:
       terminationGracePeriodSeconds: 60 # longer than --drain
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: {{ $.Values.zoneLabel }}
+          whenUnsatisfiable: ScheduleAnyway # A cluster may have no zones, and a lost zone's pods must run elsewhere.
+          labelSelector:
+            matchLabels: {{- include "tapseal.labels" $name | nindent 14 }}
       affinity:
         podAntiAffinity:
           {{- $term := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" (dict "matchLabels" (include "tapseal.labels" $name | fromYaml)) }}

@@ -90,7 +90,7 @@ func (r Racks) spread(vaults []string) [][]string {
 func (r Racks) Needed(s Shape, homes []string, holds func(vault string) bool) (needed []string) {
 	for _, home := range homes {
 		elsewhere := func(name string) bool { return r[name] != r[home] && holds(name) }
-		if r[home] != "" && holds(home) && !slices.Contains(needed, r[home]) && s.Margin(homes, elsewhere) < 0 {
+		if r[home] != "" && !slices.Contains(needed, r[home]) && s.Margin(homes, elsewhere) < 0 {
 			needed = append(needed, r[home])
 		}
 	}

@@ -33,7 +33,7 @@ func (w *world) writeRecipe() {
 	conn := link.ConnID{Lane: simLane, Conn: 1000 + w.rand.Uint32N(3)}
 	header := shard.Shard{
 		Segment: shard.Segment{Stream: shard.Stream{Conn: conn, Kind: shard.Shared}, Start: w.exchange},
-		Block:   w.exchange, Limit: w.exchange + 1, Shape: shard.ShapeFor(len(rings.Vaults())),
+		Block:   w.exchange, Limit: w.exchange + 1, Shape: w.shapeOn(rings),
 		Placement: shard.Placement{Ring: rings.Current()},
 		Born:      w.epoch + 1 - min(w.epoch, w.rand.Uint64N(2)*w.rand.Uint64N(4)),
 	}
@@ -42,7 +42,7 @@ func (w *world) writeRecipe() {
 	var names []shard.Segment
 	for range min(len(w.packs), w.rand.IntN(4)) {
 		source := w.packs[len(w.packs)-1-w.rand.IntN(min(len(w.packs), 30))]
-		if source.header.Placement == header.Placement {
+		if source.header.Placement == header.Placement && source.header.Shape == header.Shape {
 			sources, names = append(sources, source), append(names, source.header.Segment)
 			header.Needs = min(cmp.Or(header.Needs, source.header.Born), source.header.Born)
 		}
@@ -95,6 +95,8 @@ func (w *world) lostAPack() bool {
 		kept := !slices.ContainsFunc(w.vaults, func(v *simVault) bool {
 			return slices.Contains(homes, v.name) && p.header.Born < v.store.Stats().Floor
 		})
+		keeps := func(v *simVault) bool { return p.header.Born >= v.store.Stats().Floor }
+		kept = kept || p.wentWithRack && slices.ContainsFunc(w.vaults, keeps)
 		return kept && w.shardsOn(p, w.vaults) < p.header.Shape.Data
 	})
 }

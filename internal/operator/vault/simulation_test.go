@@ -29,9 +29,10 @@ var (
 
 const (
 	longSchedules   = 400
-	firstHedgedSeed = 1_000_000 // from this seed on, the gateway hedges its writes
-	firstTappedSeed = 2_000_000 // from this one on, it does not, and the tap tells the vaults what was confirmed
-	firstSharedSeed = 3_000_000 // from this one on, requests also share text, and the tap speaks in half the runs
+	firstHedgedSeed = 1_000_000  // from this seed on, the gateway hedges its writes
+	firstTappedSeed = 2_000_000  // from this one on, it does not, and the tap tells the vaults what was confirmed
+	firstSharedSeed = 3_000_000  // from this one on, requests also share text, and the tap speaks in half the runs
+	firstRackedSeed = 10_000_000 // from this one on, the vaults stand in racks
 	simTick         = 200 * time.Millisecond
 )
 
@@ -129,12 +130,18 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	}()
 	w.careful = seed%2 == 0
 	s := &schedule{world: w, shares: seed >= firstSharedSeed, hedges: seed >= firstHedgedSeed && seed < firstTappedSeed}
-	if seed >= firstTappedSeed && (!s.shares || seed%8 < 4) {
+	if seed >= firstRackedSeed {
+		w.racks, s.shares, s.hedges = 3+seed%5/4, seed%3 == 0, seed%3 == 1
+	}
+	if seed >= firstTappedSeed && !s.hedges && (!s.shares || seed%8 < 4) {
 		w.extents = map[uint32]shard.Extent{}
 	}
 	rings := []int{9, 11, 9, 5, 18, 3}
 	if s.hedges {
 		rings = []int{12, 14, 10, 18}
+	}
+	if w.racks > 0 {
+		rings = []int{9, 10, 9, 18}
 	}
 	w.amend(-1, rings[seed/2%len(rings)])
 	s.wantAllReady(0)
@@ -160,6 +167,9 @@ func (s *schedule) storm(length time.Duration) {
 		}
 		if s.chance(0.15) {
 			s.changeAvailability()
+		}
+		if s.racks > 0 {
+			s.harmRack()
 		}
 		if s.chance(0.06) && (!s.careful || len(s.awaited) == 0) {
 			s.damageOrAmend()
@@ -279,7 +289,7 @@ func (s *schedule) damageOrAmend() {
 	switch kind := s.rand.IntN(8); {
 	case kind == 0:
 		s.awaited = s.amend(at, 1)
-	case kind == 1 && len(s.vaults) > shard.Widest:
+	case kind == 1 && len(s.vaults) > shard.Widest && len(s.inRack(v.rack)) > 3:
 		s.amend(at, 0)
 		s.awaited = slices.Clone(s.vaults)
 	case kind == 2:
@@ -454,7 +464,7 @@ func (s *schedule) pruneAll() {
 		s.learn(v)
 	}
 	s.run(0)
-	s.wantAllReady(shard.ShapeFor(len(s.vaults)).Parity)
+	s.wantAllReady(s.rings().Shape(shard.Placement{Ring: s.rings().Current()}).Parity)
 	for _, v := range s.vaults {
 		s.learn(v)
 		if files := s.files(v); len(files) > 0 || v.state.Backlog > 0 {

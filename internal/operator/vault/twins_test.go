@@ -78,7 +78,7 @@ func (w *world) writeHedged() {
 func (h *simHedge) begin(name shard.Segment) {
 	rings := h.history[h.gatewayKnows]
 	n := len(rings.Vaults())
-	header := shard.Shard{Segment: name, Limit: h.exchange + 6, Shape: shard.ShapeFor(n)}
+	header := shard.Shard{Segment: name, Limit: h.exchange + 6, Shape: h.shapeOn(rings)}
 	if len(h.headers) > 0 {
 		header.Limit = h.headers[shard.Original].Limit
 	}

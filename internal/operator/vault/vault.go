@@ -144,6 +144,10 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.space.Load()) })
 	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",
 		func() float64 { return float64(v.report().Margin) })
+	self.Gauge("vault_full_loss_margin", "That margin while all vaults are well.", func() float64 {
+		rings := v.conditions().Rings
+		return float64(rings.Shape(shard.Placement{Ring: rings.Current()}).Parity)
+	})
 	self.Gauge("vault_lost_blocks", "Blocks that were or may have been confirmed, should have a shard here, and have too few left to be rebuilt.",
 		func() float64 { return float64(v.report().Lost) })
 	return v, nil

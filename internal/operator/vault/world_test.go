@@ -23,6 +23,7 @@ type world struct {
 	rand    *rand.Rand
 	now     time.Time
 	dir     string
+	racks   int  // how many the vaults stand in, or 0
 	careful bool // see TestSimulation
 	fatalf  func(format string, args ...any)
 	logf    func(format string, args ...any)
@@ -66,6 +67,8 @@ type simStripe struct {
 	needed    uint64       // a draw may need it while the watermark, world.settled, is below this
 	broken    bool         // at some time, the disks had too few of its shards
 	users     []*simStripe // the recipes that have it as a source
+
+	wentWithRack bool // it is a pack that the loss of a rack made unreadable, and not pruning
 }
 
 func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Stream, s.header.Block} }
@@ -73,6 +76,7 @@ func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Strea
 type simVault struct {
 	search    sourceSearch
 	name, dir string
+	rack      string
 	knows     int  // the latest version of world.history that it has heard of
 	paused    bool // it neither acts nor answers
 	backup    string
@@ -326,10 +330,10 @@ func (w *world) send(header shard.Shard, encoded [][]byte) (synced int) {
 // sendIf is like send, but counts only the vaults that accept the shard once they have stored it.
 func (w *world) sendIf(header shard.Shard, encoded [][]byte, accepts func(*simVault) bool) (synced int) {
 	// The segment keeps the vaults that it began with, whatever the gateway has learnt since.
-	ring := w.history[slices.IndexFunc(w.history, func(r *shard.Rings) bool { return r.Current() == header.Placement.Ring })].Vaults()
+	ring := w.history[slices.IndexFunc(w.history, func(r *shard.Rings) bool { return r.Current() == header.Placement.Ring })]
 	for i, b := range encoded {
 		deliver := func() bool {
-			v := w.reach("gateway", ring[(int(header.Placement.First)+i)%len(ring)])
+			v := w.reach("gateway", ring.Homes(header.Placement, header.Shape)[i])
 			if v != nil {
 				w.put(v, b)
 			}
@@ -351,7 +355,7 @@ func (w *world) write() {
 		rings := w.history[w.gatewayKnows]
 		n := len(rings.Vaults())
 		w.open = &shard.Shard{
-			Segment: shard.Segment{Stream: stream, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
+			Segment: shard.Segment{Stream: stream, Start: w.block}, Limit: w.exchange + 6, Shape: w.shapeOn(rings),
 			Placement: shard.Placement{Ring: rings.Current(), First: w.rand.Uint32N(uint32(n))},
 		}
 		w.openFrom = len(w.stripes)
@@ -428,7 +432,7 @@ func (w *world) amend(retire, add int) (added []*simVault) {
 	if len(w.history) > 0 {
 		previous = w.rings()
 	}
-	w.history = append(w.history, previous.Next(names, nil))
+	w.history = append(w.history, previous.Next(names, w.dealRacks()))
 	w.logf("the ring is %v", names)
 	for _, v := range added {
 		w.start(v)

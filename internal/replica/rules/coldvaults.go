@@ -35,7 +35,11 @@ func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)
 func (s State) AwaitedVaults(impatient bool, heard func(vault string) bool) []string {
 	vaults := s.Accord.Names(wire.Vault)
 	silent := slices.DeleteFunc(slices.Clone(vaults), heard)
-	enough := len(vaults)-len(silent) >= VaultsToHear(len(vaults))
+	among := len(vaults)
+	if s.Accord.HasRacks() { // Five vaults can then confirm a write, however many there are.
+		among = wire.WidestStripe
+	}
+	enough := len(vaults)-len(silent) >= VaultsToHear(among)
 	if impatient && enough || s.Now()-s.marked(coldAt) >= evidence.LongestPutOff {
 		return nil
 	}

@@ -123,3 +123,23 @@ func TestARoundProvesNothingAfterAPause(t *testing.T) {
 		t.Error("it is ready before it has looked again")
 	}
 }
+
+// What was confirmed while "a" was cut off may be on the silent rack alone, if the third has lost its disks.
+func TestASilentRackIsOverlookedOnlyWhileOthersHaveKeptTheirShards(t *testing.T) {
+	racks := shard.Racks{}
+	for i, name := range nine.Rings.Vaults() {
+		racks[name] = string(rune('0' + i/3))
+	}
+	c, now := Conditions{Rings: new(shard.Rings).Next(nine.Rings.Vaults(), racks)}, time.Unix(1, 0)
+	for _, wiped := range []bool{false, true} {
+		p := New("a", disk{})
+		for _, peer := range p.Begin(now, c)[:5] {
+			p.AddPage(peer, &vaultpb.InventoryPage{Refilling: wiped && racks[peer] == "1"})
+		}
+		p.Plan(now)
+		p.End()
+		if r := p.State().Report(now, c); (r.Behind != nil) != wiped {
+			t.Errorf("wiped is %t: %+v", wiped, r)
+		}
+	}
+}
