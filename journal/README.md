@@ -76,7 +76,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [baseline](baseline.md) | What is speed work measured against? | `ebf66e9f`, whose faster stand-in and generator are no gain of the audit's |
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [large-prompts](large-prompts.md) | How do large prompts cross tap and gateway cheaply, and hold up nothing smaller? | Long strings kept from the JSON library, slices on the link, and room for each size |
-| [racks](racks.md) | Which code bears the loss of one rack in three? | 5+4, confirmed at eight. Not yet built |
+| [racks](racks.md) | Which code bears the loss of one rack in three? | 5+4, confirmed at eight. With a rack out the code changes, and never the margin |
 | [agents-load](agents-load.md) | What does a coding agent send? | Conversations fitted to two public traces, with 96% of their text repeated |
 | [runs-on-many-machines](runs-on-many-machines.md) | And on up to 97 machines? | An hour at full load, three times that load, 400,000 streams, power loss and three sites; over HTTPS, 320,000 requests a second, but no gain in latency at 64 links |
 | [targets-on-many-machines](targets-on-many-machines.md) | Do the paced Accord, a site of agents and the long epoch hold on separate machines? | See the entry |

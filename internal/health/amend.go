@@ -65,7 +65,8 @@ func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wi
 		}
 	}
 	displaced := a.Displaced(t, wire.Vault)
-	if canConfirm(after, slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(displaced, name) })) {
+	left := slices.DeleteFunc(slices.Clone(running), func(name string) bool { return slices.Contains(displaced, name) })
+	if canConfirm(after, left) {
 		return nil
 	}
 	shape := after.Sturdiest(shard.Placement{Ring: after.Current()})

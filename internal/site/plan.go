@@ -159,7 +159,8 @@ func gatewaysBehind(tap, taps, gateways int) []string {
 	return names
 }
 
-// inTwoRacks adds the next gateway of another rack to a tap's gateways, if those all share one. racks has each gateway's.
+// inTwoRacks adds the next gateway of another rack to a tap's gateways, if those all share one.
+// racks has each gateway's.
 func inTwoRacks(names, racks []string) []string {
 	if len(names) == 0 {
 		return nil

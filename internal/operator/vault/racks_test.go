@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// TestSimulationWithRacks runs schedules in which whole racks are cut off or lose their disks, and the gateway picks its
-// code by guesswork. A third of them have twins, and a third shared text.
+// TestSimulationWithRacks runs schedules in which whole racks are cut off or lose their disks, and the gateway
+// picks its code by guesswork. A third of them have twins, and a third shared text.
 func TestSimulationWithRacks(t *testing.T) {
 	simulateMany(t, firstRackedSeed, longtest.Pick(3, 120))
 }
@@ -48,8 +48,8 @@ func (w *world) inRack(rack string) []*simVault {
 	return slices.DeleteFunc(slices.Clone(w.vaults), func(v *simVault) bool { return v.rack != rack })
 }
 
-// harmRack may pause a rack, or take its disks. Where the operator is careful, that happens only once the last loss has been
-// repaired, but whatever other racks are paused.
+// harmRack may pause a rack, or take its disks. Where the operator is careful, that happens only once the last loss
+// has been repaired, but whatever other racks are paused.
 func (s *schedule) harmRack() {
 	rack := s.inRack(s.anyVault().rack)
 	if s.chance(0.02) {

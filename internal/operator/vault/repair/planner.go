@@ -438,8 +438,8 @@ func (p *Planner) whyBehind() error {
 // other vault from being caught up. A vault that has been caught up without a break may therefore ignore one silent
 // peer: any write that the vault missed was confirmed on two others. A vault that has just started may not.
 //
-// With racks, a stripe of a sturdier code may be readable from one silent rack alone. But it was confirmed on more vaults
-// than that, so it can be hidden only if all the others have lost their shards, and those would be refilling.
+// With racks, a stripe of a sturdier code may be readable from one silent rack alone. But it was confirmed on more
+// vaults than that, so it can be hidden only if all the others have lost their shards, and those would be refilling.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
 	// An old placement may be in use without this vault having heard of it, so every ring counts.
