@@ -16,4 +16,4 @@ Two other ways lost. Trusting a wiped vault's own floor would call a pack lost t
 **Cost.** A vault reads up to 64 recipes a round, so with many the alarm is later. That is why the floors still give it at once where they can.
 
 **Tests.** `TestTheLossOfAnOldSourceRaisesTheAlarm`, and the same `AfterAWipe`. The vaults' simulation demands the alarm for every lost source of a recipe that has an end mark.
-Its seed 3000289 failed with and without this fix. The alarm there was true: a pack had five shards of nine, and all its homes still kept it. The check had also counted the floors of vaults that were not its homes, and no longer does.
+Its seeds 3000289 and 3000365 failed whether or not recipes were read, and their alarms were true: a pack that its homes kept had too few shards, even with those that may have been pruned. The check had allowed no alarm once any vault's floor had passed the pack. Now each home's floor excuses only its own shard.

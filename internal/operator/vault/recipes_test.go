@@ -88,15 +88,25 @@ func (w *world) mustKeep(v *simVault, s *simStripe) bool {
 	return s.needed > w.settled || slices.ContainsFunc(w.usersOf(s), holds)
 }
 
-// lostAPack reports whether a pack is lost that all its homes keep.
+// lostAPack reports whether a pack that some home keeps has too few shards, even with one for each home whose floor
+// has passed it.
 func (w *world) lostAPack() bool {
 	return slices.ContainsFunc(w.packs, func(p *simStripe) bool {
 		homes := w.rings().Homes(p.header.Placement, p.header.Shape)
-		kept := !slices.ContainsFunc(w.vaults, func(v *simVault) bool {
-			return slices.Contains(homes, v.name) && p.header.Born < v.store.Stats().Floor
-		})
 		keeps := func(v *simVault) bool { return p.header.Born >= v.store.Stats().Floor }
-		kept = kept || p.wentWithRack && slices.ContainsFunc(w.vaults, keeps)
-		return kept && w.shardsOn(p, w.vaults) < p.header.Shape.Data
+		if p.wentWithRack && slices.ContainsFunc(w.vaults, keeps) {
+			return w.shardsOn(p, w.vaults) < p.header.Shape.Data
+		}
+		shards, kept := w.shardsOn(p, w.vaults), false
+		for _, v := range w.vaults {
+			switch {
+			case !slices.Contains(homes, v.name):
+			case p.header.Born >= v.store.Stats().Floor:
+				kept = true
+			case len(v.disk[p.name()]) == 0:
+				shards++
+			}
+		}
+		return kept && shards < p.header.Shape.Data
 	})
 }
