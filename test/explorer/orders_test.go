@@ -27,7 +27,10 @@ func TestNoOrderHelpsALyingReplica(t *testing.T) {
 }
 
 func holding(seed uint64) []string {
-	return []string{fmt.Sprint("--policy=hold=", 1+seed%3), "--policy=follow_ups=2", "--receipt-window=1s"}
+	return []string{
+		fmt.Sprint("--policy=hold=", 1+seed%3), "--policy=follow_ups=2", "--receipt-window=1s",
+		"--volume-requests=600", "--volume-bytes=2000000", // so that a reserve has about ten samples
+	}
 }
 
 func (r *run) holds() bool { return r.Accord().TermsAt(0).Policy.Hold > 0 }
@@ -37,7 +40,7 @@ func (r *run) startOrdering(seed uint64) (stop func()) {
 	if !r.holds() {
 		return func() {}
 	}
-	return r.repeat(rand.New(rand.NewPCG(seed, 6)), 3*time.Second, func(ctx context.Context, rng *rand.Rand) {
+	return r.repeat(rand.New(rand.NewPCG(seed, 6)), time.Second, func(ctx context.Context, rng *rand.Rand) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		desk := followup.NewDesk(r.Ledger())
