@@ -106,7 +106,7 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 			return fmt.Errorf("challenge %d: %w", i, err)
 		}
 		if needVerdicts && b.Challenges[i].Verdict() == Undecided {
-			return fmt.Errorf("challenge %d: no two votes agree", i)
+			return fmt.Errorf("challenge %d: no two votes agree, or the replicas have not certified that", i)
 		}
 	}
 	if err := b.verifyEndings(a); err != nil {

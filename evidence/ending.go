@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// An Ending is the verdict on which the replicas decide for a challenge that two checkers could not replay.
+// An Ending is the verdict on which the replicas decide for a challenge.
 type Ending struct {
 	Index   uint32
 	Verdict Reason

@@ -14,7 +14,7 @@ import (
 // This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
 // operator hands a tap an opening, which is the sampled exchange's text and metadata, and the tap posts it encrypted
 // to the checkers. A [wire.Reveal] records that, or that the operator was too late. Each checker then runs the model
-// again and casts a [Vote], and two equal votes are the [Verdict].
+// again and casts a [Vote], and the replicas certify two equal votes as the verdict.
 
 // An Outcome is how a challenge ends.
 type Outcome uint8
@@ -84,6 +84,10 @@ type Vote struct {
 	Reason Reason
 	Model  uint16 // which model the exchange asked for, as [ModelNumber] gives it, or 0; it never affects a verdict
 	Tags   Tags   // show that the checker really replayed; see [LazyVoters]
+
+	// Provisional says that the vote makes a verdict only with a certificate of [Endings]. Checkers have set it since
+	// format 4. Since they sign it, no replica can pass a new epoch off as an old one, which has no such certificates.
+	Provisional bool
 	wire.Signed
 }
 
@@ -102,9 +106,12 @@ func (v *Vote) Body(c *canon.Coder) {
 	if v.Model != 0 {
 		reason |= namesModel
 	}
+	if v.Provisional {
+		reason |= provisional
+	}
 	c.U8(&reason)
 	if c.Reading() {
-		v.Reason, v.Model = Reason(reason&^namesModel), 0
+		v.Reason, v.Model, v.Provisional = Reason(reason&^(namesModel|provisional)), 0, reason&provisional != 0
 		c.Require(v.Reason <= LastReason, "unknown code")
 	}
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
@@ -115,8 +122,11 @@ func (v *Vote) Body(c *canon.Coder) {
 	v.Tags.code(c)
 }
 
-// namesModel is set in the byte of a vote's reason if a model's number follows.
-const namesModel = 0x80
+// The flags in the byte of a vote's reason.
+const (
+	namesModel  = 0x80 // a model's number follows
+	provisional = 0x40
+)
 
 // ModelNumber returns the position of the named model in these terms, from 1, or 0 if they do not declare it. A vote
 // has this number and not the name, so that it cannot repeat anything that a client wrote.
@@ -130,7 +140,7 @@ func ModelNumber(a *wire.Accord, name string) uint16 {
 
 // Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
 // The votes must all be on one challenge. There are three checkers and each votes once, so a further
-// vote can never change a verdict. Two votes of [NotReplayable] are not enough: see [Challenge.Verdict].
+// vote can never change a verdict. That is not yet the challenge's: see [Challenge.Verdict].
 func Verdict(votes []Vote) Reason {
 	for i, v := range votes {
 		for _, w := range votes[:i] {
@@ -172,13 +182,15 @@ func (ch *Challenge) code(c *canon.Coder) {
 	}
 }
 
-// Verdict returns the challenge's verdict, or Undecided. Honest checkers can differ on [NotReplayable], so that is a
-// verdict only once the replicas have certified it.
+// Verdict returns the challenge's verdict, or Undecided. A checker that forgets its vote may later give the challenge
+// up. So votes make a verdict only once the replicas have certified it, unless they are from before checkers gave up.
 func (ch *Challenge) Verdict() Reason {
-	if verdict := Verdict(ch.Votes); verdict != NotReplayable || ch.Ended {
-		return verdict
+	if ch.Ended {
+		return Verdict(ch.Votes)
 	}
-	return Undecided
+	return Verdict(slices.DeleteFunc(slices.Clone(ch.Votes), func(v Vote) bool {
+		return v.Provisional || v.Reason == NotReplayable
+	}))
 }
 
 // Model returns the name of the declared model that the sampled exchange asked for, if two checkers agree on one, and

@@ -7,7 +7,7 @@
 // reveals may name the same blob.
 //
 // A checker asks the ledger for the reveals on which it has not voted, so after a crash it simply asks again. It saves
-// only a [wire.Reminder], the votes that are on their way (outbox.go), and since when replays have failed (terms.go).
+// only a [wire.Reminder], and since when replays have failed (terms.go).
 // It never talks to another checker or to a vault, and no vote depends on a clock. It guarantees that:
 //
 //   - A vote is a function of the ledger and the revealed blob alone, so honest checkers agree however
@@ -303,6 +303,7 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 // cast signs a vote on a reveal, and queues it for submit.
 func (c *checker) cast(ctx context.Context, reveal wire.Reveal, d decision) {
 	vote := evidence.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason, Model: d.model}
+	vote.Provisional = true
 	if d.trace != nil {
 		vote.Tags = d.trace.Tags(c.self.Accord(), vote.Epoch, vote.Index, c.self.Name)
 	}
@@ -393,14 +394,14 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 }
 
 // submit writes the queued votes to the ledger in batches, until ctx ends. A majority's saving a
-// vote is the commit point. After a crash before it, the vote is sent again from the outbox, or the
-// challenge is judged again.
+// vote is the commit point. After a crash before it, the challenge is judged again.
 //
 // A vote that is rejected is sent again. The replicas refuse it for as long as they lack the certificate of its reveal, which a
 // liar may have shown only to the checkers.
 func (c *checker) submit(ctx context.Context) {
-	rejected, again := loadOutbox(c.self), time.After(0)
-	own := newOwnVotes(c.ledger, rejected)
+	var rejected []wire.Fact
+	var again <-chan time.Time
+	own := &ownVotes{ledger: c.ledger, byEpoch: map[uint64]map[uint32]*evidence.Vote{}}
 	for {
 		var batch []wire.Fact
 		select {
@@ -418,12 +419,6 @@ func (c *checker) submit(ctx context.Context) {
 		rejected = append(rejected, unsure...)
 		if err != nil && ctx.Err() == nil {
 			c.fault(err)
-		}
-		if len(batch) > 0 {
-			// A disk that takes no writes counts as lost. It must not stop the verdicts.
-			if err := saveOutbox(c.self, slices.Concat(batch, rejected)); err != nil {
-				c.fault(err)
-			}
 		}
 		failpoint.At("vote")
 		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })

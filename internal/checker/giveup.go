@@ -96,6 +96,7 @@ func (c *checker) concessions(b *evidence.Bundle) (votes []wire.Fact) {
 			c.self.Log.Error("giving up challenges on which no two checkers agree", "epoch", r.Epoch, "index", r.Index,
 				"votes", []string{ch.Votes[0].Reason.String(), ch.Votes[1].Reason.String(), ch.Votes[2].Reason.String()})
 			vote := &evidence.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: evidence.NotReplayable}
+			vote.Provisional = true
 			c.self.Sign(vote)
 			votes = append(votes, vote)
 		}

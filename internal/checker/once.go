@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -10,9 +9,8 @@ import (
 )
 
 // A lying replica can offer a checker a challenge again, after its engine has become better or worse. If the checker
-// both gave that up and judged it, the liar would hold the votes for two verdicts (P4). So wherever it may have given
-// up, a checker first asks a majority how it has voted, and stands by that. It also stands by its outbox, whose votes
-// may have reached only the liar.
+// both gave that up and judged it, the liar could choose between two verdicts. So wherever it may have given up, a
+// checker first asks a majority how it has voted, and stands by that.
 
 // rememberedEpochs bounds [ownVotes].
 const rememberedEpochs = 32
@@ -22,17 +20,6 @@ type ownVotes struct {
 	ledger  *ledger.Client
 	sealed  uint64 // the last epoch that is known to be sealed; 0 until a majority has said
 	byEpoch map[uint64]map[uint32]*evidence.Vote
-	outbox  map[string]*evidence.Vote // as an earlier process left it, by key
-}
-
-func newOwnVotes(replicas *ledger.Client, outbox []wire.Fact) *ownVotes {
-	o := &ownVotes{
-		ledger: replicas, byEpoch: map[uint64]map[uint32]*evidence.Vote{}, outbox: map[string]*evidence.Vote{},
-	}
-	for _, f := range outbox {
-		o.outbox[f.Key()] = f.(*evidence.Vote)
-	}
-	return o
 }
 
 // standBy returns the vote to send in v's place, which is v unless the checker has voted otherwise. After an error,
@@ -68,7 +55,7 @@ func (o *ownVotes) standBy(ctx context.Context, v *evidence.Vote) (_ *evidence.V
 func (o *ownVotes) sort(ctx context.Context, votes []wire.Fact) (send, wait []wire.Fact, err error) {
 	failed := map[uint64]bool{}
 	for _, f := range votes {
-		v := cmp.Or(o.outbox[f.Key()], f.(*evidence.Vote))
+		v := f.(*evidence.Vote)
 		if failed[v.Epoch] {
 			wait = append(wait, v)
 		} else if kept, failure := o.standBy(ctx, v); failure != nil {

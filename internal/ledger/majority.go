@@ -191,11 +191,12 @@ func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundl
 	return bundle, nil
 }
 
-// fullness ranks a bundle by its violations, then by the challenges that were given up, its votes, and its reveals. In
-// any other order a liar could leave some out, and make up the number with later votes, or with what it alone holds.
+// fullness ranks a bundle by its violations, then by the challenges that were given up, its verdicts, its votes, and
+// its reveals. In any other order a liar could leave some out, and make up the number with later votes, or with what it
+// alone holds.
 // Unlike [evidence.Bundle.Count], it is safe on an unverified bundle.
 func fullness(b *evidence.Bundle) []int {
-	var failures, givenUp, votes, reveals int
+	var failures, givenUp, verdicts, votes, reveals int
 	for _, ch := range b.Challenges {
 		if len(ch.Votes) > wire.Checkers { // It cannot verify, and comparing so many votes could take hours.
 			return nil
@@ -204,12 +205,14 @@ func fullness(b *evidence.Bundle) []int {
 			givenUp++
 		} else if outcome := verdict.Outcome(); outcome == evidence.Mismatch || outcome == evidence.RevealMissed {
 			failures++
+		} else if outcome == evidence.Match {
+			verdicts++
 		}
 		if ch.Reveal != nil {
 			votes, reveals = votes+len(ch.Votes)+len(ch.FirstVotes), reveals+1
 		}
 	}
-	return []int{failures, givenUp, votes, reveals}
+	return []int{failures, givenUp, verdicts, votes, reveals}
 }
 
 // fullestBundle decodes some replicas' bundles of an epoch. Of those that verify, it returns the fullest.

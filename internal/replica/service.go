@@ -263,7 +263,7 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	read := s.readEvidence
 	if req.Alone {
-		read = func(context.Context) (rules.State, error) { return s.alone(), nil }
+		read = func(context.Context) (rules.State, error) { return s.local(), nil }
 	}
 	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {
 		if archive := state.Archive(req.Epoch); archive != nil && req.AsArchived {

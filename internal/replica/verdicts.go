@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -81,21 +81,23 @@ func (r *replica) challenges(ctx context.Context, state rules.State, epoch uint6
 	return bundle.Challenges, nil
 }
 
-// endChallenges returns the task that proposes verdicts for the challenges that two checkers have given up.
+// endChallenges returns the task that proposes verdicts for the challenges on which two checkers agree.
 func (r *replica) endChallenges() task {
 	var due wait
 	return func(ctx context.Context, state rules.State) error {
+		itsTurn := false
 		for _, slot := range state.OpenSlots() {
 			if slot.Matter != evidence.Endings {
 				continue
 			}
-			endings := state.Endings(slot.Epoch)
+			endings := r.counts.Get(state, slot.Epoch).Endings
 			if len(endings) == 0 {
 				continue
 			}
-			if !due.isOver(slot, r.turn(lastSealer(state))) {
+			if !itsTurn && !due.isOver(slot, r.turn(lastSealer(state))) {
 				break
 			}
+			itsTurn = true // for the whole of a backlog
 			if err := r.decide(ctx, slot, endings.Marshal()); err != nil {
 				return err
 			}
@@ -104,16 +106,9 @@ func (r *replica) endChallenges() task {
 	}
 }
 
-// confirmVerdicts is the task that notes which verdicts of only two votes may be shown without a majority.
-func (r *replica) confirmVerdicts(ctx context.Context, state rules.State) error {
-	notes := state.NotePairs(&r.counts)
-	if len(notes.Put) == 0 {
-		return nil
-	}
-	_, err := r.read(ctx)
-	if err != nil || !r.local().Confirms(state) {
-		return err
-	}
-	r.change(func(rules.State) kv.Txn { return notes })
-	return nil
+// allEnded reports whether no challenge awaits a slot of endings.
+func (r *replica) allEnded(state rules.State) bool {
+	return !slices.ContainsFunc(state.OpenSlots(), func(slot evidence.Slot) bool {
+		return slot.Matter == evidence.Endings && len(r.counts.Get(state, slot.Epoch).Endings) > 0
+	})
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/promises/verify"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -225,12 +224,12 @@ func TestAReplicaThatIsCutOffShowsNoVerdictFromAVoteThatOnlyItHas(t *testing.T) 
 		alone := c.ledger.Pinned("replica-0")
 		summary := must(alone.Epochs(ledger.SavedOnly(t.Context()), epoch, 1))[0]
 		ch := must(alone.SavedBundle(t.Context(), epoch)).Challenges[0]
-		if summary.Verdicts().Match > 0 || len(ch.Votes) != 1 {
+		if summary.Verdicts().Match > 0 || ch.Verdict() != evidence.Undecided {
 			t.Errorf("it counts %+v, and its bundle has %d votes", summary.Verdicts(), len(ch.Votes))
 		}
 		c.Crash("replica")
 		c.Restart("replica-0")
-		if ch := c.savedAlone(epoch).Challenges[0]; len(ch.Votes) != 1 {
+		if ch := c.savedAlone(epoch).Challenges[0]; ch.Verdict() != evidence.Undecided {
 			t.Errorf("after a crash, its bundle has %d votes and the verdict %q", len(ch.Votes), ch.Verdict())
 		}
 	})
@@ -299,7 +298,9 @@ func TestACheckerThatCrashedStandsByAVoteThatOnlyALiarGot(t *testing.T) {
 func TestACheckerThatLostItsDiskStandsByAVoteThatOnlyALiarGot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		wipe := func(c *testCluster) { c.Wipe("checker-1") }
-		knownbug.Shows(t, voteForALiarAndCrash(t, wipe), "the liar's file says")
+		if err := voteForALiarAndCrash(t, wipe); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -337,8 +338,17 @@ func voteForALiarAndCrash(t *testing.T, whileDown func(*testCluster)) error {
 	c.replaceEngine(1, alwaysFails("poison"))
 	c.Restart("checker-1")
 	c.await("its archive", func(s quorum.Status) bool { return s.Frozen >= epoch })
-	if verdict := c.bundle(epoch).Challenges[vote.Index].Verdict(); verdict != forged.Verdict() {
-		return fmt.Errorf("the liar's file says %s, and the ledger %s", forged.Verdict(), verdict)
+	archived := c.bundle(epoch)
+	want := archived.Challenges[vote.Index].Verdict()
+	if want == evidence.Verdict(forged.Votes) {
+		t.Fatalf("the ledger too says %s", want)
+	}
+	for _, file.Endings = range [][]evidence.Certificate{nil, archived.Endings} {
+		c.As("replica-0").Sign(file)
+		read := must(evidence.Unpack(c.Accord(), wire.Marshal(file)))
+		if got := read.Challenges[vote.Index].Verdict(); got != evidence.Undecided && read.VerifySoFar(c.Accord()) == nil {
+			return fmt.Errorf("the liar's file says %s, and the ledger %s", got, want)
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package rules_test
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -24,6 +25,43 @@ func pastItsTerm(t *testing.T) (*rulestest.World, uint64) {
 	return w, epoch
 }
 
+// voteProvisionally is like [rulestest.World.VoteAll], with votes that need a slot.
+func voteProvisionally(w *rulestest.World, epoch uint64, reason evidence.Reason, checkers ...int) {
+	for _, checker := range checkers {
+		for index := range w.State().ChallengeCount(epoch) {
+			v := &evidence.Vote{Epoch: epoch, Index: index, Reason: reason, Provisional: true}
+			v.Blob = w.State().Reveal(epoch, index).Blob
+			must(w.T, w.Offer(v, fmt.Sprint("checker-", checker), nil))
+		}
+	}
+}
+
+func TestNoFileOfEitherFormatHasAVerdictThatTheReplicasHaveNotCertified(t *testing.T) {
+	w, epoch := pastItsTerm(t)
+	voteProvisionally(w, epoch, evidence.Replayed, 0, 1, 2)
+	data := wire.Marshal(w.State().Bundle(epoch, w.Proofs[epoch]))
+	const version, newFields, signature = 1 + len("bundle"), 1 + 4, 1 + len("replica-0") + 64
+	old := slices.Delete(slices.Clone(data), len(data)-signature-newFields, len(data)-signature)
+	old[version] = 3
+	for _, data := range [][]byte{data, old} {
+		var file evidence.Bundle
+		must(t, wire.Unmarshal(data, &file))
+		w.SignAs(&file, "replica-0")
+		must(t, file.VerifySoFar(w.Accord))
+		if verdict := file.Challenges[0].Verdict(); verdict != evidence.Undecided || file.Verify(w.Accord) == nil {
+			t.Errorf("a file of format %d is complete, or says %q", data[version], verdict)
+		}
+	}
+	must(t, w.Decide(proposeEndings(w, epoch)))
+	wantEnding(t, w, epoch, evidence.Replayed)
+	again := rulestest.Proposal{Slot: proposeEndings(w, epoch).Slot}
+	again.Value = evidence.EndingList{{Verdict: evidence.Replayed}}.Marshal()
+	if w.Decide(again) == nil {
+		t.Error("a challenge is ended twice")
+	}
+	w.Archive(epoch)
+}
+
 func wantEnding(t *testing.T, w *rulestest.World, epoch uint64, want evidence.Reason) {
 	t.Helper()
 	if got := w.State().Challenges(epoch)[0].Verdict(); got != want {
@@ -33,18 +71,15 @@ func wantEnding(t *testing.T, w *rulestest.World, epoch uint64, want evidence.Re
 
 func proposeEndings(w *rulestest.World, epoch uint64) rulestest.Proposal {
 	s := w.State()
-	return rulestest.Proposal{Slot: s.NextSlot(evidence.Endings, epoch), Value: s.Endings(epoch).Marshal()}
+	return rulestest.Proposal{Slot: s.NextSlot(evidence.Endings, epoch), Value: s.CountVotes(epoch).Endings.Marshal()}
 }
 
 func TestALiarThatGivesUpAfterAVerdictDoesNotReverseIt(t *testing.T) {
 	w, epoch := pastItsTerm(t)
-	w.VoteAll(epoch, evidence.TextDiffers, 0, 2)
-	w.VoteAll(epoch, evidence.NotReplayable, 1)
-	wantEnding(t, w, epoch, evidence.TextDiffers)
-	w.VoteAll(epoch, evidence.NotReplayable, 2)
-	if w.State().Confirms(w.State()) {
-		t.Error("readers are answered while the verdict is in doubt")
-	}
+	voteProvisionally(w, epoch, evidence.TextDiffers, 0, 2)
+	voteProvisionally(w, epoch, evidence.NotReplayable, 1)
+	wantEnding(t, w, epoch, evidence.Undecided)
+	voteProvisionally(w, epoch, evidence.NotReplayable, 2)
 	wrong := proposeEndings(w, epoch)
 	wrong.Value = evidence.EndingList{{Verdict: evidence.NotReplayable}}.Marshal()
 	if w.Decide(wrong) == nil {
@@ -52,20 +87,19 @@ func TestALiarThatGivesUpAfterAVerdictDoesNotReverseIt(t *testing.T) {
 	}
 	must(t, w.Decide(proposeEndings(w, epoch)))
 	wantEnding(t, w, epoch, evidence.TextDiffers)
-	if !w.State().Confirms(w.State()) {
-		t.Error("readers still wait")
-	}
+	voteProvisionally(w, epoch, evidence.NotReplayable, 0)
+	wantEnding(t, w, epoch, evidence.TextDiffers)
 	w.Archive(epoch)
 }
 
 func TestALiarThatVotesAfterGivingUpDoesNotReverseTheEnding(t *testing.T) {
 	w, epoch := pastItsTerm(t)
-	w.VoteAll(epoch, evidence.Replayed, 0)
-	w.VoteAll(epoch, evidence.NotReplayable, 1, 2)
+	voteProvisionally(w, epoch, evidence.Replayed, 0)
+	voteProvisionally(w, epoch, evidence.NotReplayable, 1, 2)
 	wantEnding(t, w, epoch, evidence.Undecided)
 	certificate, err := w.Certified(proposeEndings(w, epoch))
 	must(t, err)
-	w.VoteAll(epoch, evidence.Replayed, 2)
+	voteProvisionally(w, epoch, evidence.Replayed, 2)
 	wantEnding(t, w, epoch, evidence.Undecided)
 	w.Save(certificate, "")
 	wantEnding(t, w, epoch, evidence.NotReplayable)
@@ -93,9 +127,9 @@ func TestALiarThatVotesAfterGivingUpDoesNotReverseTheEnding(t *testing.T) {
 // The replica holds both votes of a checker that gave up, and later judged the challenge after all.
 func TestAReplicaCannotShowAMismatchAsNotReplayable(t *testing.T) {
 	w, epoch := pastItsTerm(t)
-	w.VoteAll(epoch, evidence.NotReplayable, 1, 2)
+	voteProvisionally(w, epoch, evidence.NotReplayable, 1, 2)
 	forged := w.State().Bundle(epoch, w.Proofs[epoch])
-	w.VoteAll(epoch, evidence.TextDiffers, 0, 2)
+	voteProvisionally(w, epoch, evidence.TextDiffers, 0, 2)
 	must(t, w.Decide(proposeEndings(w, epoch)))
 	ended := w.State().Bundle(epoch, w.Proofs[epoch])
 	must(t, ended.Verify(w.Accord))
@@ -128,7 +162,8 @@ func TestADissentOutlastsItsSignersOtherVote(t *testing.T) {
 		w := rulestest.New(t, 1)
 		epoch := w.DrawnEpoch()
 		w.RevealAll(epoch)
-		w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
+		voteProvisionally(w, epoch, evidence.Replayed, 0, 1, 2)
+		must(t, w.Decide(proposeEndings(w, epoch)))
 		proposal := w.ProposeArchive(epoch) // by a replica that has not seen the next vote
 		rival := w.State().Challenges(epoch)[0].Votes[2]
 		spoil(&rival)
@@ -164,9 +199,9 @@ func TestADissentOutlastsItsSignersOtherVote(t *testing.T) {
 
 func TestNoBundleIsArchivedWithoutAFirstVoteAndNoneVerifiesWithAFalseOne(t *testing.T) {
 	w, epoch := pastItsTerm(t)
-	w.VoteAll(epoch, evidence.TextDiffers, 0)
-	w.VoteAll(epoch, evidence.Replayed, 2)
-	w.VoteAll(epoch, evidence.NotReplayable, 1, 0)
+	voteProvisionally(w, epoch, evidence.TextDiffers, 0)
+	voteProvisionally(w, epoch, evidence.Replayed, 2)
+	voteProvisionally(w, epoch, evidence.NotReplayable, 1, 0)
 	must(t, w.Decide(proposeEndings(w, epoch)))
 	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
 	ch := &bundle.Challenges[0]

@@ -145,13 +145,10 @@ var (
 	reviews        = byEpoch(own+"review/", record((*review).code))
 	indexedReveals = byEpoch(own+"reveal/", statement[wire.Reveal]())
 
-	// ending/EPOCH/INDEX is there once a checker has given the challenge up. It holds what a slot has decided, if any.
+	// ending/EPOCH/INDEX holds the verdict that a slot has given the challenge.
 	endings = byEpoch(own+"ending/", record(func(r *evidence.Reason, c *canon.Coder) {
 		canon.Enum(c, r, evidence.LastReason)
 	}))
-
-	// confirmed/EPOCH holds the [wire.ChallengeSet] whose verdicts rest on two votes that have passed [State.Confirms].
-	confirmedPairs = byEpoch(own+"confirmed/", raw)
 )
 
 // These notes each hold a moment in ledger time: see [State.mark].

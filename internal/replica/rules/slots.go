@@ -49,7 +49,7 @@ func (s State) OpenSlots() []evidence.Slot {
 		if s.Unrevealed(epoch) > 0 {
 			slots = append(slots, s.NextSlot(evidence.Reveals, epoch))
 		}
-		if endings.below(epoch).any(s) {
+		if s.HasVotes(epoch) {
 			slots = append(slots, s.NextSlot(evidence.Endings, epoch))
 		}
 	}

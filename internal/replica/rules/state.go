@@ -24,9 +24,6 @@ type State struct {
 
 	Time      time.Duration // ledger time
 	TimeIsOld bool          // as it is for a moment after a start or an outage
-
-	// Alone is set for a reader who does without a majority: see [State.withholds].
-	Alone bool
 }
 
 // These are the kinds of refusal. The replica's service sends each to the caller as a code, and the client in package

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -10,11 +9,10 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// Each of the three checkers votes on each challenge, and two equal votes are the challenge's verdict. This file
-// counts an epoch's votes.
+// Each of the three checkers votes on each challenge, and a slot makes two equal votes its verdict (endings.go). This
+// file counts an epoch's votes.
 
 // A VoteCount sums up the reveals and votes of one drawn epoch.
-// Verdicts are not stored, because they follow from the votes.
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
@@ -22,9 +20,9 @@ type VoteCount struct {
 	Verdicts      [wire.BasisCount]evidence.Verdicts // indexed by wire.Basis
 	FollowUps     evidence.Verdicts
 	Participation []evidence.Participation // one for each checker
+	Endings       evidence.EndingList      // to propose for the next slot of endings
 
 	awaited []wire.Hash // the openings that checkers have yet to fetch, for a verdict or else for a third vote
-	pairs   []uint32    // the challenges for which [restsOnTwo] holds
 }
 
 // Pending returns how many challenges have no verdict yet.
@@ -61,8 +59,10 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 		} else {
 			c.FollowUps.Count(verdict)
 		}
-		if restsOnTwo(&ch) {
-			c.pairs = append(c.pairs, uint32(index))
+		if verdict == evidence.Undecided && len(ch.Votes) >= 2 && len(c.Endings) < MaxBatch {
+			if due := s.dueEnding(epoch, uint32(index)); due != evidence.Undecided {
+				c.Endings = append(c.Endings, evidence.Ending{Index: uint32(index), Verdict: due})
+			}
 		}
 		switch {
 		case ch.Reveal == nil || ch.Reveal.Missed():
@@ -112,23 +112,14 @@ func (s State) AddVotes(epoch uint64, challenges []evidence.Challenge) {
 		}
 	}
 	for i := range challenges {
-		ch, index := &challenges[i], uint32(i)
-		all := append(ch.Votes, ch.FirstVotes...)
-		ch.Votes = s.countedVotes(epoch, index, all)
-		ch.FirstVotes = firstVotes(all, ch.Votes)
-		ch.Ended = ch.Ended || endingKey(epoch, index).get(s) != evidence.Undecided
-		if s.withholds(epoch, index, ch) {
-			last := slices.MaxFunc(slices.DeleteFunc(slices.Clone(ch.Votes), gaveUp), s.compareArrival)
-			ch.Votes = slices.DeleteFunc(ch.Votes, func(v evidence.Vote) bool { return v == last })
+		ch, ending := &challenges[i], endingKey(epoch, uint32(i)).get(s)
+		if ch.Ended { // The bundle is archived, and the notes are gone.
+			ending = ch.Verdict()
 		}
+		all := append(ch.Votes, ch.FirstVotes...)
+		ch.Votes, ch.Ended = countedVotes(ending, all), ending != evidence.Undecided
+		ch.FirstVotes = firstVotes(all, ch.Votes)
 	}
-}
-
-// compareArrival orders two saved votes by when this replica saved them.
-func (s State) compareArrival(v, w evidence.Vote) int {
-	first, _ := s.View.Get(s.keyFor(&v))
-	second, _ := s.View.Get(s.keyFor(&w))
-	return cmp.Compare(first.Revision, second.Revision)
 }
 
 // votesLike returns the keys of the votes that have v's challenge and signer.
@@ -186,18 +177,6 @@ type VoteCountCache struct {
 
 // Get returns an epoch's count in s. The caller must not change it.
 func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
-	whole := s
-	whole.Alone = false
-	count := c.get(whole, epoch)
-	if s.Alone {
-		if _, withheld := s.withPairs(epoch, count); withheld {
-			return s.CountVotes(epoch)
-		}
-	}
-	return count
-}
-
-func (c *VoteCountCache) get(s State, epoch uint64) *VoteCount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.View.Revision() < c.revision || s.CheckUnderReview(epoch) != nil {

@@ -65,6 +65,8 @@ type Challenge struct {
 	Blob             Hash
 	Votes            map[string]Reason
 	Verdict          Reason
+
+	outright bool // two votes that are not provisional give it
 }
 
 // By returns the name of the challenge's basis.
@@ -173,7 +175,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	}
 	for i, c := range b.Challenges {
 		ending := ended[uint32(i)]
-		if r.err == nil && ending != c.Verdict && (ending != 0 || c.Verdict == NotReplayable) {
+		if r.err == nil && ending != c.Verdict && (ending != 0 || c.Verdict == NotReplayable || !c.outright) {
 			return nil, fmt.Errorf("%w: the replicas did not end challenge %d as its votes say", ErrVerdict, i)
 		}
 		delete(ended, uint32(i))
@@ -516,7 +518,7 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	a.signed(r, body, epoch, "reveal", revealer)
 	c.Votes = map[string]Reason{}
 	var last, lastFirst string
-	var given [NotReplayable + 1]int
+	var given, outright [NotReplayable + 1]int
 	r.each(func() {
 		v := a.vote(r)
 		r.require(v.on == subject{epoch, index, c.Blob}, "a vote is for another reveal")
@@ -527,11 +529,15 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 		} else if r.err == nil {
 			last, c.Votes[v.signer] = v.signer, v.reason
 			given[v.reason]++
+			if !v.provisional {
+				outright[v.reason]++
+			}
 			if given[v.reason] == 2 {
 				c.Verdict = v.reason
 			}
 		}
 	})
+	c.outright = outright[c.Verdict] >= 2
 	r.require(c.Verdict != 0, "no two votes agree")
 }
 
@@ -547,6 +553,8 @@ type vote struct {
 	reason Reason
 	tags   [3]string
 	signer string
+
+	provisional bool
 }
 
 func (a *Accord) vote(r *reader) vote {
@@ -557,7 +565,8 @@ func (a *Accord) vote(r *reader) vote {
 	if reason&namesModel != 0 {
 		r.require(r.u16() != 0, "a vote names model 0")
 	}
-	v.reason = Reason(reason &^ namesModel)
+	const provisional = 0x40
+	v.reason, v.provisional = Reason(reason&^(namesModel|provisional)), reason&provisional != 0
 	r.require(1 <= v.reason && v.reason <= NotReplayable, "a vote has an unknown reason")
 	for i := range v.tags {
 		v.tags[i] = string(r.take(12))
