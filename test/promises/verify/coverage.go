@@ -7,8 +7,24 @@ func (a *Accord) Watch(data []byte) (silent []string, _ error) {
 	r := &reader{data: data}
 	r.require(r.name() == "epoch-watch", "not a watch")
 	body := r.at
-	epoch, final, length := r.count(), r.bool(), r.count()
+	epoch, final := r.count(), r.bool()
 	r.require(epoch > 0, "the watch has no epoch")
+	_, silent = r.gaps()
+	_, _, _ = r.count(), r.count(), r.count() // slept, the date and the odometer
+	earlier, _ := r.gaps()
+	r.require(r.count() <= earlier, "the watch began after the previous one was closed")
+	if final {
+		r.gaps()
+	} else {
+		r.count()
+	}
+	r.count() // the doubt, or the second ledger time
+	a.signed(r, body, epoch, "epoch-watch", "replica")
+	return silent, r.end()
+}
+
+func (r *reader) gaps() (length uint64, silent []string) {
+	length = r.count()
 	set := func() {
 		var least uint64
 		r.each(func() {
@@ -25,12 +41,7 @@ func (a *Accord) Watch(data []byte) (silent []string, _ error) {
 			set()
 		})
 	}
-	_, _ = r.count(), r.count() // slept, and the date
-	if !final {
-		_, _ = r.count(), r.count()
-	}
-	a.signed(r, body, epoch, "epoch-watch", "replica")
-	return silent, r.end()
+	return length, silent
 }
 
 // timing reads the certificate of a slot of time, and returns the slot's epoch and a reader of its value.
@@ -66,7 +77,8 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	body := r.at
 	epoch := r.u64()
 	var doubted []string
-	if epoch == 0 { // the second form
+	isSmall := epoch == 1<<64-1
+	if epoch == 0 || isSmall { // the second form
 		epoch = r.count()
 		var waiting uint64
 		if epoch == 0 { // the third
@@ -90,10 +102,21 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	}
 	r.take(8 + 4 + 4) // the run, the version and the probes delivered
 	taps, links := a.at(epoch).taps, 0
+	probes := func() int {
+		if isSmall {
+			n := r.u8()
+			if n < 255 {
+				return int(n)
+			}
+		}
+		n := r.u16()
+		r.require(n >= 255 || !isSmall, "a small count takes three bytes")
+		return int(n)
+	}
 	r.each(func() {
-		counts := r.u32()
-		r.require(counts&0xffff <= counts>>16, "more receipts than probes")
-		sent, receipted, links = sent+int(counts>>16), receipted+int(counts&0xffff), links+1
+		all, good := probes(), probes()
+		r.require(good <= all, "more receipts than probes")
+		sent, receipted, links = sent+all, receipted+good, links+1
 	})
 	r.require(links == len(taps), "the report does not count each link")
 	r.each(func() {
