@@ -67,24 +67,21 @@ func (f Failure) Cause() string {
 	return f.Reason.Outcome().String()
 }
 
-// Item returns the failure as a case would list it.
-func (f Failure) Item(epoch uint64) CaseItem {
-	item := CaseItem{Cause: f.Cause(), Subject: Operator, Number: epoch, Challenges: []uint32{f.Index}}
-	if f.Reason == NotReplayable {
-		item.Subject = Inspection
-	}
-	return item
-}
-
-// FailedItems returns the epoch's failures as a case would list them, with one item for each cause.
-func (s *Summary) FailedItems() (items []CaseItem) {
+// FailedItems returns the epoch's failures as a case would list them, with one item for each cause. Unless pick is nil,
+// it has only those that pick selects.
+func (s *Summary) FailedItems(pick func(Failure) bool) (items []CaseItem) {
 	for _, f := range s.Where.Failed {
+		if pick != nil && !pick(f) {
+			continue
+		}
 		at := slices.IndexFunc(items, func(item CaseItem) bool { return item.Cause == f.Cause() })
 		if at < 0 {
-			items = append(items, f.Item(s.Epoch))
-		} else {
-			items[at].Challenges = append(items[at].Challenges, f.Index)
+			at, items = len(items), append(items, CaseItem{Cause: f.Cause(), Subject: Operator, Number: s.Epoch})
 		}
+		if f.Reason == NotReplayable {
+			items[at].Subject = Inspection
+		}
+		items[at].Challenges = append(items[at].Challenges, f.Index)
 	}
 	return items
 }

@@ -1,6 +1,6 @@
 # Named inspectors, and their notes
 
-**Its store was replaced by [facts](facts.md).**
+**Its store was replaced by [facts](facts.md), and its acknowledgements by [cases](cases.md).**
 
 **The problem.** Inspectors could look at findings, but not record that anybody had dealt with one, and they all shared one token. A note must name its author, and must outlive the office's disk,
 which the rest of the design treats as a cache. These choices were reasoned, not measured: there is one note every few minutes at most, so speed decides nothing.

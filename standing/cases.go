@@ -13,7 +13,7 @@ func ComputeItem(epoch uint64) evidence.CaseItem {
 	return evidence.CaseItem{Cause: UnexplainedCompute, Subject: evidence.Operator, Number: epoch}
 }
 
-// countExplained fills in the standing's Open and Explained, once the rest of it is known.
+// countExplained fills in the standing's Open, Closed and Explained, once the rest of it is known.
 //
 // Concealment is never explained, since one finding also stands for any later concealment in its lane. Nor is anything
 // while verdicts are overdue or the evidence is in doubt, which could hide a new failure.
@@ -23,7 +23,7 @@ func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
 	}
 	var items []evidence.CaseItem
 	for _, epoch := range e.Period.Of(e.Epochs) {
-		items = append(items, epoch.FailedItems()...)
+		items = append(items, epoch.FailedItems(nil)...)
 	}
 	if failed := len(items); s.Claims.Compute.EpochsOverBudget > 0 || s.Claims.Compute.OverBudgetAt > 0 {
 		for _, over := range ComputeFindings(a, e.Epochs) {
@@ -36,9 +36,11 @@ func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
 		}
 	}
 	for _, item := range items {
-		if rest, open := e.Cases.Outside(item, (*evidence.Case).Explained); open {
-			s.Open += uint64(max(len(rest.Challenges), 1))
+		var open int
+		if rest, left := e.Cases.Outside(item, (*evidence.Case).Explained); left {
+			open = max(len(rest.Challenges), 1)
 		}
+		s.Open, s.Closed = s.Open+uint64(open), s.Closed+uint64(max(len(item.Challenges), 1)-open)
 	}
 	unseen := e.Doubt != "" || s.UnreadThrough > 0 || e.stalled(a) != ""
 	s.Explained = len(items) > 0 && s.Open == 0 && s.Claims.Coverage.State != Violated && !unseen

@@ -138,9 +138,10 @@ type Standing struct {
 	Claims     Claims     `json:"claims"`
 	Range      Period     `json:"epochs"` // that were judged
 
-	// These two are set only if the grade is [GradeViolation] or [GradeOverBudget]. Open counts the failed challenges, and
-	// the epochs over budget, that no explained case lists. Explained says that the office has closed them all.
-	Open      uint64 `json:"open,omitempty"`
+	// These are set only if the grade is [GradeViolation] or [GradeOverBudget]. Closed counts the failed challenges,
+	// and the epochs over budget, that an explained case lists, and Open the rest. See cases.go for Explained.
+	Open      uint64 `json:"open_failures,omitempty"`
+	Closed    uint64 `json:"closed_failures,omitempty"`
 	Explained bool   `json:"explained,omitempty"`
 
 	// UnreadThrough is 0 unless the period needs epochs that have not been read yet. It is then the last of those. No claim

@@ -165,7 +165,8 @@ func (c caseOpenCmd) Run(ctx context.Context) error {
 func (c caseOpenCmd) items(j *judgement) (items []evidence.CaseItem, _ error) {
 	s := cases.Selection{Link: c.Link, Model: c.Model}
 	if c.Epoch != nil {
-		if s.Epoch = *c.Epoch; s.Epoch == 0 {
+		s.Epoch = *c.Epoch
+		if s.Epoch == 0 {
 			return nil, errEpochZero
 		}
 	}

@@ -56,7 +56,8 @@ func (f partyFlags) party(ctx context.Context, roles ...wire.Role) (_ *party, er
 	}
 	var names []string
 	for _, role := range roles {
-		if names = append(names, p.accord.Names(role)...); role == operatorRole {
+		names = append(names, p.accord.Names(role)...)
+		if role == operatorRole {
 			names = append(names, accord.OperatorName)
 		}
 	}
@@ -65,7 +66,8 @@ func (f partyFlags) party(ctx context.Context, roles ...wire.Role) (_ *party, er
 	if i < 0 {
 		return nil, fmt.Errorf("this needs the key of %s, in %s", strings.Join(names, " or "), filepath.Dir(dir.Key("")))
 	}
-	if p.As = names[i]; p.As == accord.OperatorName {
+	p.As = names[i]
+	if p.As == accord.OperatorName {
 		return p, p.readDocket(ctx)
 	}
 	if p.self, err = (ClientFlags{Dir: f.Dir, As: p.As}).Self(); err != nil {

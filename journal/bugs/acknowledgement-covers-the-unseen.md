@@ -1,5 +1,7 @@
 # An acknowledgement covered what came while it was being typed
 
+**Acknowledgements were replaced by [cases](../cases.md).**
+
 **Found by** an independent check.
 
 **How it showed.** A mismatch or an earlier finding that arrived between the loading of a page and the saving of its
@@ -10,4 +12,4 @@ note was shown as acknowledged.
 **Fix.** The form carries the counts with which it was shown, and a note covers no more. The API takes them as
 `covers`.
 
-**Test.** `TestAnAcknowledgementCoversOnlyWhatItsPageShowed`.
+**Test.** `TestANewCaseListsOnlyWhatItsPageShowed`.

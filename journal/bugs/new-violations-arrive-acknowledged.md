@@ -1,5 +1,7 @@
 # New violations arrived already acknowledged
 
+**Acknowledgements were replaced by [cases](../cases.md).**
+
 **Found by** an independent review from an inspector's side.
 
 **How it showed.** After epoch 2's mismatch was acknowledged, epoch 8's had the same badge, and so had the list.
@@ -10,4 +12,4 @@
 
 **Cost.** A late verdict in an earlier epoch reopens all the earlier findings. A note of version 2 cannot notice that its own finding has grown.
 
-**Test.** `TestAnAcknowledgementCoversOnlyWhatExistedWhenItWasMade`, in `internal/office/console`.
+**Test.** `TestAClosedCaseCoversOnlyWhatItListsAndNeverReadsCompliant`, in `internal/office/console`.

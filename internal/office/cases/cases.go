@@ -55,7 +55,8 @@ func Find(all evidence.Cases, name string) *evidence.Case {
 
 // parseDue reads a deadline: a day, which is then included, a time, or a length of time from now.
 func parseDue(text string, now time.Time) (time.Time, error) {
-	if text = strings.TrimSpace(text); text == "" {
+	text = strings.TrimSpace(text)
+	if text == "" {
 		return now.Add(DefaultTerm), nil
 	}
 	_, due, err := typed.Date(text)

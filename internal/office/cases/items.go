@@ -22,22 +22,26 @@ type Selection struct {
 
 // Items returns what s selects of a reading's period, in the order of a question.
 func (s Selection) Items(a *wire.Accord, r *recount.Reading, p standing.Period) (items []evidence.CaseItem) {
-	add := func(epoch uint64, item evidence.CaseItem, link, model string) {
-		if p.Includes(epoch) && passes(s.Epoch, epoch) && passes(s.Cause, item.Cause) && passes(s.Link, link) &&
-			passes(s.Model, model) && (s.Finding == "" || s.Finding == item.Finding()) {
-			items = append(items, item)
-		}
+	selects := func(epoch uint64, cause, link, model string) bool {
+		return p.Includes(epoch) && passes(s.Epoch, epoch) && passes(s.Cause, cause) && passes(s.Link, link) &&
+			passes(s.Model, model)
 	}
 	for _, e := range r.Epochs {
-		for _, f := range e.Where.Failed {
-			add(e.Epoch, f.Item(e.Epoch), f.Tap, f.Model)
-		}
+		selected := func(f evidence.Failure) bool { return selects(e.Epoch, f.Cause(), f.Tap, f.Model) }
+		items = append(items, e.FailedItems(selected)...)
 	}
 	for _, over := range standing.ComputeFindings(a, r.Epochs) {
-		add(over.LastEpoch, standing.ComputeItem(over.LastEpoch), "", "")
+		if selects(over.LastEpoch, standing.UnexplainedCompute, "", "") {
+			items = append(items, standing.ComputeItem(over.LastEpoch))
+		}
 	}
 	for _, f := range r.Findings {
-		add(f.Epoch, evidence.CaseItem{Cause: f.Cause.String(), Subject: f.Subject, Number: f.Number()}, f.Subject, "")
+		if selects(f.Epoch, f.Cause.String(), f.Subject, "") {
+			items = append(items, evidence.CaseItem{Cause: f.Cause.String(), Subject: f.Subject, Number: f.Number()})
+		}
+	}
+	if s.Finding != "" {
+		items = slices.DeleteFunc(items, func(item evidence.CaseItem) bool { return item.Finding() != s.Finding })
 	}
 	return merged(items)
 }

@@ -239,7 +239,7 @@ const (
 func (f *Finding) item(r *recount.Reading) evidence.CaseItem {
 	cause, _, _ := strings.Cut(f.ID, "/")
 	if e := r.Epoch(f.number); f.Samples > 0 && e != nil {
-		items := e.FailedItems()
+		items := e.FailedItems(nil)
 		if i := slices.IndexFunc(items, func(item evidence.CaseItem) bool { return item.Cause == cause }); i >= 0 {
 			return items[i]
 		}

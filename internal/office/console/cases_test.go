@@ -61,6 +61,9 @@ func TestAClosedCaseCoversOnlyWhatItListsAndNeverReadsCompliant(t *testing.T) {
 		if !slices.Equal(open, c.open) || s.Explained != want || red == want {
 			t.Errorf("%s: epochs %v are open, explained is %v, and red is %v", name, open, s.Explained, red)
 		}
+		if name == "a later epoch" {
+			console.wantOnPage(t, "/", "Not explained: 1 failure, beyond the 5 in closed cases.")
+		}
 		if s.Overall != standing.NotCompliant || s.Grade != before.Grade || s.Claims.Answers != before.Claims.Answers {
 			t.Errorf("%s: the case changed the standing to %+v", name, s)
 		}
@@ -156,4 +159,35 @@ func TestFailuresAreCountedByLinkAndModel(t *testing.T) {
 	}
 	c.wantOnPage(t, "/where.csv?by=model", "\nnano,1,4,", ",,800,40,0.05,")
 	c.wantOnPage(t, "/where.csv?steps=4", "\ntap-2,4,4,", ",100,30,0.3,")
+}
+
+// BenchmarkAMonthOfFailures has 8,640 epochs of 250 samples on 64 links, and 500 closed cases.
+func BenchmarkAMonthOfFailures(b *testing.B) {
+	for _, failures := range []uint32{4, 250} {
+		w, p := newWorld(8640), evidencetest.New(b)
+		var facts []wire.Fact
+		for i := range w.epochs {
+			e := &w.epochs[i]
+			e.ByRequest.Match, e.ByRequest.Mismatch = e.ByRequest.Match-failures, failures
+			for _, l := range w.links {
+				e.Where.Links = append(e.Where.Links, evidence.Part{Name: l.Tap, Requests: 1e6, Match: 4})
+			}
+			for n := range failures {
+				f := evidence.Failure{Index: n, Reason: evidence.TextDiffers, Tap: w.links[n/4].Tap}
+				e.Where.Failed = append(e.Where.Failed, f)
+			}
+			if i < 500 {
+				facts = append(facts, p.ExplainedCase(e.FailedItems(nil)...)...)
+			}
+		}
+		c := w.console(b, Options{})
+		c.publish(nil, facts...)
+		for _, path := range []string{"/", "/where", "/cases", "/report"} {
+			b.Run(number(failures)+path, func(b *testing.B) {
+				for b.Loop() {
+					c.do("GET", path+"?period=all", "")
+				}
+			})
+		}
+	}
 }

@@ -84,13 +84,27 @@ func (c *Case) Deadline() string {
 	return date(c.Due)
 }
 
+// Date gives Day as the pages write one.
+func (r Reply) Date() string {
+	t, _ := time.Parse(time.DateOnly, r.Day)
+	return t.Format("2 Jan 2006")
+}
+
+// AwaitsOpinions reports whether the last reply has an explanation on which no two checkers agree.
+func (c *Case) AwaitsOpinions() bool {
+	last := len(c.Replies) - 1
+	return last >= 0 && c.Replies[last].HasExplanation && !c.Replies[last].isAgreed()
+}
+
+func (r Reply) isAgreed() bool { return max(len(r.SupportedBy), len(r.DoubtedBy)) >= 2 }
+
 // Opinions says in a sentence what the checkers make of the reply.
 func (r Reply) Opinions() string {
 	var said []string
-	if n := len(r.SupportedBy); n > 0 {
+	if len(r.SupportedBy) > 0 {
 		said = append(said, listNames(r.SupportedBy)+" found that the explanation supports this cause.")
 	}
-	if n := len(r.DoubtedBy); n > 0 {
+	if len(r.DoubtedBy) > 0 {
 		said = append(said, listNames(r.DoubtedBy)+" found this cause unsupported.")
 	}
 	switch {
@@ -98,7 +112,7 @@ func (r Reply) Opinions() string {
 		said = append(said, "The operator gave the checkers no explanation, so this is only its word.")
 	case len(said) == 0:
 		said = append(said, "No checker has yet said whether the explanation supports this cause.")
-	case len(r.SupportedBy) < 2 && len(r.DoubtedBy) < 2:
+	case !r.isAgreed():
 		said = append(said, "No two checkers agree yet.")
 	}
 	return strings.Join(said, " ")

@@ -195,7 +195,8 @@ func (e *drawnEpoch) challenge(i int) Challenge {
 		After: e.began, Before: e.ended, Model: ch.Model(e.accord), Idle: ch.Idle(),
 		Verdict: ch.Verdict().Outcome().String(), Reason: ch.Verdict().String(), Votes: []Vote{},
 	}
-	if c.FollowsUp = sample.FollowsUp; c.FollowsUp > 0 {
+	c.FollowsUp = sample.FollowsUp
+	if c.FollowsUp > 0 {
 		c.After, c.Before = time.Time{}, e.began
 		if earlier := e.snapshot.Epoch(c.FollowsUp); earlier != nil {
 			c.After, c.Before = e.snapshot.began(earlier), earlier.Time.UTC()

@@ -221,7 +221,8 @@ func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
 func attention(findings []*Finding) (items []Item) {
 	for _, g := range groups(findings) {
 		item := Item{Severity: g.Severity, Tag: g.Tag(), Text: g.Title, Detail: g.Extent(), Page: "/findings/" + g.ID}
-		switch item.Advice = wordings[g.Cause].Advice; {
+		item.Advice = wordings[g.Cause].Advice
+		switch {
 		case g.Severity == Notice:
 			continue
 		case g.Handling == explained:

@@ -103,6 +103,10 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
 		advise("See the warning", warning)
 	}
+	if s.Closed > 0 && s.Open > 0 {
+		sum.Known = fmt.Sprintf("Not explained: %s, beyond the %s in closed cases. ",
+			count(s.Open, "failure"), number(s.Closed)) + strings.TrimPrefix(sum.Known, failed)
+	}
 	if s.Explained {
 		sum.Tone = "closed"
 		sum.Headline = capital(operator) + choose(s.Grade == standing.GradeViolation,
