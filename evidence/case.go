@@ -237,8 +237,8 @@ func (r *Reply) verifySince(a *wire.Accord, epoch uint64) error {
 	}
 }
 
-// SignedByOperator is like [wire.Accord.CheckSigned] for one of the operator's keys, which belongs to no node. signed is
-// the end of s.
+// SignedByOperator is like [wire.Accord.CheckSigned] for one of the operator's keys, which belongs to no node.
+// signed is the end of s.
 func SignedByOperator(a *wire.Accord, key wire.Key, s wire.Statement, signed wire.Signed) bool {
 	message := canon.Append(a.Domain(s.Kind()), func(c *canon.Coder) {
 		s.Body(c)

@@ -188,7 +188,8 @@ func TestAnInspectorBehindAProxyWritesAPrivateNote(t *testing.T) {
 	if len(list.Notes) != 1 {
 		t.Fatalf("after the loss of the office's disk, the notes are %+v", list)
 	}
-	if n := list.Notes[0]; n.Finding != "case/"+before.Case || n.Author != "Ada Okafor" || !n.Verified || n.Text != remark {
+	n := list.Notes[0]
+	if n.Finding != "case/"+before.Case || n.Author != "Ada Okafor" || !n.Verified || n.Text != remark {
 		t.Errorf("her note has become %+v", n)
 	}
 	if after := readFinding(); after != before {

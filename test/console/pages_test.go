@@ -120,6 +120,8 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	harness.Eventually(t, "a note to be saved", func() bool {
 		return postNote(http.DefaultClient, c.Console, strings.TrimPrefix(mismatch, "/findings/"), "Asked the operator to explain: https://tickets.office.example/"+strings.Repeat("0", 64))
 	})
+	name := harness.Lines[struct{ Name string }](t, c.Must("case", "open", "--author=Ada", "--json"))[0].Name
+	answerCase(t, c, name)
 
 	b := &crawler{
 		browser: newBrowser(t, chromium), console: c.Console, axe: axe, layout: string(must(os.ReadFile("testdata/layout.js"))),
@@ -133,6 +135,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 
 	for _, want := range []string{
 		"/findings", "/epochs", "/epochs/N/challenges/N", "/technical", "/accord", "/report", "/receipt", "/guide",
+		"/where", "/links/tap-N", "/cases", "/cases/new", "/cases/" + numbers.ReplaceAllString(name, "N"),
 	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)

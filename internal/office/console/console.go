@@ -100,7 +100,8 @@ type console struct {
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
-		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: cases.NewNotebook(self),
+		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self),
+		notes: cases.NewNotebook(self),
 		pages: parsePages(), desk: followup.NewDesk(ledger.New(self)),
 		cookie: sessionCookie, url: self.Node().Public,
 		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
@@ -444,8 +445,8 @@ type pageData struct {
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.inSession(q.Request), c.user(q.Request), value,
-		&q.accord.TermsAt(q.snapshot.Last() + 1).Policy}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip,
+		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)
