@@ -145,8 +145,8 @@ func (a *action) changeModels() {
 	if weights == model.Named("nano") {
 		profiles[1] = model.Retrained()
 	}
-	a.amend("declare only "+strings.Join(models, " and ")+", with other weights for nano", nil,
-		a.SetModels(models...), a.Declare("nano", profiles[:len(models)]...))
+	a.amend("declare steady, "+strings.Join(models, " and ")+", with other weights for nano", nil,
+		a.SetModels(append(models, "steady")...), a.Declare("nano", profiles[:len(models)]...))
 }
 
 func (a *action) changePolicy() {

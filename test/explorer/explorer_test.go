@@ -113,7 +113,7 @@ func startRun(t *testing.T, rng *rand.Rand, flags ...string) *run {
 		fmt.Sprint("--replicas=", replicas), fmt.Sprint("--vaults=", vaults), fmt.Sprint("--taps=", taps),
 		fmt.Sprint("--gateways=", max(2, taps)), // With three, each link has a different pair.
 		fmt.Sprint("--deadline=", r.deadline), "--epoch=" + oneOf(rng, "2s", "4s"), "--samples=6", "--pace=50",
-		"--policy=max_age=20s", "--models=" + oneOf(rng, "nano", "nano,small"),
+		"--policy=max_age=20s", "--models=steady," + oneOf(rng, "nano", "nano,small"),
 	}
 	r.flags = append(r.flags, flags...)
 	r.Cluster = bubble.Start(t, r.flags...)

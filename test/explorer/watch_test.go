@@ -57,6 +57,10 @@ func (r *run) startLoad(rng *rand.Rand) (stop func()) {
 	stopAgent := r.repeat(r.agent, 400*time.Millisecond, func(_ context.Context, rng *rand.Rand) {
 		send, link := r.checker.AgentsCall(rng), r.Node(oneOf(rng, r.Names("tap")...)).Public
 		open.Go(func() { send(r.healthy, client, link) })
+		if m, _ := r.Accord().Model("steady"); m != nil && rng.IntN(3) == 0 {
+			steady := r.checker.SteadyCall(rng)
+			open.Go(func() { steady(r.healthy, client, link) })
+		}
 	})
 	return func() {
 		stopSending()

@@ -77,6 +77,14 @@ func (c *Checker) AgentsCall(rng *rand.Rand) func(ctx context.Context, client *h
 	}
 }
 
+// SteadyCall is like Request, for a repeatable stream of the model steady.
+func (c *Checker) SteadyCall(rng *rand.Rand) func(ctx context.Context, client *http.Client, link string) (whole bool) {
+	x := steadyCall(rng, anyLink)
+	return func(ctx context.Context, client *http.Client, link string) bool {
+		return c.r.sendTo(ctx, client, link, x)
+	}
+}
+
 // NewConversation gives the agent new text, which is enough for a recipe.
 func (c *Checker) NewConversation(rng *rand.Rand) { c.agent = longConversation(rng) }
 

@@ -27,6 +27,7 @@ func (r *run) load(ctx context.Context) {
 	maxOpen := min(max(1500, int(5*r.Rate)), 20_000) // a client that would exceed it does not send
 	slots := make(chan struct{}, maxOpen)
 	open.Go(func() { r.agentLoad(ctx, &open) })
+	open.Go(func() { r.steadyLoad(ctx, &open) })
 	if r.Heavy {
 		r.heavyLoad(ctx, &open)
 	}
@@ -60,6 +61,7 @@ type exchange struct {
 	maxTokens                   int
 	stream, everyRelease, bad   bool
 	showsUsage, mayBeUndeclared bool
+	steady                      bool          // it is repeatable, and may be resumed after some text
 	timeout                     time.Duration // when the client hangs up
 
 	sent      time.Time
@@ -151,6 +153,9 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	}
 	if ending != "whole" && ending != "rejected" && x.timeout > time.Second {
 		r.failed.set(x.sent)
+	}
+	if x.steady && !r.repeats.agree(x.body, answer{text: x.got.Bytes, ending: x.ending}) {
+		r.violate("resumed", "%v got %d bytes, which are not those of the same request before", x, len(x.got.Bytes))
 	}
 	if x.receipt != "" {
 		r.answers.add(x)
@@ -265,7 +270,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.
 	size := pieceSize{bytes: receipt.Size(0), exact: x.everyRelease || !x.stream, text: len(x.got.Bytes)}
 	if size.exact {
-		size.bytes = fresh
+		size.bytes, size.exact = fresh, !x.steady // A second gateway's piece may also have text that the client had.
 	}
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending

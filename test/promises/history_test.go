@@ -125,8 +125,29 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 	}
 }
 
+func TestAnswersToARepeatedRequestMustHaveTheSameBytes(t *testing.T) {
+	cut := func(text string) answer { return answer{text: []byte(text)} }
+	whole := func(text string) answer {
+		return answer{text: []byte(text), ending: verify.Ending{Finish: verify.Length}}
+	}
+	otherCount := whole("abc")
+	otherCount.ending.Usage.Completion++
+	for want, all := range map[bool][]answer{
+		true:  {whole("abc"), cut("abc"), cut("a"), cut("")},
+		false: {whole("ab"), whole("abbc"), cut("ac"), cut("abcd"), otherCount},
+	} {
+		for _, got := range all {
+			for _, pair := range [][2]answer{{whole("abc"), got}, {got, whole("abc")}} {
+				if r := new(repeats); !r.agree(nil, pair[0]) || r.agree(nil, pair[1]) != want {
+					t.Errorf("%+v: want %t", pair, want)
+				}
+			}
+		}
+	}
+}
+
 func TestAClientNeverGetsMoreThanIsOpened(t *testing.T) {
-	got := answer{sha256.Sum256([]byte("request")), []byte("ab"), verify.Ending{}}
+	got := answer{sha256.Sum256([]byte("request")), []byte("ab"), verify.Ending{}, false}
 	for _, test := range []struct {
 		request, text string
 		byByte, want  bool

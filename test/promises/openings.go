@@ -38,6 +38,7 @@ type answer struct {
 	request verify.Hash
 	text    []byte
 	ending  verify.Ending
+	steady  bool // as in exchange
 }
 
 func (a *answers) add(x *exchange) {
@@ -49,7 +50,8 @@ func (a *answers) add(x *exchange) {
 	if len(a.bySalt)%100 == 0 {
 		a.receipts = append(a.receipts, "")
 	}
-	a.bySalt[x.salt], a.receipts[len(a.receipts)-1] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending}, x.receipt
+	a.bySalt[x.salt] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending, x.steady}
+	a.receipts[len(a.receipts)-1] = x.receipt
 	a.noteFurthest(x)
 }
 
@@ -201,7 +203,12 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 		}
 		if got, ok := r.answers.get(o.Salt); ok {
 			r.count("openings compared with what a client sent and got", 1)
-			if !got.isIn(o, c.ByByte) {
+			// Of a resumed call's exchanges, only one need have all of its text.
+			partial := got.steady && !o.Ending.Complete()
+			if partial && !c.ByByte && len(o.Text) < len(got.text) {
+				r.count("openings of an exchange whose call was resumed", 1)
+			}
+			if !got.isIn(o, c.ByByte || partial) {
 				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client got %d", name, len(o.Text), len(got.text))
 			}
 		}

@@ -84,6 +84,7 @@ type run struct {
 	secrets      *secrets
 	history      *history
 	answers      answers
+	repeats      repeats
 	blobs        blobs
 	evidence     map[string]verify.Hash // of each finding that was checked, by its file's name
 	opening      []byte                 // the secret key that the checkers share
@@ -192,6 +193,7 @@ func start(c Config, stop func()) (*run, error) {
 	flags := []string{
 		"--epoch=2s", fmt.Sprint("--samples=", c.Samples), "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
 		fmt.Sprint("--policy=silence=", silence), fmt.Sprint("--policy=grace=", grace), "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
+		"--models=nano,small,steady",
 	}
 	if !c.Cleartext {
 		flags = append(flags, "--https")

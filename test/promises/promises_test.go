@@ -167,6 +167,12 @@ func TestNoRequestFailsWhileReplicasRestartBesideADeadOne(t *testing.T) {
 	wantPlayed(t, "--seed=13", "--replicas=5", "--scenarios=dead-replica")
 }
 
+// Nor does this one.
+func TestNoStreamFailsWithItsGateway(t *testing.T) {
+	longtest.Only(t)
+	wantPlayed(t, "--seed=13", "--replicas=4", "--scenarios=lost-gateway")
+}
+
 func TestPromisesHoldWhenSharedTextIsLostOrOld(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

@@ -23,6 +23,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{"stop-all", (*fault).stopAll},
 	{"dark-link", (*fault).darkLink},
+	{"lost-gateway", (*fault).lostGateway},
 	{"replace-vaults", (*fault).replaceVaults},
 	{"two-then-two", (*fault).twoVaultsThenTwoMore},
 	{"lost-racks", (*fault).lostRacks},
