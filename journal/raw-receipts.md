@@ -49,7 +49,7 @@ An unstreamed answer gets none, since its receipt is in a header.
 
 ## Streams that move or wait
 
-The running hash belongs to the call, and not to the exchange. So a second exchange can feed the same call once the first has been released. Encoded parts wait in the call, in order, until they are sent. Text that should wait unencoded can get a tick record later.
+The running hash belongs to the call, and not to the exchange. So [a second exchange](resumed-streams.md) can feed the same call once the first has been released. Encoded parts wait in the call, in order, until they are sent. Text that should wait unencoded can get a tick record later.
 
 ## Legacy receipts
 

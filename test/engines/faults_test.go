@@ -95,7 +95,7 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 	waitInService(t, c, 2)
 
 	// Unstreamed requests go on throughout. Since one engine is always alive, a request may fail only if it was under way
-	// while the other was being killed. It is not sent on then, and its client is told to try again.
+	// while the other was being killed. If it had not been begun, its client is told to try again.
 	var answered, killing atomic.Int64 // killing is odd during a kill, and never has the same value twice
 	var done atomic.Bool
 	var clients sync.WaitGroup
