@@ -153,6 +153,14 @@ func declare(path string, m wire.Model, beside bool) error {
 
 // editModels changes the models in a file of terms.
 func editModels(path string, edit func([]wire.Model) ([]wire.Model, error)) error {
+	if shared, ok := accord.LoadSharedTerms(path); ok {
+		models, err := edit(shared.Models)
+		if err != nil {
+			return err
+		}
+		shared.Models = models
+		return config.Replace(path, shared, 0o644)
+	}
 	terms, err := accord.LoadTerms(path)
 	if err != nil {
 		return err

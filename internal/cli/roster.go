@@ -58,7 +58,7 @@ func (f rosterDirFlag) key(name string, expected wire.Key) (ed25519.PrivateKey, 
 	path := site.Dir(f.Dir).Key(name)
 	secrets, err := config.LoadSecrets(path)
 	if err == nil && secrets.Public() != cmp.Or(expected, secrets.Public()) {
-		err = fmt.Errorf("%s is not the key that the roster names, which is %s", path, expected)
+		err = fmt.Errorf("%s is not the key that the roster names, which is %x", path, expected[:])
 	}
 	return secrets.SigningKey(), err
 }
@@ -172,7 +172,8 @@ func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error
 func describeEdition(was, e *evidence.Edition) (lines []string) {
 	for _, field := range [][3]any{
 		{"name", was.Name, e.Name}, {"register", was.Register, e.Register},
-		{"operator's key", was.Operator, e.Operator}, {"office's key", was.Office, e.Office},
+		{"operator's key", wire.Hash(was.Operator), wire.Hash(e.Operator)},
+		{"office's key", wire.Hash(was.Office), wire.Hash(e.Office)},
 	} {
 		if field[1] != field[2] {
 			lines = append(lines, fmt.Sprintf("The %s is %s", field[0], field[2]))

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // bridge makes a URL on one site's network lead to a URL on another's.
@@ -34,10 +35,14 @@ func TestAFailoverIsNoBypassOnlyIfASiblingHasItOnRecord(t *testing.T) {
 		"to a site outside the roster":         {false, true, "bypass"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if !c.consoleUp { // The checkers wait a minute for it.
+				longtest.Only(t)
+			}
 			bubble.Test(t, func(t *testing.T) {
 				slow := []string{"--epoch=20s"}
 				p := newProvider(t, slow)
 				own, other := p.sites[0], newProvider(t, slow).sites[0]
+				defer own.Kill(own.Names()...)
 				file := filepath.Join(t.TempDir(), "roster.toml")
 				must(0, accord.SaveEditions(file, *p.roster.Load()))
 				own.RestartWith("checker", "--roster="+file)

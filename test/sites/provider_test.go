@@ -60,6 +60,11 @@ func newProvider(t *testing.T, flags ...[]string) *provider {
 	for _, c := range p.sites {
 		c.WaitReady(c.Names()...)
 	}
+	t.Cleanup(func() { // Otherwise each would run on, for the minutes in which another is cleaned up.
+		for _, c := range p.sites {
+			c.Kill(c.Names()...)
+		}
+	})
 	return p
 }
 

@@ -44,7 +44,7 @@ func TestDestroyingASiteUndoesNoViolation(t *testing.T) {
 func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const bad = 40
-		p := newProvider(t, nil, []string{"--epoch=5s", "--cheat=other-model"})
+		p := newProvider(t, []string{"--epoch=3s"}, []string{"--epoch=5s", "--cheat=other-model"})
 		r, stop := p.startRegister()
 		honest, cheat := p.sites[0], p.sites[1]
 		cheat.Chat(bad)
@@ -55,7 +55,7 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 		})
 		cheat.Wipe(cheat.Names()...)
 		load := honest.StartLoad(bubble.Load{})
-		time.Sleep(25 * time.Second)
+		time.Sleep(12 * time.Second)
 
 		check := func(when string) {
 			j := r.Judge(register.Period{})
