@@ -196,6 +196,9 @@ func UpperBound(k, n uint64, confidence float64) float64 {
 	if k >= n {
 		return 1
 	}
+	if k == 0 { // as for nearly every epoch
+		return -math.Expm1(math.Log1p(-confidence) / float64(n))
+	}
 	low, high := float64(k)/float64(n), 1.0
 	for high-low > high*1e-12 {
 		if p := (low + high) / 2; binomialAtMost(k, n, p) > 1-confidence {

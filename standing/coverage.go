@@ -154,8 +154,11 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 // sentence if there are none.
 func (c *CoverageClaim) measure(a *wire.Accord, sheets Timeline, e CoverageEvidence) (doubts []string) {
 	taps := map[string]bool{}
-	for _, t := range sheets {
+	for i, t := range sheets {
 		c.length = evidence.SaturatingAdd(c.length, t.Length)
+		if i > 0 && a.At(t.Epoch) == a.At(t.Epoch-1) {
+			continue
+		}
 		for _, tap := range a.At(t.Epoch).Names(wire.Tap) {
 			taps[tap] = true
 		}
@@ -196,12 +199,20 @@ func measureLink(a *wire.Accord, tap string, timeline Timeline, p Period) LinkCo
 	for epoch := first; epoch < p.First; epoch++ {
 		began -= timeline.At(epoch).Length
 	}
+	var (
+		terms  *wire.Accord
+		policy *wire.Policy
+		listed bool
+	)
 	for _, t := range timeline[first-timeline[0].Epoch:] {
 		if p.isAfter(t.Epoch) {
 			break
 		}
-		if n, _ := a.At(t.Epoch).Node(tap); n.Role == wire.Tap {
-			policy := &a.TermsAt(t.Epoch).Policy
+		if now := a.At(t.Epoch); now != terms {
+			n, _ := now.Node(tap)
+			terms, policy, listed = now, &now.LatestRules().Policy, n.Role == wire.Tap
+		}
+		if listed {
 			l.addGaps(t, began, policy)
 			if unrecorded := t.Down.Total() + t.Link(tap).Silent.Total(); t.Epoch >= p.First {
 				l.declared, l.unrecorded = l.declared+t.Length, l.unrecorded+unrecorded

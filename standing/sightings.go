@@ -173,7 +173,9 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 				}
 			}
 			made, most := own[source{checker, e.Epoch}], evidence.MostUnprobed(&terms.LatestRules().Policy)
+			var outlasted []bool // for each report, whether its process ran to the epoch's end
 			for _, r := range made {
+				outlasted = append(outlasted, r.Length == 0 || lastEpoch[process{checker, r.Run}] > e.Epoch)
 				for _, d := range r.Doubts {
 					if d.Quiet > most {
 						note(d.Tap, i, d.Quiet)
@@ -182,7 +184,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 			}
 			for link, tap := range taps {
 				away, ended := e.Length-e.Down.Total(), false
-				for _, r := range made {
+				for k, r := range made {
 					if r.Links[link].Receipted == 0 {
 						continue
 					}
@@ -190,7 +192,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 					if r.Length == 0 { // A report of the first form speaks for its whole epoch.
 						away = 0
 					}
-					ended = ended || r.Length == 0 || lastEpoch[process{checker, r.Run}] > e.Epoch
+					ended = ended || outlasted[k]
 				}
 				s := &absences[link]
 				s.length = evidence.SaturatingAdd(s.length, away)

@@ -142,7 +142,7 @@ func TestThePartiesMakeAndChangeARosterFromTheirOwnFolders(t *testing.T) {
 	want(propose("--add=west"), 0, "Edition 2")
 	want(enact("--sign"), 2, "another identity")
 	want(propose(), 2, "changes nothing")
-	want(propose("--leave=east=1,200"), 0, "LEAVES after its epoch 1200")
+	want(propose("--leave=east=1200"), 0, "LEAVES after its epoch 1200")
 	want(enact("--sign"), 0, "Wrote")
 	if roster := must(accord.LoadRoster(office.Roster())); len(roster) != 2 || !roster.Latest().Sites[0].HasLeft() {
 		t.Errorf("%+v", roster)

@@ -190,7 +190,7 @@ func (s RegisterServer) overview(q *query) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := s.Register.Judge(register.Period{Last: p.length})
+	j := s.Register.Recent(p.length)
 	p.From = cmp.Or(j.Claims.Coverage.From, q.now)
 	return SitesView{j, SummariseSites(q.accord, &j.AllSites), p}, nil
 }

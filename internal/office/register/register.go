@@ -40,6 +40,9 @@ type Config struct {
 type Register struct {
 	config Config
 	listed atomic.Pointer[listed]
+
+	judging sync.Mutex // guards recent
+	recent  map[time.Duration]recentJudgement
 }
 
 // listed is a roster, with a follower for each of its sites.
@@ -50,7 +53,7 @@ type listed struct {
 
 // New returns a register that has read nothing but its own folder.
 func New(c Config) (*Register, error) {
-	r := &Register{config: c}
+	r := &Register{config: c, recent: map[time.Duration]recentJudgement{}}
 	r.listed.Store(new(listed))
 	_, err := r.followRoster()
 	return r, err
@@ -181,4 +184,21 @@ func (r *Register) Judge(p Period) *Judgement {
 	}
 	j.AllSites = standing.AssessSites(sites)
 	return j
+}
+
+type recentJudgement struct {
+	*Judgement
+	until time.Time
+}
+
+// Recent is like [Register.Judge] for the last stretch of time, which must be one of a few. Callers share a judgement for
+// four times as long as it took, so that pages which are left open cannot starve the readers.
+func (r *Register) Recent(last time.Duration) *Judgement {
+	r.judging.Lock()
+	defer r.judging.Unlock()
+	if began := time.Now(); !began.Before(r.recent[last].until) {
+		j := r.Judge(Period{Last: last})
+		r.recent[last] = recentJudgement{j, time.Now().Add(4 * time.Since(began))}
+	}
+	return r.recent[last].Judgement
 }
