@@ -171,6 +171,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [clocks](clocks.md) | How can no wrong clock make a finding, or spoil a period? | Monotonic lengths, counted back from the present; a date only adds precision. **Replaced by [timesheets](timesheets.md)** |
 | [timesheets](timesheets.md) | How can the past stand still? | Replicas certify each epoch's time and each finding's date once, and a period is a range of epochs |
+| [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |
 | [probes](probes.md) | Did a broken answer come from the tap? | The tap signs each TLS connection, or else each release |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |

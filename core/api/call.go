@@ -65,6 +65,7 @@ type Call struct {
 	encoded      bool // some of a stream's events have been encoded
 	begun        bool // some have been sent
 	keptAlive    bool // a keep-alive has been sent; as with begun, it is then too late for an error status
+	burst        bool // see ExpectBurst
 	outOfRoom    bool // a piece could not be encoded, so no later one may be
 	ended        bool
 	withheld     int    // bytes at the end of output.body that have been encoded, and not yet sent

@@ -53,7 +53,17 @@ func (c *Call) mayLeaveUnread() int {
 	if c.server.shortOfMemory() {
 		return smallBody
 	}
+	if c.burst {
+		return 16 * maxUnread
+	}
 	return maxUnread
+}
+
+// ExpectBurst lets the client fall further behind, since the backend is holding releases that will all come at once.
+func (c *Call) ExpectBurst() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.burst = true
 }
 
 func (c *Call) holds() int {

@@ -118,7 +118,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 	defer s.writer.Flush() // once s.mu is free, since admissions need that
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.admitted = s.counters.Admitted
+	m.admitted, c.recorded = s.counters.Admitted, append(c.recorded, m)
 	worked, before := false, c.padding.recorded
 	c.padding.count(frame.Size, m.received)
 	for i, x := range m.exchanges {

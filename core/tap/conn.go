@@ -64,6 +64,7 @@ type conn struct {
 	// Guarded by session.mu.
 	open     map[uint64]*exchange // by exchange number
 	seeds    []*exchange          // those of the open exchanges that are idle work
+	recorded []*commit            // frames that have yet to be released
 	batch    link.RequestBatch    // what send has yet to send
 	backlog  backlog.Queue        // the exchanges that the gateway has yet to begin
 	answered uint64               // how many have had a piece, and so have begun whatever it says

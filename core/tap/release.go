@@ -2,7 +2,6 @@ package tap
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	if s.ticker == nil && slices.ContainsFunc(m.frame.Pieces, func(p link.Piece) bool { return p.Finish != wire.Open }) {
 		s.signRelease(m)
 	}
-	err := s.writer.Wait(ctx, m.end)
+	err := c.awaitCommit(ctx, m)
 	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end
 		if lost := slices.Clone(m.exchanges); s.ticker == nil {
 			s.connections.Go(func() { s.resume(ctx, lost, c.refusing.Load()) })
@@ -95,12 +94,6 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	s.delivered.Add(delivered)
 }
 
-// stalledEvery is how often a connection looks for streams that are due a keep-alive.
-const stalledEvery = 500 * time.Millisecond
-
-// keepAliveEvery is well within the usual timeouts of proxies, and long enough for most refusals to keep their status.
-const keepAliveEvery = 15 * time.Second
-
 // wantsReceipt reports whether the client is to get a receipt with the piece.
 //
 // A tap that is killed can give no last receipt. So on a connection that it has not signed, each release has one, or a
@@ -111,19 +104,6 @@ func (x *exchange) wantsReceipt(p *link.Piece) bool {
 		x.behind = x.call.Behind()
 	}
 	return p.Finish != wire.Open || x.call.EveryRelease || x.call.Unsigned && len(p.Text) > 0 && !x.behind
-}
-
-// attendToStalled sends a keep-alive to each stream that has had no text yet, at times that follow from its admission
-// alone. Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
-func attendToStalled(exchanges []*exchange) {
-	now := time.Now()
-	for _, x := range exchanges {
-		due := uint16(now.Sub(x.admitted) / keepAliveEvery)
-		if x.releases == 0 && due != x.keptAlive && x.hasReceipts() {
-			x.call.KeepAlive()
-			x.keptAlive = due
-		}
-	}
 }
 
 // releaseAll releases the connection's frames until there are no more.
@@ -139,14 +119,10 @@ func (c *conn) releaseAll(ctx context.Context) {
 				return
 			}
 			c.release(ctx, m)
-			c.room.Release(m.size)
-			m.recycle()
+			c.forget(m)
 		case <-look:
 			look = sleep.NextBeat(stalledEvery)
-			c.session.mu.Lock()
-			open := slices.Collect(maps.Values(c.open))
-			c.session.mu.Unlock()
-			attendToStalled(open)
+			attendToStalled(c.unreleased())
 		}
 	}
 }

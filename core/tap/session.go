@@ -94,7 +94,8 @@ type exchange struct {
 	beganQuiet bool         // so it may be padded; set at its admission
 	behind     bool         // its client was behind in reading, when last asked
 	vouched    bool         // the client has had a receipt with the vouchers
-	keptAlive  uint16       // how many keep-alives it has had
+	keptAlive  uint16       // how many keep-alives have been due
+	attended   uint32       // releases, at the last look for stalled streams
 	counts     counts
 
 	number   uint64 // unique in the lane, counting from 1

@@ -160,8 +160,8 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer t.endPadding(lanes)
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
-			Sign: self.Sign,
+			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut,
+			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign,
 		})
 	})
 	return running.Wait()

@@ -130,6 +130,10 @@ func (s *session) runTicks(ctx context.Context) {
 	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
 		// Make up for ticks that were skipped, or every stream would stay behind by that much.
 		for range min(int(at.Sub(previous)/period), maxCatchUp) {
+			if len(committing) > 0 && s.writer.Err() != nil { // The schedule stands still until there is a majority.
+				s.excuseStreams()
+				break
+			}
 			if m := s.tick(); m != nil {
 				committing = append(committing, m)
 			}
@@ -142,6 +146,12 @@ func (s *session) runTicks(ctx context.Context) {
 			s.mu.Lock()
 			open = append(open[:0], s.ticker.answers...)
 			s.mu.Unlock()
+			if s.writer.Err() != nil {
+				for _, m := range committing { // These have the answers whose last tick is waiting.
+					open = append(open, m.exchanges...)
+				}
+				s.refuseLatecomers(open)
+			}
 			attendToStalled(open)
 			clear(open)
 		}
@@ -166,7 +176,7 @@ func (s *session) releaseCommitted(committing []*commit) []*commit {
 	for err := s.writer.Err(); len(committing) > 0; committing = committing[1:] {
 		if m := committing[0]; m.end <= committed {
 			s.handOver(m, nil)
-		} else if err != nil {
+		} else if err != nil && !s.writer.WorthWaiting() {
 			s.handOver(m, err)
 		} else {
 			break
@@ -175,7 +185,11 @@ func (s *session) releaseCommitted(committing []*commit) []*commit {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counters.Choices.Stalls += uint64(len(committing))
+	late := len(committing)
+	if s.writer.Err() != nil { // All that anybody can still choose is whether the wait ends at this tick.
+		late = min(late, 1)
+	}
+	s.counters.Choices.Stalls += uint64(late)
 	return committing
 }
 

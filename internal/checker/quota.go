@@ -9,9 +9,9 @@ import (
 )
 
 // This file judges probes that get the status 429. A link at its quota refuses probes like anybody else, and may leave
-// too few with receipts. But the operator could fake that status, so it is believed only as far as the tap bears it out.
+// too few with receipts. But the operator could fake that status, so the tap must bear it out.
 
-// judgeRefusal returns whether a probe that was refused counts at all, and whether it then counts as a test of the link.
+// judgeRefusal returns whether a refused probe counts at all, and whether it then counts as a test of the link.
 // It goes by what the tap has signed for since the last refusal that counted.
 func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link) (counts, tested bool) {
 	head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})

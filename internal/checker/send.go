@@ -228,7 +228,8 @@ func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first t
 }
 
 // endIfStalled cancels a probe whose answer has stalled, unless ctx ends first.
-func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult, received *atomic.Pointer[[]byte]) {
+func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult,
+	received *atomic.Pointer[[]byte]) {
 	most, grew := 0, time.Now()
 	for sleep.For(ctx, stalledAfter/3) {
 		x.response = *received.Load()

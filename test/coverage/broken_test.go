@@ -163,7 +163,7 @@ func TestAStreamThatAFaultEndsHasAReceiptForItsText(t *testing.T) {
 				var releases []wire.Release
 				for name, fault := range map[string]func(){
 					"a gateway's crash":       func() { c.Restart("gateway-0") },
-					"a pause of the replicas": func() { c.Pause("replica"); time.Sleep(4 * time.Second); c.Resume("replica") },
+					"a pause of the replicas": func() { c.Pause("replica"); time.Sleep(31 * time.Second); c.Resume("replica") },
 					"a tap's clean stop":      func() { c.Stop("tap-0"); c.Restart("tap-0") },
 				} {
 					c.WaitAnswer("tap-0", bubble.Request("Hello", 1, false))

@@ -135,7 +135,7 @@ func TestPromisesHoldWhileManyVaultsCannotDeliver(t *testing.T) {
 }
 
 // Between them, the tests below play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
-const mostScenarios = "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority"
+const mostScenarios = "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,no-majority,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority"
 
 func TestPromisesHoldInEveryScenario(t *testing.T) {
 	longtest.Only(t)

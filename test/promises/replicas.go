@@ -35,6 +35,29 @@ func (f *fault) deadReplica() {
 	}
 }
 
+// noMajority takes the majority of replicas away for up to 20 s, in each of three ways. No stream may be cut.
+func (f *fault) noMajority() {
+	before := f.total("exchanges cut")
+	for _, lose := range []func(nodes) (mend func()){
+		f.suspend,
+		func(these nodes) func() { return f.stop(these, syscall.SIGKILL) },
+		func(these nodes) func() {
+			out, in := f.drop(these, f.rig.Nodes), f.drop(f.rig.Nodes, these)
+			return func() { out(); in() }
+		},
+	} {
+		mend := lose(f.shuffled(f.rig.Role("replica"))[:(f.Replicas+1)/2])
+		sleep(f.ctx, f.between(2*time.Second, 20*time.Second))
+		mend()
+		if !f.awaitReady(f.rig.Role("replica")...) || !f.awaitService(f.ctx) {
+			return
+		}
+	}
+	if cut := f.total("exchanges cut") - before; cut > 0 {
+		f.violate("availability", "%d streams were cut, though a majority of replicas was never away for long", cut)
+	}
+}
+
 // bareMajority keeps as many replicas dead as may be. Service must resume by itself after each of the others has been
 // restarted cleanly, and after one's disk was briefly full. A copy of a disk from an earlier clean stop must not be trusted.
 // Of four or six replicas, half then still run. They must bring that copy up to date, and are too few for an empty disk.

@@ -30,6 +30,7 @@ var scenarios = []scenario{
 	{"lost-sources", (*fault).lostSources},
 	{"old-sources", (*fault).oldSources},
 	{"dead-replica", (*fault).deadReplica},
+	{"no-majority", (*fault).noMajority},
 	{"bare-majority", (*fault).bareMajority},
 	{"missed-amendment", (*fault).missedAmendment},
 	{"full-replicas", (*fault).fullReplicas},

@@ -18,6 +18,9 @@ const (
 	retryAfter  = 100 * time.Millisecond  // the pause before resending to a replica that could not take a batch
 	refuseAfter = 1300 * time.Millisecond // how long a record may wait for a majority before the tap refuses requests
 	redialAfter = 3 * time.Second         // how long a replica may leave a batch unanswered before its stream is closed
+
+	// cutAfter is how long open answers wait. It covers an outage of 20 s, and the replicas' recovery from it.
+	cutAfter = 30 * time.Second
 )
 
 // Limits bound a Sender's messages, memory and silence. Simulations shrink them, so that short runs reach them.
@@ -291,16 +294,23 @@ func (s *Sender) HeldUp(lost, now time.Duration) {
 	}
 }
 
+// waited returns for how long the oldest record that is not committed has waited, or 0.
+func (s *Sender) waited(now time.Duration) time.Duration {
+	switch {
+	case s.committed == s.tree.Size:
+		return 0
+	case len(s.batches) > 1:
+		return now - s.batches[1].since
+	}
+	return now - s.gathering
+}
+
 // Err returns ErrFenced or ErrNoMajority if the tap must refuse new requests, and otherwise nil.
 func (s *Sender) Err(now time.Duration) error {
-	oldest := s.gathering
-	if len(s.batches) > 1 {
-		oldest = s.batches[1].since
-	}
 	switch {
 	case s.fenced:
 		return ErrFenced
-	case s.committed < s.tree.Size && now-oldest > refuseAfter:
+	case s.waited(now) > refuseAfter:
 		return ErrNoMajority
 	}
 	return nil

@@ -46,6 +46,7 @@ type Writer struct {
 	sender  *Sender
 	checked uint64        // the size of the last head that checkHeads has seen
 	stepped time.Duration // when step last ran, which it does at every tick
+	grew    time.Duration // when the committed size last did
 	ended   error         // the context's error, once it has ended
 	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
 	streams []stream      // one for each replica, in the accord's order
@@ -132,6 +133,20 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 // context's error once the writer's context has ended.
 func (w *Writer) Err() error { return *w.err.Load() }
 
+// WorthWaiting reports whether open answers should go on waiting for their records, even if Err is ErrNoMajority.
+func (w *Writer) WorthWaiting() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Err() == nil || w.Err() == ErrNoMajority && w.sender.waited(w.stepped) < cutAfter
+}
+
+// LastCommit returns when records were last committed.
+func (w *Writer) LastCommit() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.start.Add(w.grew)
+}
+
 // Reason is Err, for people to read.
 func (w *Writer) Reason() error {
 	w.mu.Lock()
@@ -207,6 +222,9 @@ func (w *Writer) step(change func(now time.Duration)) {
 	w.stepped = now
 	change(now)
 	w.send(now)
+	if w.sender.committed > committed {
+		w.grew = now
+	}
 	err := w.ended
 	if err == nil {
 		err = w.sender.Err(now)

@@ -1,0 +1,92 @@
+package tap
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
+)
+
+// This file looks after answers that wait: for an engine, for the vaults, or for a majority of the replicas.
+//
+// Without a majority nothing is released. A connection then takes frames until it has maxCommitting, or maxWaiting
+// bytes. After that its gateway joins each answer's further text into one piece, so no engine has to wait.
+
+const (
+	// keepAliveEvery is well within the timeouts of proxies, and long enough for most refusals to keep their status.
+	keepAliveEvery = 15 * time.Second
+	stalledEvery   = 500 * time.Millisecond // how often a connection looks for streams that are due a keep-alive
+)
+
+// awaitCommit returns nil once m's records are committed, or an error once its answers should wait no longer.
+func (c *conn) awaitCommit(ctx context.Context, m *commit) error {
+	const steps = 25 // for each look
+	for i := 0; ; i++ {
+		err := c.session.writer.Wait(ctx, m.end)
+		if err != lanewriter.ErrNoMajority || !c.session.writer.WorthWaiting() {
+			return err
+		}
+		if i%steps == 0 && c.session.ticker == nil {
+			waiting := c.unreleased()
+			c.session.refuseLatecomers(waiting)
+			attendToStalled(waiting)
+			for _, x := range waiting {
+				if x.hasReceipts() {
+					x.call.ExpectBurst()
+				}
+			}
+		}
+		sleep.Beat(ctx, stalledEvery/steps)
+	}
+}
+
+// refuseLatecomers fails those exchanges that were admitted before the tap had noticed that its majority was gone.
+// Their clients have got nothing, so they get a prompt refusal, and can try elsewhere.
+func (s *session) refuseLatecomers(exchanges []*exchange) {
+	last := s.writer.LastCommit()
+	for _, x := range exchanges {
+		if x.releases == 0 && !x.admitted.Before(last) {
+			x.fail()
+		}
+	}
+}
+
+// unreleased returns the exchanges that are open, and those whose last piece waits for the replicas.
+func (c *conn) unreleased() []*exchange {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	all := slices.Collect(maps.Values(c.open))
+	for _, m := range c.recorded {
+		for _, x := range m.exchanges {
+			if x.inOpen == nil {
+				all = append(all, x)
+			}
+		}
+	}
+	return all
+}
+
+// forget frees a commit that has been released.
+func (c *conn) forget(m *commit) {
+	c.session.mu.Lock()
+	c.recorded = slices.DeleteFunc(c.recorded, func(other *commit) bool { return other == m })
+	c.session.mu.Unlock()
+	c.room.Release(m.size)
+	m.recycle()
+}
+
+// attendToStalled sends keep-alives, at times that follow from a stream's admission alone, unless it has had text since
+// the last call. Only the goroutine that hands over these exchanges' text may call it, and without session.mu.
+func attendToStalled(exchanges []*exchange) {
+	now := time.Now()
+	for _, x := range exchanges {
+		due := uint16(now.Sub(x.admitted) / keepAliveEvery)
+		if due != x.keptAlive && x.releases == x.attended && x.hasReceipts() {
+			x.call.KeepAlive()
+		}
+		x.keptAlive, x.attended = due, x.releases
+	}
+}
