@@ -66,7 +66,7 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 			return nil
 		}
 		c.Conn = secure
-		if statement := wire.ConnectionOf(new(secure.ConnectionState())); statement != nil && s.Sign != nil {
+		if statement := ConnectionOf(new(secure.ConnectionState())); statement != nil && s.Sign != nil {
 			s.Sign(statement)
 			socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/core/nonblock"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A socket is a client's connection beneath TLS, which can be read and written without blocking.
@@ -180,3 +181,16 @@ func (s *socket) read(b []byte) (n int, err error) {
 
 // timedOut reports whether the client failed to read a backlog in time.
 func (s *socket) timedOut() bool { return errors.Is(s.Err(), os.ErrDeadlineExceeded) }
+
+// ConnectionOf returns a connection's statement, unsigned. It is nil before TLS 1.3, where whoever has the
+// certificate's key may be able to work out the connection's keys.
+func ConnectionOf(state *tls.ConnectionState) *wire.Connection {
+	if state == nil || state.Version < tls.VersionTLS13 {
+		return nil
+	}
+	binding, err := state.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, len(wire.Hash{})) // RFC 9266
+	if err != nil {
+		return nil
+	}
+	return &wire.Connection{Binding: wire.Hash(binding)}
+}

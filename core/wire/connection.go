@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/tls"
 	"math"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -12,19 +11,6 @@ import (
 type Connection struct {
 	Binding Hash // which only the two ends know
 	Signed
-}
-
-// ConnectionOf returns a connection's statement, unsigned. It is nil before TLS 1.3, where whoever has the
-// certificate's key may be able to work out the connection's keys.
-func ConnectionOf(state *tls.ConnectionState) *Connection {
-	if state == nil || state.Version < tls.VersionTLS13 {
-		return nil
-	}
-	binding, err := state.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, len(Hash{})) // RFC 9266
-	if err != nil {
-		return nil
-	}
-	return &Connection{Binding: Hash(binding)}
 }
 
 func (*Connection) Kind() string          { return "connection" }

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -182,7 +183,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, patienc
 
 // signedConnection returns the statement in a response's header, if it is about the connection that brought it.
 func signedConnection(response *http.Response) *wire.Connection {
-	own, stated := wire.ConnectionOf(response.TLS), new(wire.Connection)
+	own, stated := api.ConnectionOf(response.TLS), new(wire.Connection)
 	data, err := base64.RawURLEncoding.DecodeString(response.Header.Get(openai.ConnectionHeader))
 	if own == nil || err != nil || wire.Unmarshal(data, stated) != nil || stated.Binding != own.Binding {
 		return nil

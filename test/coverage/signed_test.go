@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httputil"
 	"strings"
 	"testing"
 	"time"
@@ -104,5 +105,29 @@ func TestRefusalsThatTheTapDoesNotBearOutAreFailures(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		waitCoverage(t, c, standing.Unconfirmed, "Probes failed")
+	})
+}
+
+// A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.
+func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWithProbes(t, 200, "--https", "--taps=2", "--policy=probe=500ms")
+		proxy := &httputil.ReverseProxy{
+			Transport: &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))},
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.SetXForwarded()
+				r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(c.Node("tap-1").Public, "://")
+			},
+		}
+		putInFront(t, c, proxy.ServeHTTP)
+		time.Sleep(4 * time.Second)
+		c.Restart("tap-1")
+		time.Sleep(2 * time.Second)
+		if log := c.Log("checker"); strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
+			t.Error("a probe got text with no proof")
+		}
+		if c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
+			t.Error("no answer was cut")
+		}
 	})
 }
