@@ -160,7 +160,8 @@ func siteRow(s standing.Site) string {
 	if s.Overall == standing.Compliant {
 		s.Because = ""
 	}
-	return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, s.Because)
+	why, _, _ := strings.Cut(strings.Replace(s.Because, ". ", ".\n", 1), "\n") // its first sentence
+	return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, why)
 }
 
 // errOneSite is the error of a command that is about one site, and was given a roster's folder.
