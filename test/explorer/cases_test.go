@@ -24,6 +24,7 @@ func TestNoConfirmedStepOfACaseIsLost(t *testing.T) {
 		r := startRun(t, rng)
 		defer r.checker.Close()
 		defer r.report(seed)
+		defer r.startWatching(fork(rng))()
 		first, confirmed := r.Accord(), make(chan []evidence.CaseFact)
 		working, stop := context.WithCancel(t.Context())
 		go func() { confirmed <- r.workOnCases(working) }()
