@@ -57,7 +57,7 @@ Real processes on four cores of a busy machine. The first four rows are `TAPSEAL
 |---|---|---|
 | 600 chats a second for 12 s, three runs in turn | 23.3, 24.5, 24.2 MB | 28.2, 29.0, 28.8 MB |
 | 40 agents' calls a second for 12 s | 10.7 MB | 12.8 MB |
-| Agents on the fake clock, as a share of the budget: one long epoch | 0.62 | 0.73 |
+| Agents on the fake clock, as a share of the budget: one epoch; three lifetimes | 0.62; 0.69 | 0.73; 0.81 |
 
 Gateways used 7.3 to 8.0 s of processor time for those chats, and 7.8 to 8.6 s with racks. The machine was too noisy to compare latency.
 
