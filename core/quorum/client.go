@@ -342,8 +342,8 @@ func Verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 // an endless stream. A challenge takes under 3 kB. A very long epoch has 64 times the policy's samples of its answers, and as
 // many of its credit.
 func streamLimit(p wire.Policy) int64 {
-	const spare = 64 << 20 // for the seals and the amendments
-	return spare + 3<<10*(128*int64(p.Samples)+int64(p.MostSamples(0)))
+	const spare = 64 << 20 // for the seals, the amendments, and the default quota of follow-ups
+	return spare + p.FollowUps*2*wire.MaxSeal + 3<<10*(128*int64(p.Samples)+int64(p.MostSamples(0)))
 }
 
 // An epochStream is a call that streams an epoch's proofs or its bundle.

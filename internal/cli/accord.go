@@ -205,6 +205,12 @@ func describe(a *wire.Accord) {
 	} else {
 		fmt.Println("volume    none is declared, so filler can dilute the samples; see --volume-requests")
 	}
+	if p := a.Latest().Policy; p.Hold > 0 {
+		fmt.Printf("hold      %d epochs of text, of which the office may open %d reserves in each seal\n",
+			p.Hold, evidence.FollowUpQuota(p))
+	} else {
+		fmt.Println("hold      none, so the office cannot follow up a suspicion; see --policy hold")
+	}
 	if s := a.Latest().Policy.Schedule; s.On() {
 		fmt.Printf("schedule  %d bytes every %v; %d tokens a second are promised to %d streams a link, within a budget of %d bits an epoch\n", s.Bytes, s.Tick, s.Pace, s.Streams, s.Budget)
 	} else {
