@@ -29,13 +29,13 @@ Any violation makes the office order, even a follow-up's, so it stays on a link 
 | Twelve reserves | 2,000 |
 | Only their samples by request | 1,999 |
 
-On 29 real processes, with 1% of one link's answers from another model, 14 epochs of 8 samples found nothing. The link's reserves then gave 16 mismatches, and those of two honest links none.
+On 29 real processes, with 1% of one link's answers from another model, 14 epochs of 8 samples found nothing. Follow-ups then gave 16 mismatches. In a second run the office followed up by itself. The two links of the cheating gateway had 50 in 4,383 follow-ups, and an honest one none in 1,536. No request was refused.
 
 Vaults that prune one epoch too soon miss reveals in `TestTheOldestHeldEpochOpensWithSharedChunksAndWipedVaults`. Shared text needed no new rule, since its floor follows the oldest epoch that can be opened.
 
 ## Wrong guesses
 
-- **The office can take each old draw from its bundle.** On an overloaded machine with epochs of 3 s, twelve bundles took 1.4 to 5.6 s, and the oldest epochs expired meanwhile. Replicas now send a held epoch's draw with its seal, and the orders go in one call.
+- **The office can take each old draw from its bundle.** On an overloaded machine with epochs of 3 s, twelve bundles took 1.4 to 5.6 s, and the oldest epochs expired meanwhile. Replicas now send a held epoch's draw with its seal, and the orders go in one call. Under half that load, the command took 0.1 to 0.2 s.
 - **Only pruning must follow the hold.** So must a retired vault's stay, the taps' notes of what is stored, and the advice on when a checker may stop an old engine. Copying and erasing failed samples must not.
 - **Any quota is harmless, since the deadline stretches.** In that run, with 3,000 follow-ups in three epochs, two taps refused requests for a while. A deployment's quota now has the same ceiling as its samples.
 
