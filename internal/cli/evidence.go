@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -20,46 +23,49 @@ import (
 // finding, against the accord, with no network.
 
 type exportCmd struct {
-	ClientFlags
-	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
-	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
-	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
-	Saved      bool   `help:"Write the fullest evidence that any replica has saved. It may lack some votes. For when no majority of the replicas can answer."`
+	periodFlags
+	Epoch      *uint64 `xor:"from,to" placeholder:"N" help:"Write the bundle of this epoch, from 1, and not the dossier of a period."`
+	Out        string  `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
+	Checkpoint bool    `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
+	Saved      bool    `help:"Write the fullest evidence that any replica has saved. It may lack some votes. For when no majority of the replicas can answer."`
 }
 
 var errEpochZero = errors.New(`there is no epoch 0: epochs count from 1, and "tapseal epochs" lists them`)
 
 func (c exportCmd) Run(ctx context.Context) error {
-	if c.Epoch == 0 {
+	if c.Epoch == nil {
+		return c.exportPeriod(ctx)
+	}
+	if *c.Epoch == 0 {
 		return errEpochZero
 	}
-	data, err := c.evidence(ctx)
+	data, err := c.evidence(ctx, *c.Epoch)
 	if err != nil {
-		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
+		return fmt.Errorf("epoch %d: %w", *c.Epoch, err)
 	}
 	return os.WriteFile(c.Out, data, 0o644)
 }
 
-func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
+func (c exportCmd) evidence(ctx context.Context, epoch uint64) ([]byte, error) {
 	self, err := c.Self()
 	if err != nil {
 		return nil, err
 	}
 	if c.Checkpoint {
-		published, err := ledger.New(self).Seal(ctx, c.Epoch)
+		published, err := ledger.New(self).Seal(ctx, epoch)
 		if err != nil {
 			return nil, err
 		}
 		return evidence.Checkpoint(published, self.Accord())
 	}
 	if c.Saved {
-		bundle, err := ledger.New(self).SavedBundle(ctx, c.Epoch)
+		bundle, err := ledger.New(self).SavedBundle(ctx, epoch)
 		if err != nil {
 			return nil, err
 		}
 		return wire.Marshal(bundle), nil
 	}
-	bundle, err := ledger.New(self).FinalBundle(ctx, c.Epoch)
+	bundle, err := ledger.New(self).FinalBundle(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +88,9 @@ var errUnconfirmed = errors.New("the evidence is sound and shows no violation, b
 
 type verifyCmd struct {
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
-	File   string `arg:"" type:"path" help:"A bundle, or a finding or a case from the console."`
+	Report string `type:"path" placeholder:"FILE" help:"For a dossier: also write its report to this HTML file."`
+	JSON   bool   `help:"For a dossier: print only its standing, as JSON."`
+	File   string `arg:"" type:"path" help:"A dossier, a bundle, or a finding or a case from the console."`
 }
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
@@ -93,7 +101,19 @@ func (c verifyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	data, err := os.ReadFile(c.File)
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	in := bufio.NewReader(file)
+	if start, _ := in.Peek(len(recount.DossierHeader)); string(start) == recount.DossierHeader {
+		return c.verifyDossier(a, in)
+	}
+	if c.Report != "" || c.JSON {
+		return fmt.Errorf("--report and --json are for a dossier, and %s is not one", c.File)
+	}
+	data, err := io.ReadAll(in)
 	if err != nil {
 		return err
 	}
@@ -125,6 +145,11 @@ func (c verifyCmd) Run() error {
 func (c verifyCmd) unsound(err error) error {
 	fmt.Println("UNSOUND: this file proves nothing, for or against the operator.")
 	return Failed(fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err))
+}
+
+func (c verifyCmd) otherAccord(a *wire.Accord) error {
+	fmt.Printf("OTHER ACCORD: this file was not signed under the accord %q, %s. Under that accord it proves nothing.\n", a.Name, a.ID())
+	return Failed(fmt.Errorf("%s and %s do not belong together: give --accord the accord of the inspection that the file is from", c.File, c.Accord))
 }
 
 func (c verifyCmd) verifyFinding(a *wire.Accord, f *evidence.Finding) error {
@@ -161,8 +186,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	seal, counts := &bundle.Published.Seal, outcomes(bundle)
 	err := bundle.VerifySoFar(a) // One failed verdict is a violation, even if other challenges never got theirs.
 	if err != nil && ofOtherAccord(a, bundle) {
-		fmt.Printf("OTHER ACCORD: this file was not signed under the accord %q, %s. Under that accord it proves nothing.\n", a.Name, a.ID())
-		return Failed(fmt.Errorf("%s and %s do not belong together: give --accord the accord of the inspection that the file is from", c.File, c.Accord))
+		return c.otherAccord(a)
 	}
 	if err != nil {
 		return c.unsound(err)

@@ -34,8 +34,8 @@ type Commands struct {
 	Case       caseCmd       `cmd:"" group:"Asking" help:"Open, answer, review or close a case."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
-	Export exportCmd `cmd:"" group:"Evidence" help:"Write the evidence bundle of a closed epoch."`
-	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check an evidence bundle, with no network. Exits 1 if it is unsound, or proves a violation, and 3 if it leaves a claim unconfirmed."`
+	Export exportCmd `cmd:"" group:"Evidence" help:"Write the signed dossier of a period, or the evidence bundle of a closed epoch."`
+	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check a dossier or a bundle, with no network. Exits 1 if it is unsound, or proves a violation, and 3 if it leaves a claim unconfirmed."`
 
 	Keys    keysCmd    `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord  accordCmd  `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`

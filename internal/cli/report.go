@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,10 +17,17 @@ type reportCmd struct {
 	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the HTML file."`
 }
 
+func checkReportName(flag, path string) error {
+	if strings.EqualFold(filepath.Ext(path), ".pdf") {
+		return fmt.Errorf("the report is HTML: give %s a name that ends in .html, and print that to PDF from a browser", flag)
+	}
+	return nil
+}
+
 // Run succeeds whenever it can state the standing, even if the operator is not compliant.
 func (c reportCmd) Run(ctx context.Context) error {
-	if strings.EqualFold(filepath.Ext(c.Out), ".pdf") {
-		return errors.New("the report is HTML: give --out a name that ends in .html, and print that to PDF from a browser")
+	if err := checkReportName("--out", c.Out); err != nil {
+		return err
 	}
 	if c.hasSites() {
 		return c.runForSites(ctx)

@@ -71,14 +71,17 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uin
 // cursor for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []wire.Fact, cursor uint64, err error) {
-	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f wire.Fact) bool {
-		_, exhibit := f.(*evidence.Exhibit)
-		_, vote := f.(*evidence.Vote)
-		dating, _ := f.(*evidence.Certificate)
-		_, ofCase := f.(evidence.CaseFact)
-		return exhibit || vote || ofCase || dating != nil && dating.Dated() != nil || evidence.IncidentOf(f) != nil
-	})
+	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, IsIncident)
 	return all.Facts, all.Cursor, err
+}
+
+// IsIncident reports whether a fact is of a kind that [Client.Incidents] lists.
+func IsIncident(f wire.Fact) bool {
+	_, exhibit := f.(*evidence.Exhibit)
+	_, vote := f.(*evidence.Vote)
+	dating, _ := f.(*evidence.Certificate)
+	_, ofCase := f.(evidence.CaseFact)
+	return exhibit || vote || ofCase || dating != nil && dating.Dated() != nil || evidence.IncidentOf(f) != nil
 }
 
 // Findings returns the findings that one replica's incidents give. Those that follow from an epoch's own evidence are

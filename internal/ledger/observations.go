@@ -17,6 +17,20 @@ type Observations struct {
 	Watches    []*evidence.Watch // the answering replica's own, of the later epochs, unless the range has an end
 }
 
+// Add appends a fact to its list, if it is an observation.
+func (o *Observations) Add(f wire.Fact) {
+	switch f := f.(type) {
+	case *evidence.Watch:
+		o.Watches = append(o.Watches, f)
+	case *evidence.Certificate:
+		if sheet := f.Timesheet(); sheet != nil {
+			o.Timesheets = append(o.Timesheets, sheet)
+		}
+	case *evidence.ProbeReport:
+		o.Reports = append(o.Reports, f)
+	}
+}
+
 // An EpochRange leaves out the first Skip epochs, and those after Through unless that is 0. The zero value has every epoch.
 type EpochRange struct{ Skip, Through uint64 }
 
@@ -44,14 +58,7 @@ func (r EpochRange) hasObservation(f wire.Fact) bool {
 func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
 	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.hasObservation)
 	for _, f := range all.Facts {
-		switch f := f.(type) {
-		case *evidence.Watch:
-			o.Watches = append(o.Watches, f)
-		case *evidence.Certificate:
-			o.Timesheets = append(o.Timesheets, f.Timesheet())
-		case *evidence.ProbeReport:
-			o.Reports = append(o.Reports, f)
-		}
+		o.Add(f)
 	}
 	return o, all.Cursor, err
 }

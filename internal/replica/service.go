@@ -55,9 +55,10 @@ var access = rpc.Access{
 	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
 	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 
-	// These two include the checkers' counts of their probes, which would tell the operator how well it can
+	// These include the checkers' counts of their probes, which would tell the operator how well it can
 	// distinguish probes from customers' requests.
 	pb.Replica_Observations_FullMethodName: {wire.Office, wire.Checker, wire.Replica},
+	pb.Replica_Testify_FullMethodName:      {wire.Office, wire.Checker, wire.Replica},
 	pb.Replica_ProbeReports_FullMethodName: {wire.Office, wire.Checker, wire.Replica},
 
 	pb.Replica_Attestations_FullMethodName: {wire.Tap, wire.Office, wire.Checker, wire.Replica},

@@ -1842,7 +1842,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xe2\x0e\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\xa0\x0f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x125\n" +
@@ -1867,7 +1867,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12<\n" +
 	"\tIncidents\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12:\n" +
 	"\bArchived\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
-	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
+	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12<\n" +
+	"\aTestify\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts0\x01\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
@@ -1956,46 +1957,48 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	12, // 30: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
 	2,  // 31: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
 	12, // 32: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 33: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	12, // 34: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	24, // 35: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	12, // 36: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
-	12, // 37: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	12, // 38: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 39: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 40: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	14, // 41: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	17, // 42: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	13, // 43: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
-	13, // 44: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	20, // 45: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	20, // 46: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	13, // 47: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	11, // 48: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	13, // 49: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 50: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 51: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 52: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	22, // 53: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 54: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 55: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	13, // 56: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	23, // 57: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	13, // 58: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 59: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	13, // 60: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	13, // 61: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	13, // 62: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	13, // 63: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	13, // 64: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	26, // 65: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	13, // 66: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	13, // 67: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	13, // 68: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	13, // 69: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	13, // 70: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	41, // [41:71] is the sub-list for method output_type
-	11, // [11:41] is the sub-list for method input_type
+	12, // 33: tapseal.replica.Replica.Testify:input_type -> tapseal.replica.Cursor
+	2,  // 34: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	12, // 35: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	24, // 36: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	12, // 37: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
+	12, // 38: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	12, // 39: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 40: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 41: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	14, // 42: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	17, // 43: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	13, // 44: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	13, // 45: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	20, // 46: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	20, // 47: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	13, // 48: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	11, // 49: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	13, // 50: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 51: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 52: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 53: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	22, // 54: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 55: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 56: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	13, // 57: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	23, // 58: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	13, // 59: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 60: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	13, // 61: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	13, // 62: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	13, // 63: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	13, // 64: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
+	13, // 65: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	13, // 66: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	26, // 67: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	13, // 68: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	13, // 69: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	13, // 70: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	13, // 71: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	13, // 72: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	42, // [42:73] is the sub-list for method output_type
+	11, // [11:42] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

@@ -41,6 +41,7 @@ const (
 	Replica_Incidents_FullMethodName    = "/tapseal.replica.Replica/Incidents"
 	Replica_Archived_FullMethodName     = "/tapseal.replica.Replica/Archived"
 	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
+	Replica_Testify_FullMethodName      = "/tapseal.replica.Replica/Testify"
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
@@ -112,6 +113,9 @@ type ReplicaClient interface {
 	// Observations returns the timesheets and probe reports that were written after the cursor. Unless the range has an
 	// end, its last page also has this replica's own watches of the later epochs.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Testify returns every page of Epochs from `after` to `through`, of Incidents, and of Observations from `skip` on.
+	// The last fact is an evidence.Testimony of them all, with its list of hashes taken out.
+	Testify(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Facts], error)
 	// ProbeReports returns each checker's latest evidence.ProbeReport.
 	ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	// Attestations returns every wire.Attestation. If there is nothing new since the reply that gave the cursor, it
@@ -378,6 +382,25 @@ func (c *replicaClient) Observations(ctx context.Context, in *Cursor, opts ...gr
 	return out, nil
 }
 
+func (c *replicaClient) Testify(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Facts], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[2], Replica_Testify_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Cursor, Facts]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_TestifyClient = grpc.ServerStreamingClient[Facts]
+
 func (c *replicaClient) ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -519,6 +542,9 @@ type ReplicaServer interface {
 	// Observations returns the timesheets and probe reports that were written after the cursor. Unless the range has an
 	// end, its last page also has this replica's own watches of the later epochs.
 	Observations(context.Context, *Cursor) (*Facts, error)
+	// Testify returns every page of Epochs from `after` to `through`, of Incidents, and of Observations from `skip` on.
+	// The last fact is an evidence.Testimony of them all, with its list of hashes taken out.
+	Testify(*Cursor, grpc.ServerStreamingServer[Facts]) error
 	// ProbeReports returns each checker's latest evidence.ProbeReport.
 	ProbeReports(context.Context, *Empty) (*Facts, error)
 	// Attestations returns every wire.Attestation. If there is nothing new since the reply that gave the cursor, it
@@ -612,6 +638,9 @@ func (UnimplementedReplicaServer) Archived(context.Context, *Empty) (*Facts, err
 }
 func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Observations not implemented")
+}
+func (UnimplementedReplicaServer) Testify(*Cursor, grpc.ServerStreamingServer[Facts]) error {
+	return status.Error(codes.Unimplemented, "method Testify not implemented")
 }
 func (UnimplementedReplicaServer) ProbeReports(context.Context, *Empty) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeReports not implemented")
@@ -1040,6 +1069,17 @@ func _Replica_Observations_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Testify_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Cursor)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicaServer).Testify(m, &grpc.GenericServerStream[Cursor, Facts]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_TestifyServer = grpc.ServerStreamingServer[Facts]
+
 func _Replica_ProbeReports_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -1313,6 +1353,11 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Bundle",
 			Handler:       _Replica_Bundle_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Testify",
+			Handler:       _Replica_Testify_Handler,
 			ServerStreams: true,
 		},
 	},

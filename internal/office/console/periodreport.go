@@ -101,6 +101,9 @@ func NewPeriodReport(
 	for _, e := range outside {
 		whole.findings = append(whole.findings, listFindings(a, &recount.Reading{Epochs: []*evidence.Summary{e}})...)
 	}
+	if r.Testified {
+		return whole.periodReport(a, s, from, to, r.Read)
+	}
 	return whole.periodReport(a, s, from, to, time.Now())
 }
 

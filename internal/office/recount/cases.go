@@ -27,7 +27,7 @@ func CasesSince(ctx context.Context, self *node.Self, last *Reading) (facts []wi
 	if len(listings) < r.quorum() {
 		return nil, fmt.Errorf("%w: only %d answered, so cases may be missing", quorum.ErrUnavailable, len(listings))
 	}
-	r.dropUnvouched(listings)
+	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	for _, l := range listings {
 		for _, f := range l.incidents {
 			if _, ok := f.(evidence.CaseFact); ok {

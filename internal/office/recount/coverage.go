@@ -48,16 +48,23 @@ func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
 	}
 	o.At, o.cursors = time.Now(), map[string]uint64{}
 	maps.Copy(o.cursors, last.cursors)
-	var watches []*evidence.Watch
 	for _, l := range listings {
 		o.cursors[l.replica] = l.cursor
+	}
+	o.mergeLatest(r.self.Accord(), listings)
+	return o, nil
+}
+
+// mergeLatest is like merge, for listings that reach the present. Their watches give the epochs with no timesheet yet.
+func (o *Observed) mergeLatest(a *wire.Accord, listings []*listing) {
+	var watches []*evidence.Watch
+	for _, l := range listings {
 		// Another replica's watch could be an old version.
 		watches = append(watches, slices.DeleteFunc(l.observations.Watches,
 			func(w *evidence.Watch) bool { return w.Signer != l.replica })...)
 	}
 	o.merge(listings)
-	o.Timeline = o.Timeline.With(r.self.Accord(), watches)
-	return o, nil
+	o.Timeline = o.Timeline.With(a, watches)
 }
 
 // observeEarlier returns o with the observations of up to n more of the epochs before it.
@@ -126,7 +133,7 @@ func latest(old, fresh []*evidence.ProbeReport) []*evidence.ProbeReport {
 // Timeline returns the timeline up to the present. While the reading is fresh, that is when the observations were
 // listed. Once it is stale, the time since then shows as not recorded.
 func (r *Reading) Timeline() standing.Timeline {
-	if time.Since(r.Observed.At) <= StaleAfter || time.Since(r.Complete) <= StaleAfter {
+	if r.Testified || time.Since(r.Observed.At) <= StaleAfter || time.Since(r.Complete) <= StaleAfter {
 		return r.Observed.Timeline
 	}
 	return r.Observed.Timeline.Unseen(time.Since(r.Observed.At))

@@ -14,15 +14,14 @@ import (
 
 // dropUnvouched removes from the listings what rests on a replaced key, unless two replicas have listed it: see [evidence.Vouching].
 // A reading from less than a quorum keeps all, so that it hides no finding.
-func (r *Reader) dropUnvouched(listings []*listing) {
-	a := r.self.Accord()
+func dropUnvouched(a *wire.Accord, vouching *evidence.Vouching, listings []*listing) {
 	if a.AmendmentCount() == 0 || a.Overlap() < 2 || len(listings) < a.Majority() {
 		return
 	}
 	parts := map[wire.Fact][]wire.Hash{}
 	offer := func(l *listing, f wire.Fact) {
 		parts[f] = evidence.RestsOnReplacedKeys(a, math.MaxUint64, f)
-		r.vouching.Offer(l.replica, parts[f])
+		vouching.Offer(l.replica, parts[f])
 	}
 	for _, l := range listings {
 		for _, f := range l.incidents {
@@ -30,7 +29,7 @@ func (r *Reader) dropUnvouched(listings []*listing) {
 		}
 	}
 	for _, l := range listings {
-		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool { return !r.vouching.Offer(l.replica, parts[f]) })
+		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool { return !vouching.Offer(l.replica, parts[f]) })
 	}
 }
 

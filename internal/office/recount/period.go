@@ -21,8 +21,17 @@ import (
 // Period makes a first reading, of the epochs that a period needs. Either end may be zero, as in [Reading.StandingBetween].
 // [Reader.Next] keeps it up to date, and [Reader.Earlier] extends it.
 func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, error) {
+	start, err := r.startOf(ctx, from, to)
+	if err != nil {
+		return r.orSaved(ctx, new(Reading), err)
+	}
+	return r.Next(ctx, start)
+}
+
+// startOf returns a reading that has no epochs yet, and whose Range has those that a period needs.
+func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, error) {
 	if from.IsZero() && to.IsZero() {
-		return r.Next(ctx, new(Reading))
+		return new(Reading), nil
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
@@ -36,11 +45,11 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		return err
 	})
 	if err != nil {
-		return r.orSaved(ctx, new(Reading), err)
+		return nil, err
 	}
 	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
 	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived
-	r.dropUnvouched(listings)
+	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	start.deriveFindings(new(Reading), listings, r.quorum())
 
 	// Guess from the policy how many epochs the period has, and double that until the timesheets reach back far enough.
@@ -61,7 +70,7 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 			start.Range.Through = max(period.Last, 1)
 		}
 		start.Range.Skip = min(verdicts, max(archived, 1)) - 1
-		return r.Next(ctx, start)
+		return start, nil
 	}
 	return nil, err
 }

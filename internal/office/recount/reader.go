@@ -38,6 +38,8 @@ type Reading struct {
 	Complete time.Time // when this or an earlier reading last finished without Trouble
 	Trouble  error     // why this reading may be missing something, or nil
 
+	Testified bool // it is from a dossier, so its present is Read, and it never goes stale
+
 	Range    ledger.EpochRange   // the epochs that are read; see period.go
 	Epochs   []*evidence.Summary // those of them that are published, in order, with verdicts counted from their votes
 	Archived int                 // how many of the first of Epochs are archived
@@ -184,7 +186,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err := next.completeEpochs(); err != nil {
 		return nil, err
 	}
-	r.dropUnvouched(listings)
+	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	next.deriveFindings(last, listings, r.quorum())
 	if trouble == nil && len(listings) >= r.quorum() {
 		trouble = r.spread(ctx, next)

@@ -30,6 +30,19 @@ type hint struct {
 	*evidence.Summary
 }
 
+// hintsIn returns the hints of each epoch. The listings must all start at the same one.
+func hintsIn(listings []*listing) (hints [][]hint) {
+	for _, l := range listings {
+		for i := range l.epochs {
+			if i == len(hints) {
+				hints = append(hints, nil)
+			}
+			hints[i] = append(hints[i], hint{l.replica, &l.epochs[i]})
+		}
+	}
+	return hints
+}
+
 // An extent says how much of an epoch's evidence a count has: its failed verdicts, its votes, and its draw and reveals. No true figure
 // ever falls. They are never added up, or a liar could leave out a failure, and make up the number with reveals that it alone holds.
 type extent []uint64
@@ -70,15 +83,7 @@ func claimedBy(n int, hints []hint) (claimed extent) {
 // the reason is returned as trouble. It is not an error, because it must not hide what the other epochs
 // prove. Two different roots for one epoch are an error.
 func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evidence.Summary) (epochs []*evidence.Summary, trouble, err error) {
-	var hints [][]hint
-	for _, l := range listings {
-		for i := range l.epochs {
-			if i == len(hints) {
-				hints = append(hints, nil)
-			}
-			hints[i] = append(hints[i], hint{l.replica, &l.epochs[i]})
-		}
-	}
+	hints := hintsIn(listings)
 	epochs = make([]*evidence.Summary, max(len(known), len(hints)))
 	copy(epochs, known)
 	for i, epochHints := range hints {
@@ -194,26 +199,16 @@ func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, need ext
 // After a refusal the caller asks another replica, which may have more to show.
 func (r *Reader) fetch(ctx context.Context, known *evidence.Summary, need extent, h hint) (c *evidence.Summary, err error) {
 	replica := r.ledger.Pinned(h.replica)
+	var e epochEvidence
 	if h.Drawn {
-		bundle, err := replica.Bundle(ctx, h.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		c = bundle.Count(r.self.Accord())
+		e.bundle, err = replica.Bundle(ctx, h.Epoch)
 	} else {
-		published, err := replica.Seal(ctx, h.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		var previous *wire.Published
-		if h.Epoch > 1 {
-			if previous, err = replica.Seal(ctx, h.Epoch-1); err != nil {
-				return nil, err
-			}
-		}
-		c = evidence.SummaryOf(published)
-		c.Findings = evidence.BudgetFindings(published, r.self.Accord(), previous)
+		e, err = fetchSeals(ctx, replica, h.Epoch)
 	}
+	if err != nil {
+		return nil, err
+	}
+	c = e.count(r.self.Accord())
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {
 	case c.Root != known.Root:

@@ -42,7 +42,7 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 	if err != nil || next.completeEpochs() != nil {
 		return nil, failure
 	}
-	r.dropUnvouched(listings)
+	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	next.deriveFindings(last, listings, r.quorum())
 	next.listConcealment(time.Time{})
 	if next.violations() <= last.violations() {

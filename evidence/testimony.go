@@ -1,0 +1,44 @@
+package evidence
+
+import (
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A Scope says which epochs a [Testimony] is about. Incidents and cases are listed whatever their epoch.
+type Scope struct {
+	// Summaries are of the epochs after Skip, up to Through, or up to the last if that is 0.
+	Skip, Through uint64
+	// Timesheets, watches and probe reports are of all the epochs after Unobserved.
+	Unobserved uint64
+}
+
+// A Testimony is one replica's signed list of all that it held within a scope. Each fact proves itself, but only a
+// testimony shows a reader with no network that there were no others.
+type Testimony struct {
+	Scope
+	// Sealed and Archived are the last such epochs as the replica began the list.
+	Sealed, Archived uint64
+	Amendments       uint64
+	Facts            []wire.Hash // the SHA-256 of each one's encoding
+	wire.Signed
+}
+
+func (*Testimony) Kind() string { return "testimony" }
+
+func (t *Testimony) Body(c *canon.Coder) {
+	for _, n := range []*uint64{&t.Skip, &t.Through, &t.Unobserved, &t.Sealed, &t.Archived, &t.Amendments} {
+		c.U64(n)
+	}
+	canon.List(c, &t.Facts, (*wire.Hash).Code)
+}
+
+func (t *Testimony) Verify(a *wire.Accord) error { return a.CheckSigned(t, t.Sealed+1, wire.Replica) }
+
+// LastSummary returns the last epoch whose summary the testimony should list.
+func (t *Testimony) LastSummary() uint64 {
+	if t.Through == 0 {
+		return t.Sealed
+	}
+	return min(t.Through, t.Sealed)
+}

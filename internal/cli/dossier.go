@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// This file has what "export" and "verify" do for a period. Its dossier is one file, from which somebody with no network
+// and no key sees that no evidence is left out, and works out the standing.
+
+func (c exportCmd) exportPeriod(ctx context.Context) (err error) {
+	if c.Checkpoint || c.Saved || c.Last == 0 && c.From == "" && c.To == "" {
+		return errors.New("give --epoch for one epoch, which --checkpoint and --saved need, or --last, --from or --to for a period")
+	}
+	span := recount.Span{Last: time.Duration(c.Last)}
+	if span.From, span.To, err = console.ParsePeriod(c.From, c.To, time.Now()); err != nil {
+		return err
+	}
+	self, err := c.Self()
+	if err != nil {
+		return err
+	}
+	var d *recount.Dossier
+	err = writeWhole(c.Out, func(w io.Writer) (err error) {
+		d, err = c.Reader(self).WriteDossier(ctx, w, span)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	report := dossierReport(d)
+	fmt.Printf("%s. %s\n", capitals(report.Overall), report.Because)
+	printPeriod(report)
+	fmt.Printf("\nWrote %s. With the accord, \"tapseal verify\" checks it on any machine.\n", c.Out)
+	return nil
+}
+
+// writeWhole gives a file its name only once all of it is written, so that a failure spoils no earlier file.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file", path)
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".draft*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(write(draft), draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
+}
+
+func dossierReport(d *recount.Dossier) *console.PeriodReport {
+	r := console.NewPeriodReport(d.Accord, d.Reading, d.Standing(), d.Start(d.Reading.Read), d.To, nil)
+	if in := d.Reading.Range; in.Skip > 0 || in.Through > 0 {
+		r.Cautions = append(r.Cautions, fmt.Sprintf("The dossier has epochs %d to %d. Others may hold violations.",
+			in.Skip+1, d.Reading.Last()))
+	}
+	return r
+}
+
+// verifyDossier's first word is COMPLETE if the dossier is sound. Its error then goes by the standing.
+func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
+	if err := checkReportName("--report", c.Report); err != nil {
+		return err
+	}
+	d, err := recount.ReadDossier(a, in)
+	if _, end := in.Peek(1); err == nil && end == nil {
+		err = errors.New("it goes on after its signature")
+	}
+	switch _, unreadable := errors.AsType[*fs.PathError](err); {
+	case unreadable || errors.Is(err, recount.ErrDossierVersion):
+		return fmt.Errorf("%s: %w", c.File, err)
+	case errors.Is(err, recount.ErrOtherAccord):
+		return c.otherAccord(a)
+	case err != nil:
+		return c.unsound(err)
+	}
+	report := dossierReport(d)
+	if err := c.show(d, report); err != nil {
+		return err
+	}
+	if report.Overall == standing.Compliant {
+		return nil
+	}
+	return gradeError(report.Grade)
+}
+
+func (c verifyCmd) show(d *recount.Dossier, report *console.PeriodReport) error {
+	if c.Report != "" {
+		if sameFile(c.Report, c.File) || sameFile(c.Report, c.Accord) {
+			return fmt.Errorf("--report would overwrite %s: give it another name", c.Report)
+		}
+		page, err := report.File()
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(c.Report, page, 0o644); err != nil {
+			return err
+		}
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(report.Standing)
+	}
+	fmt.Printf("COMPLETE: the evidence is sound, and is all that %s held for this period of %q on %s UTC.\n",
+		strings.Join(d.Replicas, ", "), d.Accord.Name, d.Reading.Read.UTC().Format("2 Jan 2006, 15:04:05"))
+	fmt.Printf("%s chose the period, and signed %s.\n\n", d.Signer, d.Sum)
+	printStanding(report)
+	return nil
+}
+
+func sameFile(path, other string) bool {
+	x, err := os.Stat(path)
+	y, otherErr := os.Stat(other)
+	return err == nil && otherErr == nil && os.SameFile(x, y)
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// Testify goes through the same pages as a reader does, so that each waits its turn in the queue.
+func (s service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts]) error {
+	ctx := out.Context()
+	state, err := s.read(ctx)
+	if err != nil {
+		return toStatus(err)
+	}
+	t := &evidence.Testimony{
+		Scope:  evidence.Scope{Skip: req.After, Through: req.Through, Unobserved: req.Skip},
+		Sealed: state.LastSealed(), Archived: state.LastArchived(),
+	}
+	type listing func(context.Context, *pb.Cursor) (*pb.Facts, error)
+	send := func(list listing, at *pb.Cursor) (*pb.Facts, error) {
+		page, err := list(ctx, at)
+		if err != nil {
+			return nil, err
+		}
+		t.Amendments = max(t.Amendments, page.Amendments)
+		for _, fact := range page.Facts {
+			t.Facts = append(t.Facts, sha256.Sum256(fact))
+		}
+		return page, toStatus(out.Send(page))
+	}
+	for after, last := t.Skip, t.LastSummary(); after < last; after += quorum.MaxBatch {
+		if _, err := send(s.Epochs, &pb.Cursor{After: after, Limit: uint32(min(last-after, quorum.MaxBatch))}); err != nil {
+			return err
+		}
+	}
+	for _, list := range []listing{s.Incidents, s.Observations} {
+		for after, done := uint64(0), false; !done; {
+			page, err := send(list, &pb.Cursor{After: after, Skip: t.Unobserved})
+			if err != nil {
+				return err
+			}
+			after, done = page.Cursor, ledger.IsLastPage(page.Facts)
+		}
+	}
+	s.self.Sign(t)
+	return toStatus(out.Send(&pb.Facts{Facts: [][]byte{wire.Marshal(withoutFacts(t))}}))
+}
+
+// withoutFacts returns a signed testimony less its hashes, which the caller has, and which may not fit in a message.
+func withoutFacts(t *evidence.Testimony) *evidence.Testimony {
+	short := *t
+	short.Facts = nil
+	return &short
+}
