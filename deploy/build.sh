@@ -2,8 +2,9 @@
 # Builds the three programs so that anybody with the same source gets the same bytes, and prints their hashes.
 #
 #   deploy/build.sh [ARCH...]      amd64, arm64 or both; the default is this machine's
+#   deploy/build.sh darwin_arm64 windows_amd64      only tapseal, to verify evidence on macOS or Windows
 #
-# The programs go to bin/linux_ARCH/, and the hashes to bin/SHA256SUMS. It needs only Go, and no Git history.
+# The programs go to bin/SYSTEM_ARCH/, and the hashes to bin/SHA256SUMS. It needs only Go, and no Git history.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,11 +18,18 @@ GOWORK=off "$go" mod download
 caches=(GOCACHE="$("$go" env GOCACHE)" GOMODCACHE="$("$go" env GOMODCACHE)")
 
 programs=()
-for arch; do
+for target; do
+  [[ $target == *_* ]] || target=linux_$target
+  packages=(./cmd/tapseal)
+  case $target in
+  linux_*) packages=(./cmd/... ./core/cmd/...) programs+=("$target"/{tapseal,tapseal-tap,tapseald}) ;;
+  windows_*) programs+=("$target/tapseal.exe") ;;
+  *) programs+=("$target/tapseal") ;;
+  esac
   # The environment starts empty, so that no GOFLAGS, GOAMD64, GOEXPERIMENT or go.work can reach the compiler.
-  env -i "${caches[@]}" GOENV=off GOWORK=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0 GOOS=linux GOARCH="$arch" \
-    "$go" build -trimpath -buildvcs=false -tags release -o "bin/linux_$arch/" ./cmd/... ./core/cmd/...
-  programs+=("linux_$arch"/{tapseal,tapseal-tap,tapseald})
+  env -i "${caches[@]}" GOENV=off GOWORK=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0 \
+    GOOS="${target%_*}" GOARCH="${target#*_}" \
+    "$go" build -trimpath -buildvcs=false -tags release -o "bin/$target/" "${packages[@]}"
 done
 cd bin
 sha256sum "${programs[@]}" | tee SHA256SUMS

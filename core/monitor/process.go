@@ -5,8 +5,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"syscall"
-	"time"
 )
 
 // WriteProcess writes the metrics of the whole process, under the names that Prometheus's own libraries give them.
@@ -21,11 +19,4 @@ func WriteProcess(w io.Writer) {
 	if _, err := fmt.Sscan(string(statm), &pages, &resident); err == nil {
 		write("process_resident_memory_bytes", "gauge", "Memory that the process has in RAM.", resident*os.Getpagesize())
 	}
-}
-
-// CPUTime returns the processor time that this process has used.
-func CPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -51,7 +51,7 @@ func (c *Conn) LimitUnsent(bytes int) {
 	const notSentLowWater = 25 // Linux's TCP_NOTSENT_LOWAT
 	if c.Raw != nil {
 		_ = c.Raw.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, notSentLowWater, bytes)
+			_ = syscall.SetsockoptInt(descriptor(fd), syscall.IPPROTO_TCP, notSentLowWater, bytes)
 		})
 	} else if simulated, ok := c.Conn.(interface{ LimitUnsent(int) }); ok {
 		simulated.LimitUnsent(bytes)
@@ -124,7 +124,7 @@ func (c *Conn) Push() (waiting int, _ error) {
 func (c *Conn) send(b []byte) {
 	var n int
 	if c.fd >= 0 {
-		n, _ = syscall.Write(c.fd, b) // if it fails, sendBacklog will meet the same error
+		n, _ = syscall.Write(descriptor(c.fd), b) // if it fails, sendBacklog will meet the same error
 	} else if simulated, ok := c.Conn.(interface{ TryWrite([]byte) int }); ok {
 		n = simulated.TryWrite(b)
 	}

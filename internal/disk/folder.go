@@ -2,12 +2,9 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // A Folder is the Disk at a path of the real file system. It holds no descriptor, so it needs no closing.
@@ -15,57 +12,6 @@ type Folder string
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 
-// withDescriptor opens a file, runs op on it and closes it. It starts again if a signal interrupts it. It avoids os.File,
-// which tries to register even a regular file with Go's poller. That would triple the system calls of a write and its sync.
-func (f Folder) withDescriptor(name, verb string, flags int, op func(fd int) error) error {
-	path := f.path(name)
-	for {
-		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
-		if err == nil {
-			err = op(fd)
-			if closeErr := unix.Close(fd); err == nil {
-				err = closeErr
-			}
-		}
-		if err == nil {
-			return nil
-		}
-		if err != unix.EINTR {
-			return &os.PathError{Op: verb, Path: path, Err: err}
-		}
-	}
-}
-
-// transferAll returns an operation that repeats pread or pwrite until all of data has been transferred.
-func transferAll(transfer func(int, []byte, int64) (int, error), offset int64, data []byte) func(fd int) error {
-	return func(fd int) error {
-		for done := 0; done < len(data); {
-			n, err := transfer(fd, data[done:], offset+int64(done))
-			if err != nil {
-				return err
-			}
-			if n == 0 {
-				return io.ErrUnexpectedEOF
-			}
-			done += n
-		}
-		return nil
-	}
-}
-
-func (f Folder) Read(name string, offset int64, buf []byte) error {
-	return f.withDescriptor(name, "read", unix.O_RDONLY, transferAll(unix.Pread, offset, buf))
-}
-
-func (f Folder) Write(name string, offset int64, data []byte) error {
-	return f.withDescriptor(name, "write", unix.O_WRONLY|unix.O_CREAT, transferAll(unix.Pwrite, offset, data))
-}
-
-func (f Folder) Sync(name string) error {
-	return f.withDescriptor(name, "sync", unix.O_WRONLY, syncData)
-}
-
-func (f Folder) SyncNames() error  { return f.withDescriptor(".", "sync", unix.O_RDONLY, syncFolder) }
 func (f Folder) SyncParent() error { return Folder(filepath.Dir(string(f))).SyncNames() }
 
 func (f Folder) Mkdir() error { return os.MkdirAll(string(f), 0o700) }
@@ -117,14 +63,6 @@ func (f Folder) List() ([]string, error) {
 		names[i] = e.Name()
 	}
 	return names, err
-}
-
-func (f Folder) Space() (free, total uint64, err error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(string(f), &stat); err != nil {
-		return 0, 0, &os.PathError{Op: "statfs", Path: string(f), Err: err}
-	}
-	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), nil
 }
 
 var openFlags = [...]int{

@@ -3,17 +3,10 @@ package disk
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
-	"syscall"
 )
 
 // An inode tells a file from every other that exists at the same time.
 type inode struct{ device, number uint64 }
-
-func inodeOf(info fs.FileInfo) inode {
-	stat := info.Sys().(*syscall.Stat_t)
-	return inode{uint64(stat.Dev), stat.Ino}
-}
 
 // A namedFile was opened with WriteNamed.
 type namedFile struct {

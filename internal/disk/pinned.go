@@ -7,12 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // A disk may be mounted or unmounted under a running node. What the node then confirmed on the mount point would be hidden
@@ -70,7 +66,7 @@ func (p *Pinned) locate() (*os.File, error) {
 	}
 	there, err := os.Stat(string(p.path))
 	switch absent := errors.Is(err, fs.ErrNotExist); {
-	case absent && own.Sys().(*syscall.Stat_t).Nlink == 0:
+	case absent && isUnlinked(own):
 		return nil, p.checkParent()
 	case err != nil && !absent:
 		return nil, err
@@ -202,15 +198,6 @@ func (p *Pinned) Open(name string, mode Mode) (File, error) {
 func (p *Pinned) Own() fs.FS { return heldFS{p.held.Load()} }
 
 type heldFS struct{ folder *os.File }
-
-func (h heldFS) Open(name string) (fs.File, error) {
-	fd, err := unix.Openat(int(h.folder.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	runtime.KeepAlive(h.folder)
-	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: name, Err: err}
-	}
-	return os.NewFile(uintptr(fd), name), nil
-}
 
 // A pinnedFile is an open file, with the folder in which it was opened.
 type pinnedFile struct {

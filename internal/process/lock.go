@@ -3,7 +3,8 @@ package process
 import (
 	"fmt"
 	"os"
-	"syscall"
+
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // Lock takes an exclusive lock on a folder, which it creates if need be. It fails at once if another
@@ -16,7 +17,7 @@ func Lock(dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := disk.TryLock(folder); err != nil {
 		folder.Close()
 		return nil, fmt.Errorf("%s is already in use by another process: %w", dir, err)
 	}

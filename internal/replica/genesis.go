@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
@@ -52,8 +51,8 @@ func giveToOwner(data string, before []fs.DirEntry) error {
 	if err != nil {
 		return err
 	}
-	owner := info.Sys().(*syscall.Stat_t)
-	if os.Geteuid() != 0 || owner.Uid == 0 {
+	user, group := disk.OwnerOf(info)
+	if os.Geteuid() != 0 || user == 0 {
 		return nil
 	}
 	return fs.WalkDir(folder.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
@@ -63,6 +62,6 @@ func giveToOwner(data string, before []fs.DirEntry) error {
 		} else if err != nil {
 			return err
 		}
-		return folder.Lchown(path, int(owner.Uid), int(owner.Gid))
+		return folder.Lchown(path, user, group)
 	})
 }

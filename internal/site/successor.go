@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 )
@@ -99,7 +99,8 @@ func setAside(folder, suffix string) error {
 	if err != nil {
 		return err
 	}
-	if uid := ownerOf(entry).Uid; uid != 0 && uid != ownerOf(old).Uid { // A user could otherwise have root move any folder.
+	owner, _ := disk.OwnerOf(old)
+	if user, _ := disk.OwnerOf(entry); user != 0 && user != owner { // A user could otherwise have root move any folder.
 		return fmt.Errorf("%s is a link to a folder of another user's; make the link as root, and run this again", folder)
 	}
 	if folder, err = filepath.EvalSymlinks(folder); err != nil {
@@ -114,12 +115,11 @@ func setAside(folder, suffix string) error {
 	return giveTo(folder, old)
 }
 
-func ownerOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
-
 // giveTo gives a folder that root has made to the owner of another.
 func giveTo(folder string, like fs.FileInfo) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	return os.Lchown(folder, int(ownerOf(like).Uid), int(ownerOf(like).Gid))
+	user, group := disk.OwnerOf(like)
+	return os.Lchown(folder, user, group)
 }

@@ -6,8 +6,9 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // This file bounds the memory and the file descriptors that visitors can hold. The same process makes the draws, and must
@@ -23,9 +24,8 @@ const (
 // newServer returns the console's server.
 func newServer(handler http.Handler) *http.Server {
 	open := &connections{most: maxConnections, held: map[net.Conn]connection{}}
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		open.most = int(min(maxConnections, files.Cur/4))
+	if files, err := disk.MostOpen(); err == nil {
+		open.most = int(min(maxConnections, files/4))
 	}
 	return &http.Server{
 		Handler: handler, ConnState: open.follow, MaxHeaderBytes: maxHeaderBytes, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams},

@@ -44,7 +44,7 @@ func eventful(t *testing.T, flags ...string) *bubble.Cluster {
 	c := bubble.Start(t, append(flags, "--samples=4", "--taps=2")...)
 	c.Chat(5)
 	c.Kill("tap-1")
-	time.Sleep(8 * time.Second)
+	time.Sleep(4 * time.Second)
 	c.Restart("tap-1")
 	c.WaitReady("tap-1")
 	c.Amend(c.SetPolicy("samples=6"))
@@ -58,14 +58,14 @@ func eventful(t *testing.T, flags ...string) *bubble.Cluster {
 
 func TestADossierGivesTheLedgersStandingAtAnyLaterTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := eventful(t)
-		time.Sleep(10 * time.Second)
+		c := eventful(t, "--policy=probe=200ms")
+		time.Sleep(3 * time.Second)
 		from := time.Now()
 		c.Chat(100)
 		c.Settle()
 		to := time.Now()
 		c.Kill("replica-2")
-		time.Sleep(20 * time.Second)
+		time.Sleep(6 * time.Second)
 
 		_, past := export(t, c, recount.Span{From: from, To: to})
 		want := c.StandingBetween(from, to)
@@ -77,6 +77,7 @@ func TestADossierGivesTheLedgersStandingAtAnyLaterTime(t *testing.T) {
 			t.Errorf("the dossier has %d findings, and the ledger %d", got, want)
 		}
 		before := whole.Standing()
+		c.Kill("tap", "gateway", "vault", "replica", "checker", "replayer", "office")
 		time.Sleep(2 * recount.StaleAfter)
 		if after := whole.Standing(); !reflect.DeepEqual(before, after) {
 			t.Errorf("the standing went from %+v to %+v", before, after)
@@ -125,7 +126,7 @@ func TestAnExporterCanLeaveNothingOutOfADossier(t *testing.T) {
 			"votes, with a replica's help": {func(p *recount.DossierParts) {
 				for _, b := range p.Bundles {
 					if b.Published.Seal.Epoch == failed {
-						b.Challenges[0].Votes = nil
+						b.Challenges[0].Votes, b.Endings = nil, nil
 						c.As("replica-0").Sign(b)
 					}
 				}

@@ -1,0 +1,5 @@
+package nonblock
+
+import "syscall"
+
+type descriptor = syscall.Handle
