@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -40,7 +41,7 @@ func TestRootLeavesANodesFolderToItsOwner(t *testing.T) {
 		if err := setAside(folder, ".old"); err != nil {
 			t.Fatal(err)
 		}
-		if info, err := os.Stat(folder); err != nil || ownerOf(info).Uid != user {
+		if info, err := os.Stat(folder); err != nil || info.Sys().(*syscall.Stat_t).Uid != user {
 			t.Errorf("%s is not the user's: %v", folder, err)
 		}
 	}
