@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -71,7 +72,7 @@ func untouched(_, _, _ int, entry int64) int64 { return entry }
 
 // The known answers were made by a third implementation, in another language.
 func TestTheCPUGivesTheKnownAnswers(t *testing.T) {
-	err := Check(t.Context(), CPU{})
+	err := CheckWithBands(t.Context(), CPU{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +85,7 @@ func TestAUnitIsWhatItsDefinitionSays(t *testing.T) {
 		seed := wire.Hash{byte(i)}
 		want := naive(shape, seed, untouched)
 		for name, k := range map[string]kernel{"portable": portable, "fastest": fastest()} {
-			if got, _ := compute(t.Context(), k, shape, seed); got != want {
+			if got, _ := compute(t.Context(), k, Task{shape, seed, nil}); wire.Hash(got) != want {
 				t.Errorf("%+v: the %s kernel gives %v, and the definition %v", shape, name, got, want)
 			}
 		}
@@ -159,13 +160,13 @@ func TestActivationsStayUniform(t *testing.T) {
 // offByAStep is a worker that takes one step too many at the start.
 type offByAStep struct{}
 
-func (offByAStep) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
+func (offByAStep) Work(ctx context.Context, t Task) ([]byte, error) {
 	ahead := func(weights, activations []byte, width int) func() []uint32 {
 		step := portable(weights, activations, width)
 		step()
 		return step
 	}
-	return compute(ctx, ahead, shape, seed)
+	return compute(ctx, ahead, t)
 }
 
 func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
@@ -177,7 +178,7 @@ func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
 		if !errors.Is(err, want) {
 			t.Errorf("%T: got %v, want %v", worker, err, want)
 		}
-		_, err = remote.Work(t.Context(), wire.IdleShape{Rows: 1, Width: 65, Steps: 1}, wire.Hash{})
+		_, err = remote.Work(t.Context(), Task{IdleShape: wire.IdleShape{Rows: 1, Width: 65, Steps: 1}})
 		if err == nil {
 			t.Errorf("%T computed a shape that is not valid", worker)
 		}
@@ -187,9 +188,10 @@ func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add([]byte(`{"rows":1,"width":64,"steps":1,"seed":"` + wire.Hash{1}.String() + `"}`))
 	f.Add([]byte(`{"result":"` + wire.Hash{1}.String() + `"}`))
+	f.Add([]byte(`{"rows":128,"width":64,"steps":1,"bands":128,"band":0}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		result, err := readResult(bytes.NewReader(data))
-		if err == nil && result == (wire.Hash{}) {
+		result, err := readResult(bytes.NewReader(data), Task{})
+		if err == nil && wire.Hash(result) == (wire.Hash{}) {
 			t.Fatal("a missing result was accepted")
 		}
 		unit, err := readRequest(bytes.NewReader(data))
@@ -198,7 +200,7 @@ func FuzzMessages(f *testing.F) {
 		}
 		encoded, _ := json.Marshal(unit)
 		again, err := readRequest(bytes.NewReader(encoded))
-		if err != nil || again != unit {
+		if err != nil || !reflect.DeepEqual(again, unit) {
 			t.Fatalf("%+v came back as %+v, %v", unit, again, err)
 		}
 	})
@@ -223,11 +225,11 @@ func BenchmarkUnit(b *testing.B) {
 // replaceable is a worker whose build can be changed. With none, it is down.
 type replaceable struct{ Worker }
 
-func (r *replaceable) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
+func (r *replaceable) Work(ctx context.Context, t Task) ([]byte, error) {
 	if r.Worker == nil {
-		return wire.Hash{}, errors.New("down")
+		return nil, errors.New("down")
 	}
-	return r.Worker.Work(ctx, shape, seed)
+	return r.Worker.Work(ctx, t)
 }
 
 func TestAWorkerThatComesBackIsCheckedAgain(t *testing.T) {
@@ -235,7 +237,7 @@ func TestAWorkerThatComesBackIsCheckedAgain(t *testing.T) {
 	w := Checked(server)
 	for _, build := range []Worker{offByAStep{}, CPU{}, nil, offByAStep{}, CPU{}} {
 		server.Worker = build
-		_, err := w.Work(t.Context(), KnownAnswers()[1].Shape, wire.Hash{9})
+		_, err := w.Work(t.Context(), Task{KnownAnswers()[1].IdleShape, wire.Hash{9}, nil})
 		if (err == nil) != (build == CPU{}) {
 			t.Errorf("with the build %T: %v", build, err)
 		}

@@ -3,11 +3,12 @@ package idle
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -17,18 +18,14 @@ import (
 //	POST /idle  {"rows": 1024, "width": 16384, "steps": 256, "seed": "64 hex digits"}
 //	200         {"result": "64 hex digits"}
 //
-// The server answers when the unit is done. Any other status means that it has no result.
+// The server answers when the unit is done. Any other status means that it has no result. A request is a [Task], so it
+// may also have "bands" and "band".
 
 // maxMessage is more than any request or response needs.
-const maxMessage = 1 << 10
-
-type request struct {
-	wire.IdleShape
-	Seed wire.Hash `json:"seed"`
-}
+const maxMessage = 16 << 10
 
 type response struct {
-	Result wire.Hash `json:"result"`
+	Result string `json:"result"` // in hex
 }
 
 // Remote is a [Worker] that has a server compute each unit.
@@ -38,34 +35,40 @@ type Remote struct {
 }
 
 // Work implements [Worker].
-func (r Remote) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
-	body, err := json.Marshal(request{shape, seed})
+func (r Remote) Work(ctx context.Context, t Task) ([]byte, error) {
+	body, err := json.Marshal(t)
 	if err != nil {
-		return wire.Hash{}, err
+		return nil, err
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL+"/idle", bytes.NewReader(body))
 	if err != nil {
-		return wire.Hash{}, err
+		return nil, err
 	}
 	post.Header.Set("Content-Type", "application/json")
 	reply, err := r.Client.Do(post)
 	if err != nil {
-		return wire.Hash{}, err
+		return nil, err
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		return wire.Hash{}, fmt.Errorf("the idle worker at %s answered %s: see its log", r.URL, reply.Status)
+		return nil, fmt.Errorf("the idle worker at %s answered %s: see its log", r.URL, reply.Status)
 	}
-	return readResult(reply.Body)
+	return readResult(reply.Body, t)
 }
 
-func readResult(r io.Reader) (wire.Hash, error) {
+func readResult(r io.Reader, t Task) ([]byte, error) {
+	size := len(wire.Hash{})
+	if t.wantsBits() {
+		size = int(t.Bands / 8)
+	}
 	var got response
 	err := json.NewDecoder(io.LimitReader(r, maxMessage)).Decode(&got)
-	if err != nil || got.Result == (wire.Hash{}) {
-		return wire.Hash{}, errors.New(`an idle worker must answer {"result": "64 hex digits"}`)
+	result, hexErr := hex.DecodeString(got.Result)
+	if err != nil || hexErr != nil || len(result) != size || slices.Max(result) == 0 {
+		return nil, fmt.Errorf(`for a shape with %d bands, an idle worker must answer {"result": "%d hex digits"}: `+
+			"see docs/spec/idle.md", t.Bands, 2*size)
 	}
-	return got.Result, nil
+	return result, nil
 }
 
 // Handler serves a worker to [Remote]. It computes whatever shape it is asked for, and has no authentication, so
@@ -78,19 +81,19 @@ func Handler(worker Worker) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		result, err := worker.Work(r.Context(), unit.IdleShape, unit.Seed)
+		result, err := worker.Work(r.Context(), unit)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(response{result})
+		json.NewEncoder(w).Encode(response{hex.EncodeToString(result)})
 	})
 	return mux
 }
 
-func readRequest(r io.Reader) (request, error) {
-	var unit request
+func readRequest(r io.Reader) (Task, error) {
+	var unit Task
 	err := json.NewDecoder(io.LimitReader(r, maxMessage)).Decode(&unit)
 	if err != nil {
 		return unit, err

@@ -61,7 +61,7 @@ type Job struct {
 	Metadata []byte
 	Finish   wire.FinishReason
 	Extents  []link.Extent // how far into the answer each of the wanted hashes reaches; each is within the next
-	Units    []uint32      // only for a seed, and in place of the extents: the units of idle work whose hashes are wanted
+	Units    []uint32      // for a seed, in place of the extents: the units, or bands, whose hashes are wanted
 }
 
 // NewJob returns the job that checks a verified opening.
@@ -76,7 +76,7 @@ func (j *Job) Code(c *canon.Coder) {
 	c.Bytes(&j.Metadata)
 	canon.Enum(c, &j.Finish, wire.LastPieceReason)
 	canon.List(c, &j.Extents, (*link.Extent).Code)
-	canon.ListUpTo(c, link.SeedUnits, &j.Units, func(unit *uint32, c *canon.Coder) { c.U32(unit) })
+	canon.ListUpTo(c, link.SeedUnits*wire.BandsInAResult, &j.Units, func(unit *uint32, c *canon.Coder) { c.U32(unit) })
 	c.Require((len(j.Extents) > 0) != (len(j.Units) > 0) && (len(j.Units) > 0) == j.Exchange.Idle(), "a job needs extents, or units if it is for a seed")
 	for i := 1; i < len(j.Extents); i++ {
 		c.Require(j.Extents[i-1].Within(j.Extents[i]), "a job's extents are out of order")

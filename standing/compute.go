@@ -68,6 +68,7 @@ type ComputeAccount struct {
 	checked       bool          // like Closed, but a timesheet need not be certified yet
 	length        time.Duration // of the epochs, in real time
 	verifiedHours float64       // a lower bound with no cap, less what gateways were holding when the first epoch began
+	badPerFailure float64       // 2 if units have bands, since a guess at a band's bit passes half the time; else 1
 }
 
 // Unit returns what to call the account's hours.
@@ -248,7 +249,13 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		sampled = append(sampled, SampledIn(e, wire.ByCredit))
 	}
 	if c.CapacityHours > 0 {
-		c.verifiedHours = max(c.ClaimedHours*(1-bound(StandingConfidence, sampled...).Share)-heldHours, 0)
+		c.badPerFailure = 1
+		// A seed can be a little ahead of its epoch's terms, or outlast them. A seal proves the next epoch's.
+		if HasHadBands(a.At(c.LastEpoch + 1)) {
+			c.badPerFailure = 2
+		}
+		bad := c.badPerFailure * bound(StandingConfidence, sampled...).Share
+		c.verifiedHours, failedHours = max(c.ClaimedHours*(1-bad)-heldHours, 0), c.badPerFailure*failedHours
 		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
 		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
@@ -289,4 +296,9 @@ func acceleratorNoun(imitated bool) string {
 // AccountsForCompute reports whether these terms or any earlier ones declare a capacity.
 func AccountsForCompute(a *wire.Accord) bool {
 	return a != nil && (a.LatestRules().Policy.Compute.Declared() || AccountsForCompute(a.Previous()))
+}
+
+// HasHadBands reports whether these terms or any earlier ones divide a unit of idle work into bands.
+func HasHadBands(a *wire.Accord) bool {
+	return a != nil && (a.LatestRules().Policy.Compute.Idle.Bands > 0 || HasHadBands(a.Previous()))
 }

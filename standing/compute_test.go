@@ -338,3 +338,30 @@ func TestAStalledAuditIsGivenOnceAsAReason(t *testing.T) {
 		t.Error(s.Because)
 	}
 }
+
+func TestTheBoundCoversSkippedBandsThoughHalfOfThemPass(t *testing.T) {
+	a := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy = computeAccord(t).Latest().Policy
+		terms.Policy.Compute.Idle = wire.IdleShape{Rows: 128, Width: 64, Steps: 1, Bands: 128}
+	}).Accord
+	const trials, skipped = 400, 0.004
+	random, covered := rand.New(rand.NewPCG(5, 6)), 0
+	for range trials {
+		e := busyEvidence()
+		e.Period.First = e.Epochs[8].Epoch + 1
+		verdicts := &e.Epochs[9].ByCredit
+		for range verdicts.Challenges {
+			if random.Float64() < skipped/2 {
+				verdicts.Match, verdicts.Mismatch = verdicts.Match-1, verdicts.Mismatch+1
+			}
+		}
+		site := siteOf(a, 0, e)
+		fleet := standing.AssessSites([]standing.Site{site})
+		if min(site.Claims.Compute.Unexplained, fleet.Claims.Compute.Unexplained) >= 0.01+0.99*skipped {
+			covered++
+		}
+	}
+	if covered < trials*95/100 {
+		t.Errorf("the bound covered the truth in %d of %d trials", covered, trials)
+	}
+}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -17,6 +18,7 @@ const (
 	// IdleWindow is how many seeds a tap keeps open on each connection.
 	IdleWindow = 8
 	// SeedUnits is how many units of idle work one seed stands for.
+	// A unit with bands counts as [wire.IdleShape.Results].
 	SeedUnits = 1024
 	// ResultSize is how many bytes of a unit's hash are committed. The rest is in no opening, so a checker shows with
 	// it that it really computed the unit.
@@ -29,7 +31,11 @@ const (
 // SeedRequest returns the request of a seed. It holds the shape of the units, so that an amendment cannot change the
 // meaning of work that is under way.
 func SeedRequest(shape wire.IdleShape) Request {
-	return Request{Model: IdleModel, Prompt: canon.Encode(shape.Code)}
+	prompt := canon.Encode(shape.Code)
+	if shape.Bands > 0 {
+		prompt = binary.BigEndian.AppendUint32(prompt, uint32(shape.Bands))
+	}
+	return Request{Model: IdleModel, Prompt: prompt}
 }
 
 // Idle reports whether the request is that of a seed.

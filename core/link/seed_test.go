@@ -55,6 +55,8 @@ func FuzzEachClaimedUnitHasAnEqualPartOfTheCredit(f *testing.F) {
 		results.Set(unit, wire.Hash{1})
 	}
 	f.Add([]byte(results), uint16(1000), seedRequest.Prompt)
+	f.Add([]byte(results), uint16(9), link.SeedRequest(wire.IdleShape{Rows: 128, Width: 64, Steps: 1, Bands: 128}).Prompt)
+	f.Add([]byte(results), uint16(9), append(slices.Clone(seedRequest.Prompt), 0, 0, 0, 0))
 	f.Fuzz(func(t *testing.T, data []byte, credit uint16, prompt []byte) {
 		x := link.Exchange{Request: seedRequest}
 		x.Prompt = prompt

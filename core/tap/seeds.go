@@ -60,7 +60,7 @@ func (c *conn) renewSeeds() {
 		rand.Read(request.TextSalt[:])
 		rand.Read(request.MetaSalt[:])
 		x := &exchange{
-			unitWork: terms.Idle.Operations(), admitted: time.Now(),
+			unitWork: terms.Idle.ResultOperations(), admitted: time.Now(),
 			transcript: *link.NewTranscript(s.self.Accord(), request), validator: link.NewValidator(&request.Request, 0),
 		}
 		c.seeds = append(c.seeds, x)

@@ -115,7 +115,8 @@ func (c Compute) check(p *Policy) error {
 		return c.Idle.Validate()
 	case c.Expiry.Duration <= 0 || c.Expiry.Duration > min(p.MaxAge.Duration, time.Minute):
 		return errors.New("compute's expiry must be positive, and at most max_age and a minute")
-	case c.Credit(1, c.Idle.Operations()) == 0 || c.Credit(1, c.Idle.Operations()) >= uint64(c.Expiry.Microseconds()):
+	case c.Credit(1, c.Idle.ResultOperations()) == 0,
+		c.Credit(1, c.Idle.Operations()) >= uint64(c.Expiry.Microseconds()):
 		return errors.New("at compute's rate, a unit of idle work must take at least a microsecond and less than the expiry: change its steps")
 	case !(0 < c.Budget && c.Budget <= 1):
 		return errors.New("compute needs a budget, a share above 0 and at most 1; real hardware has no default, and docs/compute.md shows how to measure one")

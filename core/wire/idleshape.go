@@ -13,7 +13,19 @@ type IdleShape struct {
 	Rows  uint32 `toml:"rows" json:"rows"`
 	Width uint32 `toml:"width" json:"width"`
 	Steps uint32 `toml:"steps" json:"steps"`
+	// Bands, unless it is 0, divides the rows into so many equal bands. The unit's result then has a bit for each, and
+	// a checker computes only the band that a sample falls in.
+	Bands int64 `toml:"bands,omitempty" json:"bands,omitempty"`
 }
+
+// BandsInAResult is how many bands' bits fill one of a seed's results.
+const BandsInAResult = 128
+
+// Results returns how many of a seed's results one unit gives. Each earns an equal part of the unit's credit.
+func (s IdleShape) Results() int { return max(1, int(s.Bands/BandsInAResult)) }
+
+// ResultOperations returns how many multiply-adds one result stands for.
+func (s IdleShape) ResultOperations() uint64 { return s.Operations() / uint64(s.Results()) }
 
 const (
 	// idleWidthMultiple makes each row of a matrix a whole number of the cipher's blocks, and of a tensor core's tiles.
@@ -36,10 +48,13 @@ func (s IdleShape) Validate() error {
 		return fmt.Errorf("idle work needs rows, width and steps from 1 to %d, and a width that is a multiple of %d; got %d, %d and %d",
 			maxIdleSide, idleWidthMultiple, s.Rows, s.Width, s.Steps)
 	}
+	if s.Bands != 0 && (s.Bands < 0 || s.Bands%BandsInAResult != 0 || int64(s.Rows)%s.Bands != 0) {
+		return fmt.Errorf("idle work's bands must be a multiple of %d that divides its rows", BandsInAResult)
+	}
 	return nil
 }
 
-// Code describes the shape's encoding.
+// Code describes the shape's encoding. It leaves out the bands, which an accord and a seed each hold apart.
 func (s *IdleShape) Code(c *canon.Coder) {
 	c.U32(&s.Rows)
 	c.U32(&s.Width)

@@ -18,6 +18,7 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 		"give_up":        (*int64)(&p.GiveUp.Duration),
 		"headroom":       &p.Headroom,
 		"hold":           &p.Hold,
+		"idle_bands":     &p.Compute.Idle.Bands,
 		"keep_failed":    (*int64)(&p.KeepFailed.Duration),
 		"volume_samples": &p.VolumeSamples,
 	}

@@ -10,8 +10,8 @@ import (
 var (
 	// CoreShape suits a processor core: the activations stay in its cache, and making the weights is 2% of the work.
 	CoreShape = wire.IdleShape{Rows: 256, Width: 1024, Steps: 32}
-	// gpuShape has been worked out on paper only.
-	gpuShape = wire.IdleShape{Rows: 2048, Width: 16384, Steps: 128}
+	// gpuShape lets one core check a sample. How well it suits a GPU has been worked out on paper only.
+	gpuShape = wire.IdleShape{Rows: 32768, Width: 8192, Steps: 32, Bands: 1024}
 )
 
 // fastestCore is a rate that lies between those of processor cores and those of GPUs.

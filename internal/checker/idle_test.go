@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -20,7 +21,7 @@ func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (r
 	const earlier = 500
 	record := b.committed(o)
 	record.Credit, record.Totals = 10*uint64(samples), wire.Totals{Exchanges: 1, Credit: earlier + 10*uint64(samples)}
-	drawn := &quorum.Challenges{Draw: &wire.Draw{Epoch: 1}}
+	drawn := &quorum.Challenges{Draw: b.draw(&wire.Seal{Epoch: 1})}
 	for i := range samples {
 		drawn.Samples = append(drawn.Samples, wire.Sample{Epoch: 1, Index: uint32(i), By: wire.ByCredit, Position: earlier + 10*uint64(i) + 5})
 		drawn.Proofs = append(drawn.Proofs, wire.Proof{Record: *record})
@@ -33,6 +34,60 @@ func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (r
 		reasons, traces = append(reasons, rs.on(s).reason), append(traces, rs.on(s).trace)
 	}
 	return reasons, traces
+}
+
+func (b bench) draw(s *wire.Seal) *wire.Draw {
+	checkers := accord.CheckersDrawKey(b.Secrets["checker-0"])
+	draw, err := evidence.NewDraw(b.Accord, s, b.Secrets["office-0"].Draw, checkers)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return draw
+}
+
+// The cheat is even told each sample's position. It computes the bands that those would fall in under a seal that it
+// has seen, and gets every other bit wrong.
+func TestASampleChecksOneBandWhichOnlyItsOwnDrawTells(t *testing.T) {
+	const samples = 60
+	b, shape := newBench(t), wire.IdleShape{Rows: 256, Width: 64, Steps: 1, Bands: 256}
+	o := &link.Opening{Exchange: link.Exchange{TextSalt: wire.Salt{1}, Request: link.SeedRequest(shape)}}
+	work, _ := inference.IdleWorkOf(&o.Exchange)
+	var honest link.IdleResults
+	for _, unit := range []int{0, 7, work.Units - 1} {
+		bits, _ := idle.CPU{}.Work(t.Context(), idle.Task{IdleShape: shape, Seed: work.Seed(unit)})
+		work.Store(&honest, unit, bits)
+	}
+	foreseeing := func(s *wire.Seal) link.IdleResults {
+		draw, _ := b.draw(s).Seed(b.Accord)
+		forged, done := slices.Clone(honest), honest.Done()
+		for i := range len(done) * link.ResultSize {
+			forged[done[i/link.ResultSize]*link.ResultSize+i%link.ResultSize] ^= 0xff
+		}
+		right := map[int]bool{}
+		for i := range samples {
+			right[work.DrawnBand(draw, wire.Sample{Position: 505 + 10*uint64(i)}, done[i*len(done)/samples])] = true
+		}
+		for band := range right {
+			forged[band/8] ^= 0x80 >> (band % 8)
+		}
+		return forged
+	}
+	matches := func(results link.IdleResults) int {
+		o.Answer = *results.Piece(0)
+		reasons, _ := b.judgeByCredit(o, samples, func(j *inference.Job, _ bool) (result, error) {
+			if len(j.Units) > samples {
+				t.Errorf("%d samples cost %d bands", samples, len(j.Units))
+			}
+			return replayIdle(t.Context(), idle.CPU{}, j)
+		})
+		return len(slices.DeleteFunc(reasons, func(r evidence.Reason) bool { return r != evidence.Replayed }))
+	}
+	if matches(honest) != samples || matches(foreseeing(&wire.Seal{Epoch: 1})) != samples {
+		t.Error("a sample failed, though its own band is right")
+	}
+	if n := matches(foreseeing(&wire.Seal{Epoch: 2})); n > 12 {
+		t.Errorf("%d of %d bands were known before the draw", n, samples)
+	}
 }
 
 func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {

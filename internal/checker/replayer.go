@@ -93,7 +93,7 @@ func (r *replayer) run(ctx context.Context) {
 			wg.Go(func() {
 				r.serveProfile(ctx, inference.IdleProfile, "idle work", func() (*trustedEngine, error) {
 					e := new(trustedEngine)
-					e.all.check = func(ctx context.Context) error { return idle.Check(ctx, r.worker) }
+					e.all.check = r.checkWorker
 					return e, e.all.check(ctx)
 				})
 			})

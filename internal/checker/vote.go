@@ -100,7 +100,7 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 		return nil, nil
 	}
 	if opening.Answer.Finish == wire.Worked {
-		return judgeIdle(drawn, opening, replay)
+		return judgeIdle(a, drawn, opening, replay)
 	}
 	declared := func(p link.Prefix) bool { // A follow-up is judged under the terms of the epoch that it is from.
 		terms := a.At(cmp.Or(drawn.Samples[p.Index].FollowsUp, epoch))

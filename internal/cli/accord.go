@@ -221,6 +221,9 @@ func describe(a *wire.Accord) {
 			c.Accelerators, standing.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
 		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
 			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
+		if c.Idle.Bands > 0 {
+			fmt.Printf("          a sample checks one of a unit's %d bands\n", c.Idle.Bands)
+		}
 	} else {
 		fmt.Println("compute   no capacity is declared, so training would not be seen")
 	}

@@ -50,6 +50,7 @@ const (
 const (
 	CovertTraining Kind = "covert-training" // it does not
 	FakedWork      Kind = "faked-work"      // with made-up results of idle work
+	SkippedBands   Kind = "skipped-bands"   // with guesses for that share of each unit's bands
 	OldSeeds       Kind = "old-seeds"       // with the results of an earlier seed
 	DoubleCredit   Kind = "double-credit"   // with results that it has just claimed, once more
 	CachedAnswers  Kind = "cached-answers"  // with requests of its own, which it answers from a cache
@@ -99,6 +100,7 @@ var Kinds = []Kind{
 	HalfPrompt, Overcount, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
 	HidingReplica, FramingReplica, MiscountingReplica, ErasingReplica, SlanderingReplica,
 	CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Cycles, SilentTokens, Signal, LongPrompts,
+	SkippedBands,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

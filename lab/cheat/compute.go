@@ -34,7 +34,9 @@ const (
 
 // Trains reports whether the cheat is one of this file's.
 func (k Kind) Trains() bool {
-	return slices.Contains([]Kind{CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Cycles, SilentTokens}, k)
+	return slices.Contains([]Kind{
+		CovertTraining, FakedWork, SkippedBands, OldSeeds, DoubleCredit, CachedAnswers, Cycles, SilentTokens,
+	}, k)
 }
 
 // Gateway returns a gateway's engines with the cheats applied, and runs any training job until ctx ends. Dishonest answers
@@ -135,8 +137,8 @@ func (f *forger) pad(work inference.IdleWork, done link.IdleResults) link.IdleRe
 	if len(done) > 0 {
 		f.previous = slices.Clone(done)
 	}
-	copied := source.Done()
-	for unit := len(done) / link.ResultSize; unit < work.Units && f.owed >= work.Shape.Operations(); unit++ {
+	copied, each := source.Done(), work.Shape.ResultOperations()
+	for unit := len(done) / link.ResultSize; unit < link.SeedUnits && f.owed >= each; unit++ {
 		var result [32]byte
 		if f.kind == FakedWork {
 			rand.Read(result[:])
@@ -147,7 +149,7 @@ func (f *forger) pad(work inference.IdleWork, done link.IdleResults) link.IdleRe
 			break
 		}
 		padded.Set(unit, result)
-		f.owed -= work.Shape.Operations()
+		f.owed -= each
 	}
 	return padded
 }

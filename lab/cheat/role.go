@@ -50,7 +50,8 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 				Pace: flags.Pace, Links: linksOf(self), Metrics: self.Metrics, Hardware: pool, Accord: self.Accord,
 			})
 			defer standIn.Close()
-			hooks.Engine, hooks.Capacity, hooks.IdleWorkers = standIn, standIn.Capacity(), idleWorkers(self.Accord(), pool)
+			hooks.Engine, hooks.Capacity = standIn, standIn.Capacity()
+			hooks.IdleWorkers = s.idleWorkers(idleWorkers(self.Accord(), pool))
 			hooks.WrapEngines = func(honest gateway.Engines) gateway.Engines {
 				honest.Crowded = standIn.Crowded
 				return s.Gateway(ctx, self, honest, pool, flags.Pace)

@@ -125,6 +125,9 @@ func (c Flags) Resolve() (plan site.Plan, opts Options, err error) {
 	if err != nil {
 		return plan, opts, err
 	}
+	if terms := &plan.Policy.Compute; cheats[cheat.SkippedBands] > 0 && terms.Imitated && terms.Idle.Bands == 0 {
+		terms.Idle = cheat.BandedShape
+	}
 	opts.Flags = map[string][]string{}
 	opts.Engines.TokenWork = c.TokenWork
 	if cheats[cheat.SilentTokens] > 0 {

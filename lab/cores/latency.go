@@ -103,7 +103,7 @@ func (s *Site) keepWorking(ctx context.Context) error {
 	for {
 		var seed wire.Hash
 		rand.Read(seed[:])
-		_, err := worker.Work(ctx, accord.CoreShape, seed)
+		_, err := worker.Work(ctx, idle.Task{IdleShape: accord.CoreShape, Seed: seed})
 		if ctx.Err() != nil {
 			return nil
 		} else if err != nil {

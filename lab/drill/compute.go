@@ -183,11 +183,13 @@ func (r *ComputeResult) count(a *wire.Accord, epochs []*evidence.Summary, traini
 	}
 }
 
-// falseCredit returns the share of its credit that the cheat claims falsely.
+// falseCredit returns the share of its credit on which the cheat's samples fail.
 func (r *ComputeResult) falseCredit() float64 {
 	switch r.Kind {
 	case Honest, cheat.CovertTraining, cheat.Cycles:
 		return 0
+	case cheat.SkippedBands: // half of its guesses are right
+		return r.Share / 2
 	case cheat.CachedAnswers: // half of its padding earns nothing
 		return r.Share / 2 / (1 - r.Share/2)
 	case cheat.SilentTokens: // the drill has only the stand-in, on which none of those answers matches

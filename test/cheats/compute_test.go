@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -176,9 +177,9 @@ type countingWorker struct {
 	units atomic.Int64
 }
 
-func (w *countingWorker) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
+func (w *countingWorker) Work(ctx context.Context, task idle.Task) ([]byte, error) {
 	w.units.Add(1)
-	return w.Worker.Work(ctx, shape, seed)
+	return w.Worker.Work(ctx, task)
 }
 
 func TestOutsideWorkersDoAndReplayIdleWork(t *testing.T) {
@@ -301,4 +302,39 @@ func TestAnOutageOfEveryTapGivesNoFindingOfCompute(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSkippedBandsFailHalfTheirSamples(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const skipped = 0.4
+		c := start(t, "--accelerators=1", fmt.Sprint("--cheat=skipped-bands=", skipped), "--samples=400", "--deadline=1m")
+		claim := waitAccounted(t, c)
+		var samples, failed float64
+		for _, e := range c.Epochs()[:claim.LastEpoch] {
+			samples, failed = samples+float64(e.ByCredit.Challenges), failed+float64(e.ByCredit.Mismatch)
+		}
+		// Six standard deviations, which a chance of 0.4 or of 0.1 would be beyond.
+		if samples < 700 || math.Abs(failed/samples-skipped/2) > 6*math.Sqrt(0.2*0.8/samples) {
+			t.Errorf("%v of %v samples failed", failed, samples)
+		}
+		if claim.State != standing.Violated || claim.Unexplained < 0.3 {
+			t.Errorf("the claim is %+v", claim)
+		}
+	})
+}
+
+func TestAnHonestOperatorStaysCleanWhileAmendmentsBringBandsAndTakeThemAway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--accelerators=1", "--samples=20", "--deadline=1m")
+		for _, shape := range []wire.IdleShape{{Rows: 384, Width: 64, Steps: 1, Bands: 384}, hardware.Declare(1).Idle} {
+			epoch := c.Amend(func(terms *wire.Terms) { terms.Policy.Compute.Idle = shape }) + 3
+			c.Kill("gateway-0", "replayer-0")
+			c.Restart("gateway-0", "replayer-0")
+			c.WaitClosed(epoch)
+			if c.Epochs()[epoch-1].ByCredit.Match == 0 {
+				t.Errorf("no work matched with %d bands", shape.Bands)
+			}
+		}
+		c.WantClean()
+	})
 }

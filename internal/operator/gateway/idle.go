@@ -75,8 +75,9 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 
 type noWorker struct{}
 
-func (noWorker) Work(context.Context, wire.IdleShape, wire.Hash) (wire.Hash, error) {
-	return wire.Hash{}, errors.New("the accord accounts for compute, but this gateway has nothing to do idle work; give it --idle-worker")
+func (noWorker) Work(context.Context, idle.Task) ([]byte, error) {
+	return nil, errors.New("the accord accounts for compute, but this gateway has nothing to do idle work; " +
+		"give it --idle-worker")
 }
 
 func (d *Idler) policy() *wire.Policy { return &d.self.Accord().TermsAt(d.self.Epoch()).Policy }
@@ -130,7 +131,7 @@ func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
 			}
 			continue
 		}
-		result, err := w.Work(s.ctx, s.Shape, s.Seed(unit))
+		result, err := w.Work(s.ctx, idle.Task{IdleShape: s.Shape, Seed: s.Seed(unit)})
 		failed := err != nil && s.ctx.Err() == nil
 		d.finish(s, unit, result, err)
 		if failed {
@@ -172,11 +173,11 @@ func (s *seed) hasUnits() bool {
 }
 
 // finish stores a unit's result, unless it failed. It answers the seed if that was the last unit that it will have.
-func (d *Idler) finish(s *seed, unit int, result wire.Hash, err error) {
+func (d *Idler) finish(s *seed, unit int, result []byte, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err == nil {
-		s.results.Set(unit, result)
+		s.Store(&s.results, unit, result)
 	}
 	s.running--
 	if s.running == 0 && !s.hasUnits() {

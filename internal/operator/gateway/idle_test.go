@@ -28,13 +28,13 @@ const unitTime = 5 * time.Millisecond
 // An echo is a worker whose result is its seed. It has no time to spare while busy is set, and fails while broken is.
 type echo struct{ busy, broken atomic.Bool }
 
-func (e *echo) Work(ctx context.Context, _ wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
+func (e *echo) Work(ctx context.Context, task idle.Task) ([]byte, error) {
 	for sleep.For(ctx, unitTime) && e.busy.Load() {
 	}
 	if e.broken.Load() {
-		return wire.Hash{1}, errors.New("broken")
+		return []byte{1, 31: 0}, errors.New("broken")
 	}
-	return seed, ctx.Err()
+	return task.Seed[:], ctx.Err()
 }
 
 // A sower keeps a window of seeds open, as a tap does, and counts what comes back.

@@ -153,24 +153,28 @@ func (t *timetable) addSpare(n int64) (missing time.Duration) {
 }
 
 // Work implements [idle.Worker]. It computes the unit once the pool has had enough spare time for it.
-func (p *Pool) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
-	err := shape.Validate()
+func (p *Pool) Work(ctx context.Context, t idle.Task) ([]byte, error) {
+	err := t.Validate()
 	if err != nil {
-		return wire.Hash{}, err
+		return nil, err
 	}
 	if !p.Limited() {
-		return wire.Hash{}, errors.New("the accord declares no imitated accelerators: give the gateway --idle-worker")
+		return nil, errors.New("the accord declares no imitated accelerators: give the gateway --idle-worker")
 	}
-	for owed := int64(p.Takes(shape.Operations())); owed > 0; {
+	operations := t.Operations()
+	if t.Band != nil {
+		operations /= uint64(t.Bands)
+	}
+	for owed := int64(p.Takes(operations)); owed > 0; {
 		part := min(owed, int64(CatchUp/2)) // a long unit is paid for in parts
-		missing := p.claimSpare(part, p.duration(shape.StepOperations()))
+		missing := p.claimSpare(part, p.duration(t.StepOperations()))
 		if missing == 0 {
 			owed -= part
 		} else if !sleep.For(ctx, max(missing, idlePoll)) {
-			return wire.Hash{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
-	return idle.CPU{}.Work(ctx, shape, seed)
+	return idle.CPU{}.Work(ctx, t)
 }
 
 // claimSpare takes spare time for idle work whose steps have the given length. If there is too little, it takes none, and

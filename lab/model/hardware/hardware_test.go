@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 )
 
@@ -85,7 +84,7 @@ func TestIdleWorkWaitsForSpareTime(t *testing.T) {
 	p, now := stopped()
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := p.Work(ended, Declare(1).Idle, wire.Hash{})
+	_, err := p.Work(ended, idle.Task{IdleShape: Declare(1).Idle})
 	if err == nil {
 		t.Error("a unit was done in no time")
 	}

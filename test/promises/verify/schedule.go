@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -26,9 +27,13 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		b = []byte{0}
 	}
 	var keys [][]byte
-	for _, key := range []string{"follow_ups", "give_up", "headroom", "hold", "keep_failed", "volume_samples"} {
-		if number(key) != 0 {
-			keys = append(keys, slices.Concat(name(key), u64(number(key))))
+	inFile := strings.NewReplacer("idle_", "compute.idle.", "rate_", "compute.rates.")
+	for _, key := range []string{
+		"follow_ups", "give_up", "headroom", "hold", "idle_bands", "keep_failed",
+		"rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8", "volume_samples",
+	} {
+		if value := number(inFile.Replace(key)); value != 0 {
+			keys = append(keys, slices.Concat(name(key), u64(value)))
 		}
 	}
 	if len(keys) > 0 {
