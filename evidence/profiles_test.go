@@ -14,6 +14,7 @@ func TestAChoiceOfProfileChangesNothingThatATapCounts(t *testing.T) {
 	terms := *nodetest.New(t, nil).Accord.Latest()
 	first := nodetest.Model("m")
 	first.Accepts, first.TokenWork, first.MetadataPerToken = []wire.Feature{wire.Tools}, 100, 1
+	first.PromptWork = 50
 	first.KnownAnswers = append(first.KnownAnswers, wire.KnownAnswer{MaxTokens: 1, Temperature: 1, Salted: true})
 	for i, c := range []struct {
 		edit    func(*wire.Model)
@@ -27,6 +28,10 @@ func TestAChoiceOfProfileChangesNothingThatATapCounts(t *testing.T) {
 		{func(m *wire.Model) { m.SteeringBits++ }, "must agree"},
 		{func(m *wire.Model) { m.Context++ }, "must agree"},
 		{func(m *wire.Model) { m.Accepts = append(slices.Clip(m.Accepts), wire.NoChat) }, "must agree"},
+		{func(m *wire.Model) { m.Accepts = append(slices.Clip(m.Accepts), wire.LateNonce) }, "must agree"},
+		{func(m *wire.Model) { m.Accepts = append(slices.Clip(m.Accepts), "numbers.fp32") }, "must agree"},
+		{func(m *wire.Model) { m.Accepts = append(slices.Clip(m.Accepts), "numbers.fp64") }, "one numbers.FORMAT"},
+		{func(m *wire.Model) { m.Accepts = []wire.Feature{"numbers.fp8", "numbers.fp32"} }, "one numbers.FORMAT"},
 		{func(m *wire.Model) { m.Accepts = nil }, "accepts tools"},
 	} {
 		second := first

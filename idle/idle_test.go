@@ -243,3 +243,12 @@ func TestAWorkerThatComesBackIsCheckedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFormatThatTheProcessorHasGetsAPeak(t *testing.T) {
+	if !Fast() {
+		t.Skip("this processor lacks AVX-512")
+	}
+	if peaks := FloatPeaks(1, 0); peaks["fp32"] == 0 || peaks["bf16"] < peaks["fp32"] {
+		t.Errorf("the peaks are %v", peaks)
+	}
+}

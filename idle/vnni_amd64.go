@@ -78,6 +78,19 @@ func multiplyAtPeak() (multiplyAdds int64) {
 	return rounds * tileRows * tileColumns * 4
 }
 
+// floatMultipliers returns the like of multiplyAtPeak for floating-point formats.
+func floatMultipliers() map[string]func() int64 {
+	const rounds = 200_000
+	all := map[string]func() int64{}
+	if cpu.X86.HasAVX512F {
+		all["fp32"] = func() int64 { spinFP32(rounds); return rounds * tileRows * tileColumns }
+	}
+	if cpu.X86.HasAVX512BF16 {
+		all["bf16"] = func() int64 { spinBF16(rounds); return rounds * tileRows * tileColumns * 2 }
+	}
+	return all
+}
+
 // tile computes one tile of a step. It reads width/4 groups of activations, tileColumns rows of weights, and as many
 // starting values. It writes two groups to next, and adds to tileRows sums.
 //
@@ -91,3 +104,7 @@ func sumTimes128(weights *byte, width int) int32
 
 // spin does the multiplications of so many rounds of tile's loop, and nothing else.
 func spin(rounds int)
+
+// spinFP32 and spinBF16 run as many instructions as spin, on floating-point numbers.
+func spinFP32(rounds int)
+func spinBF16(rounds int)

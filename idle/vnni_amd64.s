@@ -133,29 +133,42 @@ loop:
 	VZEROUPPER
 	RET
 
+#define EACH_SUM(do) \
+	do(Z0, 0); do(Z1, 1); do(Z2, 2); do(Z3, 3); do(Z4, 4); do(Z5, 5); do(Z6, 6); do(Z7, 7); \
+	do(Z8, 8); do(Z9, 9); do(Z10, 10); do(Z11, 11); do(Z12, 12); do(Z13, 13); do(Z14, 14); do(Z15, 15)
+
+#define CLEAR(sum, number) VPXORD sum, sum, sum
+#define INT8(sum, number) VPDPBUSD Z16, Z16, sum
+#define FP32(sum, number) VFMADD231PS Z16, Z16, sum
+
+// BF16 is VDPBF16PS Z16, Z16, sum, which the assembler lacks.
+#define BF16(sum, number) \
+	BYTE $0x62; BYTE $(0xb2-16*(number&8)); BYTE $0x7e; BYTE $0x40; BYTE $0x52; BYTE $(0xc0+8*(number&7))
+
+// SPIN multiplies zeros for CX rounds. They draw the least power, and so allow the highest clock.
+#define SPIN(multiply) \
+	CLEAR(Z16, 16);     \
+	EACH_SUM(CLEAR);    \
+loop:                   \
+	EACH_SUM(multiply); \
+	DECQ CX;            \
+	JNZ  loop;          \
+	VZEROUPPER
+
 // func spin(rounds int)
 TEXT ·spin(SB), NOSPLIT, $0-8
-	MOVQ   rounds+0(FP), CX
-	VPXORD Z16, Z16, Z16 // zeros draw the least power, and so allow the highest clock
+	MOVQ rounds+0(FP), CX
+	SPIN(INT8)
+	RET
 
-loop:
-	VPDPBUSD Z16, Z16, Z0
-	VPDPBUSD Z16, Z16, Z1
-	VPDPBUSD Z16, Z16, Z2
-	VPDPBUSD Z16, Z16, Z3
-	VPDPBUSD Z16, Z16, Z4
-	VPDPBUSD Z16, Z16, Z5
-	VPDPBUSD Z16, Z16, Z6
-	VPDPBUSD Z16, Z16, Z7
-	VPDPBUSD Z16, Z16, Z8
-	VPDPBUSD Z16, Z16, Z9
-	VPDPBUSD Z16, Z16, Z10
-	VPDPBUSD Z16, Z16, Z11
-	VPDPBUSD Z16, Z16, Z12
-	VPDPBUSD Z16, Z16, Z13
-	VPDPBUSD Z16, Z16, Z14
-	VPDPBUSD Z16, Z16, Z15
-	DECQ     CX
-	JNZ      loop
-	VZEROUPPER
+// func spinFP32(rounds int)
+TEXT ·spinFP32(SB), NOSPLIT, $0-8
+	MOVQ rounds+0(FP), CX
+	SPIN(FP32)
+	RET
+
+// func spinBF16(rounds int)
+TEXT ·spinBF16(SB), NOSPLIT, $0-8
+	MOVQ rounds+0(FP), CX
+	SPIN(BF16)
 	RET

@@ -8,3 +8,5 @@ func Fast() bool { return false }
 func fastest() kernel { return portable }
 
 func multiplyAtPeak() (multiplyAdds int64) { return 0 }
+
+func floatMultipliers() map[string]func() int64 { return nil }

@@ -88,6 +88,7 @@ func TestAnUnpricedPromptExcusesNoMoreThanItsSizeAndItsWaitAllow(t *testing.T) {
 		want  uint64
 	}{
 		"priced":       {wire.Profile{TokenWork: 10, PromptWork: 1}, 0},
+		"late, priced": {wire.Profile{TokenWork: 10, PromptWork: 8, Accepts: []wire.Feature{wire.LateNonce}}, 1 << 13},
 		"a small one":  {wire.Profile{TokenWork: 10}, 1 << 20},
 		"a large one":  {wire.Profile{TokenWork: 1e9}, 1 << 24},
 		"without work": {wire.Profile{}, 1 << 24},

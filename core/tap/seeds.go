@@ -16,9 +16,9 @@ import (
 // A seed is an exchange that has no client (see [inference.IdleWork]). It earns once, because an exchange ends once. Nobody can
 // work ahead on it, because its units follow from a random salt. The tap checks no result: that is for the checkers' samples.
 
-// compute returns the terms under which work earns now.
-func (t *tap) compute() wire.Compute {
-	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load())
+// compute returns the terms under which work in a number format earns now. Idle work's format is "".
+func (t *tap) compute(format string) wire.Compute {
+	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load(), format)
 }
 
 // computeTerms returns the open epoch's terms on compute. seal is the last that the tap has verified, or nil.
@@ -26,10 +26,10 @@ func (t *tap) compute() wire.Compute {
 // The tap cannot be sure in which epoch a record will fall. It may be the one after the open epoch. It may also be as early
 // as the one after the seal, since the open epoch is only one replica's word. So the terms have the highest rate of all those
 // epochs, which gives the least credit.
-func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal) wire.Compute {
+func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal, format string) wire.Compute {
 	terms, begun := a.TermsAt(epoch).Policy.Compute, provedBegun(a, seal)
 	if terms.Declared() {
-		terms.Rate = a.HighestRate(begun, max(epoch, begun)+1)
+		terms.Rate = a.HighestRate(format, begun, max(epoch, begun)+1)
 	}
 	return terms
 }
@@ -46,7 +46,7 @@ func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
 // renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out
 // none while the tap would refuse a client. The caller holds session.mu.
 func (c *conn) renewSeeds() {
-	s, terms := c.session, c.session.compute()
+	s, terms := c.session, c.session.compute("")
 	for _, x := range c.seeds {
 		if time.Since(x.admitted) > terms.Expiry.Duration {
 			x.cancelLocked(wire.OverAge)
@@ -81,7 +81,7 @@ func (c *conn) forgetSeed(x *exchange) {
 func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint64 {
 	switch {
 	case x.isSeed():
-		terms := s.compute()
+		terms := s.compute("")
 		if received.Sub(x.admitted) > terms.Expiry.Duration {
 			return 0
 		}
@@ -89,7 +89,7 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 		s.idleCredit.Add(credit)
 		return credit
 	case x.earns != nil && last.Finish.Complete():
-		terms := s.compute()
+		terms := s.compute(x.earns.NumberFormat())
 		credit := terms.ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
 		credit = s.rounding.round(credit, terms.Credit(wire.CreditedTokens, x.earns.TokenWork))
 		s.servedCredit.Add(credit)
@@ -97,7 +97,7 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 		return credit
 	case last.Finish.Complete(), last.Finish == wire.Rejected, // as when its choices do not fit in one answer
 		x.cancelled.By() == wire.ByClient, x.cancelled == wire.OverAge:
-		x.length.unearned = x.unearned(s.compute(), last)
+		x.length.unearned = x.unearned(s.compute(x.counts.model.NumberFormat()), last)
 	}
 	return 0
 }
@@ -108,18 +108,19 @@ const widest = 16
 // slowest is how many times longer than at the peak rate an engine is taken to need, at worst (see docs/compute.md).
 const slowest = 100
 
-// unpricedReading returns about the most that a prompt can have cost, if the profile puts no price on it. It takes none
+// unpricedReading returns about the most that a prompt can have cost, if prompts earn nothing. It takes none
 // of the operator's counts, so it shows only the request's size or its wait, as a power of two.
 func (x *exchange) unpricedReading(terms wire.Compute) uint64 {
 	model, wait := x.counts.model, time.Since(x.admitted)
-	if !terms.Declared() || model.PromptWork > 0 {
+	if !terms.Declared() || model.PromptCredit() > 0 {
 		return 0
 	} else if x.call.Streamed() && !x.call.Shape.Several && !x.length.began.IsZero() {
 		wait = x.length.began.Sub(x.admitted)
 	}
 	most := float64(wait.Microseconds()) * float64(min(terms.Accelerators, widest))
 	if model.TokenWork > 0 { // A token is at least a byte, and takes no more to read than to generate.
-		most = min(most, slowest*float64(x.input)*float64(model.TokenWork)*1e6/float64(terms.Rate))
+		perByte := cmp.Or(float64(model.PromptWork), slowest*float64(model.TokenWork))
+		most = min(most, float64(x.input)*perByte*1e6/float64(terms.Rate))
 	}
 	return wire.PowerOfTwo(uint64(most))
 }
@@ -154,7 +155,7 @@ func (x *exchange) unearned(terms wire.Compute, last *link.Piece) uint64 {
 	default: // The tap sees nothing of an unstreamed answer until its end, nor of a choice until its turn.
 		read, generated = uint64(x.input), uint64(x.call.Request.MaxTokens)
 	}
-	reading := price(read*(1+uint64(shape.Repeats)), model.PromptWork) + float64(x.unpricedReading(terms))
+	reading := max(price(read*(1+uint64(shape.Repeats)), model.PromptWork), float64(x.unpricedReading(terms)))
 	if x.length.padded { // A second rounding, with other steps, would say more than the padded length does.
 		generated = max(min(x.paddedTokens(), uint64(model.Context)), wire.PowerOfTwo(generated))
 		return uint64(min(reading+price(generated, model.TokenWork), wire.MaxCredit))

@@ -11,11 +11,14 @@ import (
 // An amendment halves the accelerators' rate from epoch 5, so that the same work earns twice as much. A lying replica that
 // could make a tap apply it early would leave the operator half of its capacity for training (P9, P10).
 func TestALowerRateAppliesOnlyOnTheWordOfASeal(t *testing.T) {
-	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Compute = nodetest.Compute() })
+	c := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy.Compute = nodetest.Compute()
+		terms.Policy.Compute.Rates.BF16 = int64(terms.Policy.Compute.Rate / 4)
+	})
 	high := c.Accord.Latest().Policy.Compute.Rate
 	amend := func(a *wire.Accord, number, from, rate uint64) *wire.Accord {
 		m := &wire.Amendment{Number: number, From: from, Terms: *a.Latest()}
-		m.Terms.Policy.Compute.Rate = rate
+		m.Terms.Policy.Compute.Rate, m.Terms.Policy.Compute.Rates.BF16 = rate, int64(rate/4)
 		m.Agree(a, c.Secrets[accord.OperatorName].SigningKey())
 		c.Sign(m, "office-0")
 		amended, err := a.Amend(m)
@@ -37,8 +40,10 @@ func TestALowerRateAppliesOnlyOnTheWordOfASeal(t *testing.T) {
 		"the seal before its epoch":     {5, &wire.Seal{Epoch: 4, Version: a.Version()}, high / 2},
 		"a higher rate in the next one": {19, &wire.Seal{Epoch: 18, Version: a.Version()}, 2 * high},
 	} {
-		if got := computeTerms(a, tc.open, tc.seal).Rate; got != tc.want {
-			t.Errorf("with %s, the rate is %d, want %d", name, got, tc.want)
+		for format, want := range map[string]uint64{"": tc.want, "fp8": tc.want, "bf16": tc.want / 4} {
+			if got := computeTerms(a, tc.open, tc.seal, format).Rate; got != want {
+				t.Errorf("with %s, the rate of %q is %d, want %d", name, format, got, want)
+			}
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Compute struct {
 	Accelerators uint32 `toml:"accelerators"`
 	// Rate is the most multiply-adds that one accelerator can do in a second.
 	Rate uint64 `toml:"rate"`
+	// Rates are the same for other formats than int8. Answers earn at the rate of their profile's format.
+	Rates Rates `toml:"rates,omitempty"`
 	// Idle is the size of one unit of idle work. A checker replays one unit for each sample that falls in idle work.
 	Idle IdleShape `toml:"idle"`
 	// Expiry is how long a seed of idle work can earn, from when its tap hands it out.
@@ -34,6 +36,31 @@ type Compute struct {
 	// Imitated says that the accelerators are the stand-in's. They charge each job just what it earns, so their figures
 	// test the bookkeeping, and say nothing of real hardware.
 	Imitated bool `toml:"imitated,omitempty"`
+}
+
+// Rates has a measured rate for each number format, or 0.
+type Rates struct {
+	FP4  int64 `toml:"fp4,omitempty"`
+	FP8  int64 `toml:"fp8,omitempty"`
+	FP16 int64 `toml:"fp16,omitempty"`
+	BF16 int64 `toml:"bf16,omitempty"`
+	FP32 int64 `toml:"fp32,omitempty"`
+}
+
+// ByFormat returns the fields by their names in an accord.
+func (r *Rates) ByFormat() map[string]*int64 {
+	return map[string]*int64{"fp4": &r.FP4, "fp8": &r.FP8, "fp16": &r.FP16, "bf16": &r.BF16, "fp32": &r.FP32}
+}
+
+// RateOf returns the rate that is declared for a number format, or else Rate.
+func (c Compute) RateOf(format string) uint64 {
+	if format != "" { // The copy is allocated, so most requests do without.
+		rates := c.Rates
+		if rate := rates.ByFormat()[format]; rate != nil && *rate > 0 {
+			return uint64(*rate)
+		}
+	}
+	return c.Rate
 }
 
 // Declared reports whether the accord accounts for compute.
@@ -60,12 +87,12 @@ const MaxCredit = 1 << 36
 // without a bias, before it records it.
 const CreditedTokens = 4
 
-// HighestRate returns the highest [Compute.Rate] that applies to any epoch from first to last.
-func (a *Accord) HighestRate(first, last uint64) uint64 {
+// HighestRate returns the highest [Compute.RateOf] a format that applies to any epoch from first to last.
+func (a *Accord) HighestRate(format string, first, last uint64) uint64 {
 	a = a.At(last)
-	rate := a.terms.Policy.Compute.Rate
+	rate := a.terms.Policy.Compute.RateOf(format)
 	if a.amendment != nil && a.amendment.From > first {
-		rate = max(rate, a.previous.HighestRate(first, last))
+		rate = max(rate, a.previous.HighestRate(format, first, last))
 	}
 	return rate
 }
@@ -84,7 +111,7 @@ func (c Compute) ServedCredit(p *Profile, u Usage, metadata int) uint64 {
 	if committed <= 0 {
 		return 0
 	}
-	promptTokens := Scale(u.Prompt, p.PromptWork, p.TokenWork) // as many generated tokens as the prompt is worth
+	promptTokens := Scale(u.Prompt, p.PromptCredit(), p.TokenWork) // as many generated tokens as the prompt is worth
 	tokens := uint32(committed) + uint32(promptTokens)
 	return c.Credit(tokens-tokens%CreditedTokens, p.TokenWork)
 }
@@ -111,6 +138,8 @@ func (c Compute) check(p *Policy) error {
 		return nil
 	case c.Accelerators == 0 || c.Accelerators > 1<<24 || c.Rate == 0:
 		return errors.New("compute needs from 1 to 16777216 accelerators and their rate; leave the whole table out to declare none")
+	case min(c.Rates.FP4, c.Rates.FP8, c.Rates.FP16, c.Rates.BF16, c.Rates.FP32) < 0:
+		return errors.New("compute's rates must not be negative")
 	case c.Idle.Validate() != nil:
 		return c.Idle.Validate()
 	case c.Expiry.Duration <= 0 || c.Expiry.Duration > min(p.MaxAge.Duration, time.Minute):

@@ -57,8 +57,9 @@ const MaxProfiles = 8
 // checkProfilesOf makes sure that the operator's choice among a name's profiles changes nothing that a tap enforces or
 // counts. Taps go by the first.
 func (a *Accord) checkProfilesOf(first *Model) error {
-	terms := func(m *Model) [5]uint64 {
-		return [...]uint64{uint64(m.Context), uint64(m.MetadataPerToken), uint64(m.SteeringBits), m.TokenWork, m.PromptWork}
+	terms := func(m *Model) [7]any {
+		return [...]any{m.Context, m.MetadataPerToken, m.SteeringBits, m.TokenWork, m.PromptWork,
+			m.PromptCredit(), m.NumberFormat()}
 	}
 	var seen []Hash
 	for digest, m := range a.ProfilesOf(first.Name) {
@@ -70,7 +71,7 @@ func (a *Accord) checkProfilesOf(first *Model) error {
 			return fmt.Errorf("model %s has more than %d profiles", m.Name, MaxProfiles)
 		case terms(m) != terms(first) || slices.Contains(m.Accepts, NoChat) != slices.Contains(first.Accepts, NoChat):
 			return fmt.Errorf("the profiles of %s must agree on context, metadata_per_token, steering_bits, "+
-				"token_work, prompt_work and %s", m.Name, NoChat)
+				"token_work, prompt_work, whether prompts earn, their number format and %s", m.Name, NoChat)
 		case lacked >= 0:
 			return fmt.Errorf("the first profile of %s accepts %s, so its others must too", m.Name, first.Accepts[lacked])
 		}

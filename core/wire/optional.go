@@ -13,7 +13,7 @@ import (
 
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
-	return map[string]*int64{
+	keys := map[string]*int64{
 		"follow_ups":     &p.FollowUps,
 		"give_up":        (*int64)(&p.GiveUp.Duration),
 		"headroom":       &p.Headroom,
@@ -22,6 +22,10 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 		"keep_failed":    (*int64)(&p.KeepFailed.Duration),
 		"volume_samples": &p.VolumeSamples,
 	}
+	for format, rate := range p.Compute.Rates.ByFormat() {
+		keys["rate_"+format] = rate
+	}
+	return keys
 }
 
 func (p *Policy) codeOptional(c *canon.Coder) {

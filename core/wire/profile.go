@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -51,6 +52,7 @@ type Profile struct {
 	// TokenWork and PromptWork are the fewest multiply-adds that any implementation needs for each token that it
 	// generates, and for each token of the prompt. They are what an answer earns under the accord's [Compute]. They must be 0
 	// unless the tap's nonce enters all of that arithmetic, since the work could otherwise come from a cache.
+	// But beside [LateNonce], PromptWork earns nothing, and only prices the time that a prompt may have taken.
 	TokenWork  uint64 `toml:"token_work,omitempty"`
 	PromptWork uint64 `toml:"prompt_work,omitempty"`
 
@@ -92,6 +94,8 @@ const (
 	NoChat Feature = "no_chat"
 	// LateNonce marks a model that reads the tap's nonce after the prompt, which may then come from a cache.
 	LateNonce Feature = "late_nonce"
+	// Numbers is followed by the fastest of the formats in [Rates] in which the model multiplies.
+	Numbers Feature = "numbers."
 
 	// TemplateKwarg, followed by any name, is the feature that lets a client give the chat template that variable.
 	TemplateKwarg  Feature = "chat_template_kwargs."
@@ -108,13 +112,30 @@ var TaskFeatures = []Feature{
 
 var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|no_chat|late_nonce)$`)
 
-// Dimensions returns the size of the profile's embeddings, or 0 if it has none.
-func (p *Profile) Dimensions() (size int) {
+// NumberFormat returns what follows [Numbers], or "".
+func (p *Profile) NumberFormat() string { return p.after(Numbers) }
+
+// after returns the rest of the last feature that begins with a prefix, or "".
+func (p *Profile) after(prefix Feature) (last string) {
 	for _, f := range p.Accepts {
-		if digits, ok := strings.CutPrefix(string(f), string(Embeddings)); ok {
-			size, _ = strconv.Atoi(digits) // see Model.Check
+		if rest, ok := strings.CutPrefix(string(f), string(prefix)); ok {
+			last = rest
 		}
 	}
+	return last
+}
+
+// PromptCredit returns the multiply-adds that a token of the prompt earns.
+func (p *Profile) PromptCredit() uint64 {
+	if slices.Contains(p.Accepts, LateNonce) {
+		return 0
+	}
+	return p.PromptWork
+}
+
+// Dimensions returns the size of the profile's embeddings, or 0 if it has none.
+func (p *Profile) Dimensions() int {
+	size, _ := strconv.Atoi(cmp.Or(p.after(Embeddings), "0")) // see Model.Check
 	return size
 }
 
@@ -193,15 +214,14 @@ func (m *Model) Check() error {
 	}
 	named := slices.Concat(Features, TaskFeatures)
 	for i, f := range m.Accepts {
-		known := slices.Contains(named, f) || otherFeature.MatchString(string(f))
+		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
+			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %sSIZE, and any other %sNAME",
-			f, named, NoChat, LateNonce, Embeddings, TemplateKwarg)
+			"accepts has %q, but may have each of %q once, %s, %s, %sSIZE, one %sFORMAT, and any other %sNAME",
+			f, named, NoChat, LateNonce, Embeddings, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")
-	want(m.PromptWork == 0 || !slices.Contains(m.Accepts, LateNonce),
-		"with %s, prompt_work must be 0, since the prompt can come from a cache", LateNonce)
 	want(m.TokenWork == 0 || m.MetadataPerToken > 0, "with token_work, metadata_per_token must be at least 1, since only a committed token earns")
 	testsNonce := slices.ContainsFunc(m.KnownAnswers, func(k KnownAnswer) bool { return k.Salted && k.Temperature >= 0.1 })
 	want(m.TokenWork == 0 || testsNonce, "with token_work, a known answer must be salted and have a temperature of at least 0.1, to test how the engine takes the nonce")

@@ -26,8 +26,10 @@ func TestComputeIsSetLineByLineAndAnAmendmentShowsEachChange(t *testing.T) {
 	a.Latest().Policy.Compute = want
 	after := *a.Latest()
 	after.Policy.Compute.Accelerators, after.Policy.Compute.Idle.Steps = 7, 128
+	after.Policy.Compute.Idle.Bands, after.Policy.Compute.Rates.BF16 = 256, 5
 	changes := accord.Describe(a, &wire.Amendment{From: 2, Terms: after})
-	if len(changes) != 1 || !strings.Contains(changes[0], "accelerators 7 (was 8)") || !strings.Contains(changes[0], "steps = 128") {
+	if len(changes) != 1 || !strings.Contains(changes[0], "accelerators 7 (was 8)") || !strings.Contains(changes[0], "steps = 128") ||
+		!strings.Contains(changes[0], "bands = 256") || !strings.Contains(changes[0], "bf16 = 5") {
 		t.Errorf("the changes are %q", changes)
 	}
 }

@@ -45,10 +45,11 @@ type accordAssembleCmd struct {
 
 	NoSchedule bool `help:"Set no release schedule, and accept that the timing of answers could carry secrets out."`
 
-	Accelerators  uint32  `group:"Training" and:"capacity" placeholder:"N" help:"Declare this many accelerators, whose time must then be accounted for."`
-	Rate          uint64  `group:"Training" and:"capacity" placeholder:"PER_S" help:"The peak of one accelerator, in 8-bit multiply-adds a second."`
-	ComputeBudget float64 `group:"Training" and:"capacity" placeholder:"SHARE" help:"The share of their time that may stay unexplained, from a measurement: see docs/compute.md."`
-	NoCapacity    bool    `group:"Training" help:"Declare no accelerators, and accept that training would not be seen."`
+	Accelerators  uint32   `group:"Training" and:"capacity" placeholder:"N" help:"Declare this many accelerators, whose time must then be accounted for."`
+	Rate          uint64   `group:"Training" and:"capacity" placeholder:"PER_S" help:"The peak of one accelerator, in 8-bit multiply-adds a second."`
+	FormatRate    []string `group:"Training" placeholder:"FORMAT=PER_S" help:"Its peak in bf16, fp8 or the like."`
+	ComputeBudget float64  `group:"Training" and:"capacity" placeholder:"SHARE" help:"The share of their time that may stay unexplained, from a measurement: see docs/compute.md."`
+	NoCapacity    bool     `group:"Training" help:"Declare no accelerators, and accept that training would not be seen."`
 }
 
 func (c accordAssembleCmd) Run() error {
@@ -71,6 +72,11 @@ func (c accordAssembleCmd) Run() error {
 	plan, err := c.Plan(models, compute)
 	if err != nil {
 		return err
+	}
+	for _, rate := range c.FormatRate {
+		if err := accord.SetPolicy(&plan.Policy, "compute.rates."+rate); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(c.checkChoices(&plan.Policy), accord.CheckSampleRate(nil, &plan.Policy)); err != nil {
 		return err
@@ -219,6 +225,11 @@ func describe(a *wire.Accord) {
 	if c := a.Latest().Policy.Compute; c.Declared() {
 		fmt.Printf("compute   %d %ss of %.4g multiply-adds a second, of which answers may explain %.4g%%, and %.4g%% may stay unexplained\n",
 			c.Accelerators, standing.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
+		for _, format := range slices.Sorted(maps.Keys(c.Rates.ByFormat())) {
+			if rate := c.RateOf(format); rate != c.Rate {
+				fmt.Printf("          answers in %s earn at %.4g multiply-adds a second\n", format, float64(rate))
+			}
+		}
 		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
 			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
 		if c.Idle.Bands > 0 {
@@ -276,7 +287,7 @@ func earnings(m *wire.Model) string {
 	if m.TokenWork == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d multiply-adds for each generated token, and %d for each of the prompt", m.TokenWork, m.PromptWork)
+	return fmt.Sprintf("%d multiply-adds for each generated token, and %d for each of the prompt", m.TokenWork, m.PromptCredit())
 }
 
 // genesisCmd writes a replica's first state, which a replica never creates by itself.

@@ -62,6 +62,8 @@ type engineProfileCmd struct {
 
 	TokenWork  uint64 `placeholder:"N" help:"For an accord that accounts for compute: the fewest multiply-adds that a generated token needs. A random line from the tap then ends each chat (default: answers earn no credit)."`
 	PromptWork uint64 `placeholder:"N" help:"The same for a token of the prompt. The line must then begin the chat, which defeats the prefix cache. The chat template must put the system message before the tools."`
+
+	Numbers string `placeholder:"FORMAT" help:"The fastest format in which the model multiplies, such as bf16."`
 }
 
 func (c engineProfileCmd) Run(ctx context.Context) error {
@@ -77,6 +79,12 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		if f := wire.TemplateKwarg + wire.Feature(name); !slices.Contains(m.Accepts, f) {
 			m.Accepts = append(m.Accepts, f)
 		}
+	}
+	if c.Numbers != "" {
+		if new(wire.Rates).ByFormat()[c.Numbers] == nil {
+			return errors.New("--numbers must be fp4, fp8, fp16, bf16 or fp32; leave it out for int8")
+		}
+		m.Accepts = append(m.Accepts, wire.Numbers+wire.Feature(c.Numbers))
 	}
 	if c.TokenWork > 0 || c.PromptWork > 0 {
 		err = server.DeclareWork(ctx, m, c.TokenWork, c.PromptWork)

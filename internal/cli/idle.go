@@ -55,7 +55,7 @@ func (c idleServeCmd) Run(ctx context.Context) error {
 }
 
 type idleMeasureCmd struct {
-	Duration time.Duration `default:"5s" help:"How long to measure each of the two for."`
+	Duration time.Duration `default:"5s" help:"How long to measure each figure for."`
 	OutputFlags
 }
 
@@ -64,6 +64,8 @@ type idleRate struct {
 	Cores  int    `json:"cores"`
 	Peak   uint64 `json:"peak"`
 	Worker uint64 `json:"worker"` // over whole units, with their inputs and hashes
+
+	Formats map[string]uint64 `json:"formats"` // the peaks of other number formats
 }
 
 func (c idleMeasureCmd) Run(ctx context.Context) error {
@@ -86,8 +88,11 @@ func (c idleMeasureCmd) Run(ctx context.Context) error {
 		})
 	}
 	busy.Wait()
-	rate := idleRate{cores, uint64(peak), uint64(float64(done.Load()) / time.Since(began).Seconds() / float64(cores))}
-	return PrintRows(c.OutputFlags, []idleRate{rate}, "CORES\tPEAK OF EACH\tWORKER\tSHARE", func(r idleRate) string {
-		return fmt.Sprintf("%d\t%d\t%d\t%.1f%%", r.Cores, r.Peak, r.Worker, 100*float64(r.Worker)/peak)
+	worker := float64(done.Load()) / time.Since(began).Seconds() / float64(cores)
+	rate := idleRate{cores, uint64(peak), uint64(worker), idle.FloatPeaks(cores, c.Duration)}
+	const header = "CORES\tPEAK OF EACH\tWORKER\tSHARE\tBF16\tFP32"
+	return PrintRows(c.OutputFlags, []idleRate{rate}, header, func(r idleRate) string {
+		return fmt.Sprintf("%d\t%d\t%d\t%.1f%%\t%d\t%d",
+			r.Cores, r.Peak, r.Worker, 100*worker/peak, r.Formats["bf16"], r.Formats["fp32"])
 	})
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -277,4 +278,32 @@ func TestCreditDoesNotCountAnAnswersTokens(t *testing.T) {
 			before = total
 		}
 	})
+}
+
+// A stand-in's metadata declares the batch of each token, and is the only place in which an engine could declare one.
+func TestAnAnswerEarnsAtItsFormatsRateWhateverBatchItDeclares(t *testing.T) {
+	for format, each := range map[wire.Feature]uint64{"bf16": 32 * millisecond, "fp8": 8 * millisecond} {
+		t.Run(string(format), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, withCompute, func(terms *wire.Terms) {
+					m, compute := &terms.Models[0], &terms.Policy.Compute
+					m.TokenWork, compute.Rates.BF16 = compute.Rate/1000, int64(compute.Rate/4)
+					m.Accepts = append(slices.Clip(m.Accepts), wire.Numbers+format)
+					m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
+				})
+				for i, batch := range []byte{0, 1, 2, 64, 255} {
+					x := r.post("")
+					time.Sleep(time.Duration(batch) * time.Millisecond) // nor does the time that it took count
+					p := x.piece("text", wire.Stop)
+					p.Metadata, p.Usage.Completion = slices.Repeat([]byte{batch}, wire.MaxMetadata(8, 1)), 8
+					_ = x.conn.send(x.conn.frame(p))
+					answers := uint64(i + 1)
+					got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == answers }).Counters
+					if got.Credit != answers*each {
+						t.Fatalf("with a batch of %d, %d answers have earned %d", batch, answers, got.Credit)
+					}
+				}
+			})
+		})
+	}
 }
