@@ -4,7 +4,7 @@
 
 Batches, the prefix cache, chunked prefill, preemption and several threads may all stay on. arithmetic.py has the
 changes, selftest.py tries them on the loaded model before the server takes a request, and worker.py joins the two.
-middleware.py reports the run, and the hashes that weights.py makes.
+middleware.py reports the run, and the hashes that weights.py makes. loop.py fits the work of idle.py between steps.
 """
 
 import vllm

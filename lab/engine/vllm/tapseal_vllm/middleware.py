@@ -1,18 +1,46 @@
-"""The class that vLLM's --middleware names. It tells Tapseal's nodes what is behind a URL.
+"""The class that vLLM's --middleware names. It tells Tapseal's nodes what is behind a URL, and takes their idle work.
 
 A run is one start of the engine. Its weights and flags cannot change, so a node needs to check it only once.
 """
 
+import asyncio
+import secrets
 from typing import Any
 
+import msgspec
 from starlette.datastructures import Headers, MutableHeaders
 from starlette.middleware.errors import ServerErrorMiddleware
-from starlette.responses import JSONResponse
+from starlette.requests import Request
+from starlette.responses import JSONResponse, PlainTextResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 import one_token_at_a_time  # noqa: F401 (importing it is what installs it)
 
+from . import idle, loop
+
 RUN = "Tapseal-Run"
+LONGEST_TASK = 1024  # in bytes
+
+
+async def do_idle_work(request: Request) -> Response:
+    """Answers POST /idle. A task whose client hangs up is dropped, so that none pile up in a busy engine."""
+    body = b""
+    async for chunk in request.stream():
+        body += chunk
+        if len(body) > LONGEST_TASK:
+            return PlainTextResponse(f"a task has at most {LONGEST_TASK} bytes", 413)
+    try:
+        task = msgspec.json.encode(msgspec.json.decode(body, type=idle.Task)).decode()
+    except (msgspec.DecodeError, UnicodeError) as error:
+        return PlainTextResponse(str(error), 400)
+    call, name = request.app.state.engine_client.engine_core.call_utility_async, secrets.token_hex(8)
+    result = asyncio.ensure_future(call("begin_idle_work", name, task))
+    hang_up = asyncio.ensure_future(request.receive())
+    await asyncio.wait([result, hang_up], return_when=asyncio.FIRST_COMPLETED)
+    hang_up.cancel()
+    if not result.done():
+        await call("drop_idle_work", name)
+    return JSONResponse({"result": await result})
 
 
 class Middleware:
@@ -21,6 +49,7 @@ class Middleware:
     def __init__(self, app: ASGIApp) -> None:
         self.app = app
         self.run = ""
+        self.idles = loop.tick() is not None
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_with_run(message: Message) -> None:
@@ -37,6 +66,8 @@ class Middleware:
                 return await send({"type": "lifespan.startup.failed", "message": why})
         elif Headers(scope=scope).get(RUN, self.run) != self.run:
             app = JSONResponse({"error": {"message": "This is another run of the engine.", "code": 412}}, 412)
+        elif self.idles and (scope.get("method"), scope["path"]) == ("POST", "/idle"):
+            app = await do_idle_work(Request(scope, receive))
         await app(scope, receive, send_with_run)
 
     async def start(self, server: Any) -> None:

@@ -20,14 +20,14 @@ from vllm.v1.core.sched.output import GrammarOutput
 from vllm.v1.outputs import AsyncModelRunnerOutput, ModelRunnerOutput
 from vllm.v1.worker.worker_base import CompilationTimes
 
-from . import arithmetic, selftest, weights
+from . import arithmetic, loop, selftest, weights
 
 logger = init_logger("vllm.tapseal")  # vLLM shows only the loggers under its own name
 
 
 def check_settings(config: VllmConfig) -> None:
     """Refuses whatever has arithmetic that the self-test would not reach, or could change the weights in a run."""
-    model = config.model_config
+    model, parallel = config.model_config, config.parallel_config
     unsupported = {
         "devices other than processors (try VLLM_BATCH_INVARIANT=1)": config.device_config.device_type != "cpu",
         "the second model runner (set VLLM_USE_V2_MODEL_RUNNER=0)": config.use_v2_model_runner,
@@ -35,7 +35,9 @@ def check_settings(config: VllmConfig) -> None:
         "adapters in float32": config.lora_config is not None and config.lora_config.lora_dtype == torch.float32,
         "VLLM_ALLOW_RUNTIME_LORA_UPDATING (use --lora-modules)": envs.VLLM_ALLOW_RUNTIME_LORA_UPDATING,
         "VLLM_SERVER_DEV_MODE": envs.VLLM_SERVER_DEV_MODE,
-        "tensor or pipeline parallelism": config.parallel_config.world_size > 1,
+        "tensor or pipeline parallelism": parallel.world_size > 1,
+        "idle work with data parallelism, or without --distributed-executor-backend uni": loop.tick() is not None
+        and (parallel.distributed_executor_backend != "uni" or parallel.data_parallel_size > 1),
         "mixtures of experts": model.is_moe,
         "recurrent layers": model.is_hybrid or model.is_attention_free,
         "encoders, as for images": model.is_multimodal_model or model.is_encoder_decoder,
@@ -50,6 +52,8 @@ class Worker(CPUWorker):
     def __init__(self, vllm_config: VllmConfig, *args: Any, **kwargs: Any) -> None:
         check_settings(vllm_config)
         arithmetic.install()
+        if (tick := loop.tick()) is not None:
+            loop.Idler(tick).install()
         vllm_config.additional_config["tapseal_vllm"] = 1  # keeps its compiled models apart from stock vLLM's on disk
         super().__init__(vllm_config, *args, **kwargs)
         self.run = secrets.token_hex(16)
