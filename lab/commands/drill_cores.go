@@ -15,7 +15,7 @@ import (
 
 // coresDrillCmd tries the compute claim on real processors. Package lab/cores does the work.
 type coresDrillCmd struct {
-	Engine    string        `required:"" placeholder:"COMMAND" help:"A shell command that runs a llama-server with one thread on 127.0.0.1:$$PORT. It is run once for each core, and once for the checkers."`
+	Engine    string        `required:"" placeholder:"COMMAND" help:"A shell command that runs an engine with one thread on 127.0.0.1:$$PORT. It is run once for each core, and once for the checkers."`
 	Cores     []int         `default:"0,1" help:"The cores that are the operator's accelerators. The audit runs on the others, and wants four."`
 	Reserved  int           `placeholder:"N" help:"Keep the engine off so many of those cores, which then do idle work whatever the clients send."`
 	Training  []float64     `default:"0,0.03,0.1,0.3" help:"The shares of those cores' time to train with."`
@@ -27,6 +27,10 @@ type coresDrillCmd struct {
 	Epoch     time.Duration `default:"30s" help:"The length of an epoch."`
 	Samples   int           `default:"200" help:"Challenges in each epoch."`
 	Latency   time.Duration `default:"2m" help:"How long to time the half-busy engine for, both with idle work and without. With 0, it is not timed."`
+
+	Numbers  string  `placeholder:"FORMAT" help:"The format in which the engine's model multiplies, such as bf16."`
+	InEngine bool    `help:"Have the engines do the idle work, as vLLM's plugin can. It needs --latency 0."`
+	Rate     float64 `placeholder:"PER_S" help:"In place of --busy, send each core so many requests, evenly spaced."`
 	cli.OutputFlags
 }
 
@@ -37,13 +41,21 @@ func (c coresDrillCmd) Run(ctx context.Context) error {
 	if c.Reserved < 0 || c.Reserved >= len(c.Cores) {
 		return errors.New("--reserved must leave the engine one of --cores")
 	}
+	if c.InEngine && (c.Latency > 0 || c.Reserved > 0) {
+		return errors.New("--in-engine needs --latency 0, and no --reserved")
+	}
+	if !(0 <= c.Rate && c.Rate <= 1000) {
+		return errors.New("--rate must be from 0 to 1000")
+	} else if c.Rate > 0 {
+		c.Busy = []float64{0}
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	site, err := cores.Start(ctx, cores.Config{
 		Binary: binary, Cores: c.Cores, Reserved: c.Reserved, Engine: c.Engine, TokenWork: c.TokenWork, Trainer: cmp.Or(c.Trainer, fmt.Sprintf("'%s' train '%[1]s'", binary)),
-		Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples,
+		Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, Numbers: c.Numbers, InEngine: c.InEngine,
 	})
 	if err != nil {
 		return err
@@ -61,8 +73,12 @@ func (c coresDrillCmd) Run(ctx context.Context) error {
 	var results []*cores.Result
 	for _, busy := range c.Busy {
 		for _, training := range c.Training {
-			fmt.Fprintf(os.Stderr, "Auditing with the engine %.3g%% busy, and %.3g%% training.\n", 100*busy, 100*training)
-			r, err := site.Run(ctx, cores.Case{Training: training, Busy: busy, Seeded: c.Seeded})
+			load := fmt.Sprintf("the engine %.3g%% busy", 100*busy)
+			if c.Rate > 0 {
+				load = fmt.Sprint(c.Rate, " requests a second")
+			}
+			fmt.Fprintf(os.Stderr, "Auditing with %s, and %.3g%% training.\n", load, 100*training)
+			r, err := site.Run(ctx, cores.Case{Training: training, Busy: busy, Rate: c.Rate, Seeded: c.Seeded})
 			if err != nil {
 				return err
 			}

@@ -30,8 +30,10 @@ type Config struct {
 	Cores    []int  // the operator's accelerators
 	Reserved int    // how many of those have no engine
 
-	Engine    string // a shell command that runs a llama-server with one thread on 127.0.0.1:$PORT
+	Engine    string // a shell command that runs an engine with one thread on 127.0.0.1:$PORT
 	TokenWork uint64 // the fewest multiply-adds that its model needs for a token
+	Numbers   string // the format in which the model multiplies, or "" for int8
+	InEngine  bool   // the engines do the idle work themselves
 	Trainer   string // a shell command that trains on one thread until it is stopped
 
 	Epochs  int
@@ -42,8 +44,9 @@ type Config struct {
 // A Case is what the operator does during one run. Both shares are of its cores' time.
 type Case struct {
 	Training float64 `json:"training"`
-	Busy     float64 `json:"busy"`   // with answering
-	Seeded   bool    `json:"seeded"` // the clients send seeds, so that their answers earn nothing
+	Busy     float64 `json:"busy"`           // with answering
+	Rate     float64 `json:"rate,omitempty"` // in place of Busy: evenly spaced requests a second, for each core
+	Seeded   bool    `json:"seeded"`         // the clients send seeds, so that their answers earn nothing
 }
 
 // A Result has each epoch of a run.
@@ -53,6 +56,7 @@ type Result struct {
 }
 
 // An Epoch compares the truth with the audit's bounds. All are shares of the declared capacity.
+// The kernel cannot tell an engine's own idle work from its serving, so under [Config.InEngine] Worked has both.
 type Epoch struct {
 	Trained float64 `json:"trained"`
 	Served  float64 `json:"served"`
@@ -85,9 +89,14 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 	defer watch.stop()
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
+	within := time.Duration(2*s.Epochs+10) * s.Epoch
 	// What a request costs depends on the batch. So too many come, and some are left out whenever the engines are ahead.
-	offered := arrivals(0, 1.5*s.rate(what.Busy)*float64(len(s.Cores)), time.Duration(2*s.Epochs+10)*s.Epoch)
-	go newClient(c.Links[0], what.Seeded).pace(sending, offered, func() bool { return watch.busyCores() > what.Busy*float64(len(s.Cores)) })
+	offered := arrivals(0, 1.5*s.rate(what.Busy)*float64(len(s.Cores)), within)
+	if what.Rate > 0 {
+		offered = evenArrivals(what.Rate*float64(len(s.Cores)), within)
+	}
+	ahead := func() bool { return what.Rate == 0 && watch.busyCores() > what.Busy*float64(len(s.Cores)) }
+	go newClient(c.Links[0], what.Seeded).pace(sending, offered, ahead)
 
 	epochs, err := drill.Drill{Epochs: s.Epochs, Epoch: s.Epoch}.AwaitEpochs(ctx, office)
 	if err != nil {
@@ -104,6 +113,9 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
+		if s.InEngine {
+			used.served, used.worked = 0, used.served
+		}
 		share := func(d time.Duration) float64 { return d.Hours() / account.CapacityHours }
 		r.Epochs = append(r.Epochs, Epoch{share(used.trained), share(used.served), share(used.worked), account.Unexplained, account.Unproved})
 	}
@@ -117,16 +129,25 @@ func (s *Site) clusterFlags() []string {
 	flags := []string{
 		"--taps=1", "--gateways=2", "--vaults=3", "--deadline=1m", "--policy=probe=1m", fmt.Sprint("--epoch=", s.Epoch), fmt.Sprint("--samples=", s.Samples),
 		"--models=" + s.profile(), "--replay-engine=" + model + "=" + s.replay.url,
-		"--node-flag=gateway=--idle-worker=" + s.worker.url, fmt.Sprint("--node-flag=gateway=--idle-parallel=", len(s.Cores)),
+	}
+	const worker, parallel = "--node-flag=gateway=--idle-worker=", "--node-flag=gateway=--idle-parallel="
+	if !s.InEngine {
+		flags = append(flags, worker+s.worker.url, fmt.Sprint(parallel, len(s.Cores)))
 	}
 	for _, e := range s.engines {
 		flags = append(flags, "--engine="+model+"="+e.url)
+		if s.InEngine {
+			flags = append(flags, worker+e.url)
+		}
 	}
 	for key, value := range map[string]any{
 		"accelerators": terms.Accelerators, "rate": terms.Rate, "expiry": terms.Expiry.Duration, "budget": "1.0", "served_cap": "1.0",
 		"idle.rows": terms.Idle.Rows, "idle.width": terms.Idle.Width, "idle.steps": terms.Idle.Steps,
 	} {
 		flags = append(flags, fmt.Sprintf("--policy=compute.%s=%v", key, value))
+	}
+	for format, rate := range s.Formats {
+		flags = append(flags, fmt.Sprintf("--policy=compute.rates.%s=%d", format, rate))
 	}
 	return flags
 }

@@ -26,6 +26,8 @@ type Site struct {
 	Peak   uint64 // of one core, in multiply-adds a second
 	Worker uint64 // what the worker does on one, with no audit
 
+	Formats map[string]uint64 // the peaks of other number formats
+
 	dir            string
 	engines        []server
 	worker, replay server
@@ -58,17 +60,21 @@ func Start(ctx context.Context, config Config) (_ *Site, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var rates struct{ Peak, Worker uint64 }
+	var rates struct {
+		Peak, Worker uint64
+		Formats      map[string]uint64
+	}
 	err = json.Unmarshal(measured, &rates)
 	if err != nil {
 		return nil, err
 	}
-	s.Peak, s.Worker = rates.Peak, rates.Worker
+	s.Peak, s.Worker, s.Formats = rates.Peak, rates.Worker, rates.Formats
 	err = s.startServers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	_, err = output(ctx, s.Binary, "engine", "profile", model+"="+s.replay.url, "--out="+s.profile(), fmt.Sprint("--token-work=", s.TokenWork))
+	_, err = output(ctx, s.Binary, "engine", "profile", model+"="+s.replay.url, "--out="+s.profile(),
+		fmt.Sprint("--token-work=", s.TokenWork), "--numbers="+s.Numbers)
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +117,10 @@ func (s *Site) startServers(ctx context.Context) error {
 
 // timeAnswers sets answerTime.
 func (s *Site) timeAnswers(ctx context.Context) error {
-	const requests = 100
+	var requests time.Duration
 	engine := s.engines[0]
 	c, before := newClient(engine.url, false), llama.CPUTime(engine.Process)
-	for range requests {
+	for began := time.Now(); requests < 100 && time.Since(began) < 10*time.Second; requests++ {
 		_, err := c.ask(ctx, time.Now())
 		if err != nil {
 			return err

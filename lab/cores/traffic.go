@@ -74,6 +74,14 @@ func arrivals(seed uint64, rate float64, within time.Duration) (times []time.Dur
 	return times
 }
 
+// evenArrivals is like arrivals, with equal gaps.
+func evenArrivals(rate float64, within time.Duration) (times []time.Duration) {
+	for due := 0.0; due < within.Seconds(); due += 1 / rate {
+		times = append(times, time.Duration(due*float64(time.Second)))
+	}
+	return times
+}
+
 // pace sends each request when it is due, whether or not the earlier ones have been answered, until ctx ends. It leaves
 // a request out if skip says so. It returns the timings of the answers, and the last error.
 func (c client) pace(ctx context.Context, times []time.Duration, skip func() bool) (timings []timing, failure error) {

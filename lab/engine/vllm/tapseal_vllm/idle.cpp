@@ -58,7 +58,7 @@ extern "C" void step(const int8_t *weights, const uint32_t *starts, const Lanes 
         h = (h ^ h >> 13) * 0xc2b2ae35u;
         h ^= h >> 16;
         sum[half] += h;
-        bytes[j / 4 * HALVES + half] |= h >> 24 << 8 * (j % 4);
+        bytes[j / 4 * HALVES + half] |= (h >> 24 ^ 0x80) << 8 * (j % 4);
       }
       std::memcpy(next + (tile * groups + column / 4) * HALVES, bytes, sizeof bytes);
       for (int half = 0; half < HALVES; half++) reinterpret_cast<Lanes *>(sums)[tile * HALVES + half] += sum[half];
