@@ -26,7 +26,7 @@ import (
 // address, the declared models, and the policy. amend.go has the commands that change an accord later.
 
 type accordCmd struct {
-	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
+	Assemble accordAssembleCmd `cmd:"" set:"epoch=5m" help:"Write an accord from a list of hosts and the parties' public keys."`
 	Check    accordCheckCmd    `cmd:"" aliases:"show" help:"Check an accord, and print its models and its identity (its hash) for the parties to compare."`
 	Terms    accordTermsCmd    `cmd:"" help:"Write the accord's current terms to a file, which you can edit to propose an amendment."`
 	Withdraw accordWithdrawCmd `cmd:"" help:"In such a file, take out a model, or one of its profiles."`
@@ -41,7 +41,7 @@ type accordAssembleCmd struct {
 	Out    string   `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
 	Models []string `required:"" type:"existingfile" placeholder:"FILE" help:"The models to declare. Each file has a model's name and profile, from \"tapseal engine profile\"."`
 
-	site.DeploymentFlags `set:"epoch=5m" set:"samples=0" set:"deadline=0s"`
+	site.DeploymentFlags `set:"byEpoch=0"` // ForDeployment replaces the zeros
 
 	NoSchedule bool `help:"Set no release schedule, and accept that the timing of answers could carry secrets out."`
 

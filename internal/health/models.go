@@ -141,7 +141,8 @@ func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
 		kept := maps.Collect(terms.Models())
 		for profile, m := range before.Models() {
 			if kept[profile] == nil {
-				detail := fmt.Sprintf("checkers still need its engines: answers that began before epoch %d can be drawn until epoch %d",
+				detail := fmt.Sprintf("checkers still need its engines: "+
+					"answers that began before epoch %d can be drawn until epoch %d",
 					from, last+uint64(a.TermsAt(last).Policy.Hold))
 				lines = append(lines, Line{Name: "old-profile " + profileName(before, m.Name, profile), State: OK, Detail: detail})
 			}

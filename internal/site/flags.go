@@ -20,11 +20,11 @@ import (
 type PlanFlags struct {
 	Name           string        `default:"rehearsal" help:"The accord's name."`
 	Epoch          time.Duration `default:"${epoch=10s}" help:"Time between seals."`
-	Samples        uint32        `default:"${samples=200}" placeholder:"N" help:"Samples to draw from an epoch of that length (default: 200, or for \"accord assemble\" 3,000 an hour)."`
+	Samples        uint32        `default:"${byEpoch=200}" placeholder:"N" help:"Samples to draw from an epoch of that length (default: 200, or for \"accord assemble\" 3,000 an hour)."`
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion. \"accord assemble\" requires it, since filler could otherwise dilute them."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
-	Deadline       time.Duration `default:"${deadline=10s}" placeholder:"DURATION" help:"Time that the operator has to reveal an epoch's samples (default: 10s, or for \"accord assemble\" 2m, and 10m in an epoch of an hour)."`
+	Deadline       time.Duration `default:"${byEpoch=10s}" placeholder:"DURATION" help:"Time that the operator has to reveal an epoch's samples (default: 10s, or for \"accord assemble\" 2m, and 10m in an epoch of an hour)."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them."`
 	Pace           float64       `placeholder:"TOKENS_PER_S" help:"The speed of each stream, for a release schedule (default: 50). \"tapseal up\" also holds the stand-in to it (default: no limit)."`
@@ -59,7 +59,7 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 func (f PlanFlags) ForDeployment() PlanFlags {
 	const samplesAnHour = 3000
 	f.Samples = cmp.Or(f.Samples, uint32(max(2, math.Round(samplesAnHour*f.Epoch.Hours()))))
-	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute)))
+	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute), 10*time.Second))
 	quota := max(1, min(evidence.FollowUpQuota(wire.Policy{}), accord.MostFollowUps(f.Epoch)))
 	f.Policy = append([]string{"hold=12", fmt.Sprint("follow_ups=", quota)}, f.Policy...)
 	return f

@@ -38,10 +38,10 @@ var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges, re
 
 func TestMain(m *testing.M) {
 	status := m.Run()
-	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, %d exchanges (%d whole), %d challenges, "+
-		"%d reserves\n",
-		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(), totals.whole.Load(), totals.challenges.Load(),
-		totals.reserves.Load())
+	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, "+
+		"%d exchanges (%d whole), %d challenges, %d reserves\n",
+		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(),
+		totals.whole.Load(), totals.challenges.Load(), totals.reserves.Load())
 	os.Exit(status)
 }
 
