@@ -232,6 +232,7 @@ func (c *conn) disconnect() *commit {
 	c.record(nil, true)
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 	m := new(commit)
+	c.recorded = append(c.recorded, m)
 	var records []wire.Record
 	var nonce wire.Nonce
 	rand.Read(nonce[:])

@@ -78,6 +78,7 @@ type conn struct {
 
 	// Owned by receive.
 	limiter *rate.Limiter // of frames
+	serving time.Time     // when the gateway last said that it was
 	frames  uint64        // the number of frames accepted so far
 }
 
@@ -187,6 +188,7 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		if !msg.Refusing {
 			c.session.offered.Store(true)
+			c.serving = time.Now()
 		}
 		if len(msg.Data) == 0 {
 			c.session.mu.Lock()

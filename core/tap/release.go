@@ -27,7 +27,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	err := c.awaitCommit(ctx, m)
 	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end
 		if lost := slices.Clone(m.exchanges); s.ticker == nil {
-			s.connections.Go(func() { s.resume(ctx, lost, c.refusing.Load()) })
+			s.connections.Go(func() { c.resume(ctx, lost) })
 		}
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -56,15 +57,15 @@ func (x *exchange) letGo() {
 
 // resume moves or fails the exchanges that were open on a lost connection, whose end is committed and released.
 //
-// A call moves only once, since it may be what killed the gateway. But one that had said that it was stopping was not
-// killed, so that move does not count.
-func (s *session) resume(ctx context.Context, lost []*exchange, stopped bool) {
+// A call moves only once, since it may be what killed the gateway. But a move from one that was already refusing, as
+// when it is told to stop, does not count.
+func (c *conn) resume(ctx context.Context, lost []*exchange) {
 	lost = slices.DeleteFunc(lost, (*exchange).isSeed)
 	slices.SortStableFunc(lost, func(x, y *exchange) int { return cmp.Compare(x.input, y.input) })
 	for i, x := range lost {
 		request, moved := x.rewind(), false
 		for wait := request != nil; wait; {
-			moved, wait = s.move(x, request, stopped)
+			moved, wait = c.session.move(x, request, c)
 			if wait {
 				attendToStalled(lost[i:])
 				wait = sleep.For(ctx, link.HeartbeatInterval)
@@ -104,21 +105,23 @@ func (x *exchange) rewind() *link.Exchange {
 	return &request
 }
 
-// move begins a rewound exchange, or else reports whether to wait for a gateway to have room. It may use the room that
-// is set aside for modest clients, so that new requests cannot keep it waiting.
-func (s *session) move(x *exchange, request *link.Exchange, mayMoveAgain bool) (moved, wait bool) {
+// move begins a rewound exchange, or else reports whether to wait for a gateway. It may use the room that is set aside
+// for modest clients, so that new requests cannot keep it waiting.
+func (s *session) move(x *exchange, request *link.Exchange, from *conn) (moved, wait bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.pick(x.profiles)
 	switch {
-	case x.cancelled != wire.Open || time.Since(x.admitted) >= s.self.Accord().Limits().MaxAge.Duration:
+	case x.cancelled != wire.Open || s.stopping || time.Since(x.admitted) >= s.self.Accord().Limits().MaxAge.Duration:
 		return false, false
-	case s.stopping || s.seals.err() != nil || s.relay.Err() != nil || c == nil || c.refusing.Load() || c.capacity == 0:
-		return false, false
+	case s.seals.err() != nil || s.relay.Err() != nil || c == nil || c.refusing.Load() || c.capacity == 0:
+		// It waits out an outage of the vaults or the replicas, like the answers that have not moved.
+		alive := func(c *conn) bool { return time.Duration(c.awaited.Load()) < deadAfter }
+		return false, slices.ContainsFunc(s.conns, alive) && time.Since(from.serving) < lanewriter.CutAfter
 	case c.full(true) || !c.sliced.fits(len(request.Prompt)):
 		return false, true
 	}
-	if !mayMoveAgain {
+	if !from.refusing.Load() {
 		x.letGo()
 	}
 	c.begin(x, request)

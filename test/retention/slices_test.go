@@ -52,13 +52,13 @@ func TestSmallerRequestsOvertakeAHugeOneOnTheLink(t *testing.T) {
 }
 
 func TestAPromptThatIsCutOffLeavesNothingOpen(t *testing.T) {
-	for _, dies := range []string{"tap-0", "gateway-0"} {
+	for _, dies := range []string{"tap-0", "gateway", "gateway-0"} {
 		t.Run(dies, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c, huge := beginHugeCall(t)
 				c.Kill(dies)
-				if len((bubble.History{<-huge}).Whole()) > 0 {
-					t.Error("it was answered")
+				if answer := <-huge; answer.Whole() != (dies == "gateway-0") { // It can then move to the other.
+					t.Errorf("it got status %d", answer.Status)
 				}
 				c.LimitRate(0)
 				c.Restart(dies)

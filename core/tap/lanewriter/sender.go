@@ -19,8 +19,8 @@ const (
 	refuseAfter = 1300 * time.Millisecond // how long a record may wait for a majority before the tap refuses requests
 	redialAfter = 3 * time.Second         // how long a replica may leave a batch unanswered before its stream is closed
 
-	// cutAfter is how long open answers wait. It covers an outage of 20 s, and the replicas' recovery from it.
-	cutAfter = 30 * time.Second
+	// CutAfter is how long open answers wait. It covers an outage of 20 s, and the replicas' recovery from it.
+	CutAfter = 30 * time.Second
 )
 
 // Limits bound a Sender's messages, memory and silence. Simulations shrink them, so that short runs reach them.

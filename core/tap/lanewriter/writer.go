@@ -137,7 +137,7 @@ func (w *Writer) Err() error { return *w.err.Load() }
 func (w *Writer) WorthWaiting() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.Err() == nil || w.Err() == ErrNoMajority && w.sender.waited(w.stepped) < cutAfter
+	return w.Err() == nil || w.Err() == ErrNoMajority && w.sender.waited(w.stepped) < CutAfter
 }
 
 // LastCommit returns when records were last committed.
