@@ -66,7 +66,8 @@ func computeExample(t *testing.T) object {
 	for _, s := range must(e.bundle.Draw.Samples(a, &e.bundle.Published.Seal)) {
 		if s.Holds(last) {
 			unit := inference.DrawnUnit(s, last, results.Done())
-			drawn = append(drawn, object{"index": s.Index, "unit": unit, "seed": work.Seed(unit)})
+			bit := work.DrawnBand(must(e.bundle.Draw.Seed(a)), s, unit) // if the units had bands
+			drawn = append(drawn, object{"index": s.Index, "unit": unit, "seed": work.Seed(unit), "bit": bit})
 		}
 	}
 	if len(drawn) == 0 {

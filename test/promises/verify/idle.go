@@ -15,3 +15,9 @@ func (o Opening) DrawnUnit(c Challenge) (unit int, seed Hash) {
 	unit = done[offset*uint64(len(done))/c.Record.Credit]
 	return unit, sum(tag("unit"), o.Salt[:], u32(uint32(unit)))
 }
+
+// DrawnBit returns the bit of the results in which the challenge falls, if units have bands.
+func (o Opening) DrawnBit(b *Bundle, c Challenge) int {
+	place, _ := o.DrawnUnit(c)
+	return 128*place + int(sum(tag("band"), o.Salt[:], b.Seed, u64(c.Position))[0])%128
+}

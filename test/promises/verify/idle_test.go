@@ -14,7 +14,7 @@ func TestTheDocumentIsEnoughToFindTheDrawnUnits(t *testing.T) {
 			vectors
 			SeedOpening string `json:"seed_opening"`
 			DrawnUnits  []struct {
-				Index, Unit int
+				Index, Unit, Bit int
 				Seed        string
 			} `json:"drawn_units"`
 		}
@@ -45,7 +45,7 @@ func TestTheDocumentIsEnoughToFindTheDrawnUnits(t *testing.T) {
 			t.Fatal(err)
 		}
 		unit, seed := o.DrawnUnit(b.Challenges[want.Index])
-		if unit != want.Unit || fmt.Sprintf("%x", seed) != want.Seed {
+		if unit != want.Unit || fmt.Sprintf("%x", seed) != want.Seed || o.DrawnBit(b, b.Challenges[want.Index]) != want.Bit {
 			t.Errorf("challenge %d falls in unit %d, with the seed %x", want.Index, unit, seed)
 		}
 	}
