@@ -1,28 +1,48 @@
 """Tapseal's idle work on an NVIDIA GPU. It needs PyTorch, Triton and NumPy.
 
-THIS PROGRAM HAS NEVER BEEN RUN, because no GPU was available. Start with "check".
+THIS PROGRAM HAS NEVER RUN ON A GPU. With none, it runs in Triton's interpreter, which shows only its bits.
 
     python3 idlegpu.py check      # compare with the results of the Go code on a CPU
-    python3 idlegpu.py measure    # the rate for several shapes, and beside a training job
+    python3 idlegpu.py measure    # the rate beside a training job
     python3 idlegpu.py serve PORT # be a worker for --idle-worker
 
+tune.py looks for the fastest kernel, and hopper.py compiles them all without a card.
 docs/spec/idle.md defines the function. One kernel makes the matrices, and one does a whole step.
 """
 
+import contextlib
+import dataclasses
 import hashlib
 import http.server
 import json
+import os
 import pathlib
 import struct
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import torch
+
+DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
+if DEVICE == "cpu":
+    os.environ.setdefault("TRITON_INTERPRET", "1")  # Triton reads it on import
+
 import triton
 import triton.language as tl
+from triton.tools.tensor_descriptor import TensorDescriptor
+
+# The accord's default unit for GPUs, or one that the interpreter can finish.
+SHAPE = dict(rows=32768, width=8192, steps=32, bands=1024)
+if DEVICE == "cpu":
+    SHAPE = dict(rows=128, width=64, steps=1, bands=128)
+
+# A step takes the activations and the weights. It writes the next activations, and adds to the rows' sums.
+Step = Callable[[torch.Tensor, torch.Tensor, torch.Tensor, torch.Tensor], None]
 
 # The int8 multiply-adds in a second of an H100 or H200 (SXM), by the datasheet: 1,979 dense tera-operations.
 PEAK = 1979e12 / 2
@@ -51,14 +71,14 @@ def word(state, i, zero):
 
 
 @triton.jit
-def chacha20(state, out, blocks, N: tl.constexpr):
-    """Writes the key stream. state has the cipher's first twelve words, which are its constants and the key."""
+def chacha20(state, out, first, blocks, N: tl.constexpr):
+    """Writes the key stream from block number first on. state has the cipher's constants and the key."""
     block = tl.program_id(0) * N + tl.arange(0, N)
     z = tl.zeros([N], tl.uint32)
     s0, s1, s2, s3 = word(state, 0, z), word(state, 1, z), word(state, 2, z), word(state, 3, z)
     s4, s5, s6, s7 = word(state, 4, z), word(state, 5, z), word(state, 6, z), word(state, 7, z)
     s8, s9, s10, s11 = word(state, 8, z), word(state, 9, z), word(state, 10, z), word(state, 11, z)
-    s12 = block.to(tl.uint32)
+    s12 = (first + block).to(tl.uint32)
     x0, x1, x2, x3, x4, x5, x6, x7 = s0, s1, s2, s3, s4, s5, s6, s7
     x8, x9, x10, x11, x12, x13, x14, x15 = s8, s9, s10, s11, s12, z, z, z
     for _ in tl.static_range(10):
@@ -89,10 +109,33 @@ def mix_and_store(product, r, c, following, sums, rows, width):
 
 
 @triton.jit
+def place(rows: int, width: int, M: tl.constexpr, N: tl.constexpr) -> tuple[int, int]:
+    """Returns the first row and column of this program's tile. Those in progress lie close, and so share the cache."""
+    DEEP: tl.constexpr = 2048 // M
+    together = DEEP * tl.cdiv(width, N)
+    first, i = tl.program_id(0) // together * DEEP, tl.program_id(0) % together
+    height = tl.minimum(DEEP, tl.cdiv(rows, M) - first)
+    return (first + i % height) * M, i // height * N
+
+
+@triton.jit
+def described_step(
+    x: tl.tensor_descriptor, w: tl.tensor_descriptor, following: tl.tensor, sums: tl.tensor, rows: int, width: int,
+    M: tl.constexpr, N: tl.constexpr, K: tl.constexpr,
+) -> None:
+    """Like fused_step, but x and w are descriptors, through which Hopper's copy engine loads the tiles."""
+    row, column = place(rows, width, M, N)
+    product = tl.zeros([M, N], tl.int32)
+    for k in range(0, width, K):
+        product = tl.dot(x.load([row, k]), w.load([column, k]).T, product, out_dtype=tl.int32)
+    mix_and_store(product, row + tl.arange(0, M), column + tl.arange(0, N), following, sums, rows, width)
+
+
+@triton.jit
 def fused_step(x, w, following, sums, rows, width, M: tl.constexpr, N: tl.constexpr, K: tl.constexpr):
-    """One step. Each program takes a tile of M × N. Neighbours share a tile of the weights."""
-    r = tl.program_id(0) * M + tl.arange(0, M)
-    c = tl.program_id(1) * N + tl.arange(0, N)
+    """One step. Each program takes a tile of M × N."""
+    row, column = place(rows, width, M, N)
+    r, c = row + tl.arange(0, M), column + tl.arange(0, N)
     xs = x + (r % rows)[:, None] * width + tl.arange(0, K)[None, :]
     ws = w + (c % width)[None, :] * width + tl.arange(0, K)[:, None]
     product = tl.zeros([M, N], tl.int32)
@@ -112,10 +155,36 @@ def mix_only(product, following, sums, rows, width, M: tl.constexpr, N: tl.const
     mix_and_store(tile, r, c, following, sums, rows, width)
 
 
-def step_by_triton(x, w, following, sums):
-    rows, width = x.shape
-    grid = (triton.cdiv(rows, 128), triton.cdiv(width, 256))
-    fused_step[grid](x, w, following, sums, rows, width, 128, 256, 128 if width % 128 == 0 else 64, num_warps=8, num_stages=4)
+@dataclasses.dataclass(frozen=True)
+class Tiling:
+    """A Step by one of the Triton kernels."""
+
+    described: bool = False
+    m: int = 128
+    n: int = 256
+    k: int = 128
+    warps: int = 8
+    stages: int = 4
+
+    def __call__(self, x: torch.Tensor, w: torch.Tensor, following: torch.Tensor, sums: torch.Tensor) -> None:
+        rows, width = x.shape
+        k = self.k if width % self.k == 0 else 64
+        kernel, inputs = fused_step, (x, w)
+        if self.described:
+            kernel = described_step
+            inputs = TensorDescriptor.from_tensor(x, [self.m, k]), TensorDescriptor.from_tensor(w, [self.n, k])
+        launch = kernel[(triton.cdiv(rows, self.m) * triton.cdiv(width, self.n),)]
+        launch(*inputs, following, sums, rows, width, self.m, self.n, k, num_warps=self.warps, num_stages=self.stages)
+
+
+step_by_triton = Tiling()
+
+# Two of the smaller tiles fit a multiprocessor, so that one can multiply while the other mixes.
+TILINGS = [
+    Tiling(described, *sizes)
+    for sizes in ((128, 256, 128, 8, 4), (128, 128, 128, 4, 3), (256, 128, 128, 8, 4), (128, 256, 128, 8, 3))
+    for described in (False, True)
+]
 
 
 def step_by_cublas(x, w, following, sums):
@@ -125,49 +194,73 @@ def step_by_cublas(x, w, following, sums):
     mix_only[(triton.cdiv(rows, 4), triton.cdiv(width, 1024))](torch._int_mm(x, w.t()), following, sums, rows, width, 4, 1024)
 
 
-def unit(rows, width, steps, seed, step=step_by_triton):
-    key = hashlib.sha256(b"tapseal/v2/idle-key\n" + struct.pack(">3I", rows, width, steps) + seed).digest()
-    state = torch.frombuffer(bytearray(b"expand 32-byte k" + key), dtype=torch.int32).cuda()
-    blocks = (width + rows) * width // 64
-    stream = torch.empty(blocks * 16, dtype=torch.int32, device="cuda")
-    chacha20[(triton.cdiv(blocks, 128),)](state, stream, blocks, 128)
-    entries = stream.view(torch.int8).view(width + rows, width)
-    w, x = entries[:width], entries[width:]
-    following, sums = torch.empty_like(x), torch.zeros(steps, rows, dtype=torch.int32, device="cuda")
+def unit(
+    rows: int, width: int, steps: int, seed: str, bands: int = 0, band: int | None = None, step: Step = step_by_triton
+) -> str:
+    """Takes the members of POST /idle, and returns the result in hexadecimal."""
+    numbers = [rows, width, steps] + [bands] * (bands > 0)
+    if not all(0 < n <= 1 << 15 for n in numbers) or width % 64 or bands < 0 or bands % 128 or rows % (bands or 1):
+        raise ValueError("docs/spec/idle.md defines no such shape")
+    if len(bytes.fromhex(seed)) != 32 or band is not None and band not in range(bands):
+        raise ValueError("the seed must have 32 bytes, and band must be less than bands")
+    shape = struct.pack(f">{len(numbers)}I", *numbers)
+    key = hashlib.sha256(b"tapseal/v2/idle-key\n" + shape + bytes.fromhex(seed)).digest()
+    state = torch.frombuffer(bytearray(b"expand 32-byte k" + key), dtype=torch.int32).to(DEVICE)
+
+    def matrix(first_row: int, count: int) -> torch.Tensor:
+        blocks = count * width // 64
+        stream = torch.empty(blocks * 16, dtype=torch.int32, device=DEVICE)
+        chacha20[(triton.cdiv(blocks, 128),)](state, stream, first_row * width // 64, blocks, 128)
+        return stream.view(torch.int8).view(count, width)
+
+    rows, bands = (rows, bands or 1) if band is None else (rows // bands, 1)
+    w, x = matrix(0, width), matrix(width + (band or 0) * rows, rows)
+    following, sums = torch.empty_like(x), torch.zeros(steps, rows, dtype=torch.int32, device=DEVICE)
     for i in range(steps):
         step(x, w, following, sums[i])
         x, following = following, x
-    return hashlib.sha256(b"tapseal/v2/idle-result\n" + key + sums.cpu().numpy().astype(np.dtype(">i4")).tobytes()).hexdigest()
+    by_band = sums.view(torch.uint8).view(steps, bands, -1, 4).flip(3).transpose(0, 1).contiguous().cpu().numpy()
+    hashes = [hashlib.sha256(b"tapseal/v2/idle-result\n" + key + part.tobytes()).digest() for part in by_band]
+    return (hashes[0] if bands == 1 else np.packbits([h[0] >> 7 for h in hashes]).tobytes()).hex()
 
 
-def check():
-    wrong = 0
+def same_bits(step: Step) -> bool:
+    """Compares with cpu.jsonl. The interpreter leaves out the large units."""
+    tried, wrong = 0, []
     for line in pathlib.Path(__file__).with_name("cpu.jsonl").read_text().splitlines():
-        v = json.loads(line)
-        for step in step_by_triton, step_by_cublas:
-            same = unit(v["rows"], v["width"], v["steps"], bytes.fromhex(v["seed"]), step) == v["result"]
-            wrong += not same
-            print(f"{v['rows']} x {v['width']}, {v['steps']} steps, {step.__name__}: {'same bits' if same else 'DIFFERENT'}")
-    sys.exit(wrong > 0)
+        task = json.loads(line)
+        result = task.pop("result")
+        if DEVICE == "cuda" or task["rows"] * task["width"] ** 2 * task["steps"] < 1e9:
+            tried += 1
+            wrong += [task] * (unit(**task, step=step) != result)
+    print(f"{getattr(step, '__name__', step)}: {tried - len(wrong)} of {tried} have the same bits", *wrong, flush=True)
+    return tried > 0 and not wrong
 
 
-def idle_rate(shape, step, seconds):
-    """Returns the multiply-adds in a second of whole units, hashing included. Two are in progress, as a gateway keeps them."""
-    rows, width, steps = shape
-    unit(*shape, bytes(32), step)  # compiles
-    done, began = [], time.monotonic()
+def check() -> None:
+    sys.exit(not all([same_bits(step) for step in (step_by_triton, step_by_cublas, Tiling(described=True))]))
 
-    def work():
-        with torch.cuda.stream(torch.cuda.Stream()):
-            while time.monotonic() - began < seconds:
-                done.append(unit(*shape, np.random.bytes(32), step))
 
-    threads = [threading.Thread(target=work) for _ in range(2)]
-    for t in threads:
-        t.start()
-    for t in threads:
-        t.join()
-    return len(done) * steps * rows * width * width / (time.monotonic() - began)
+def own_stream() -> contextlib.AbstractContextManager[object]:
+    return torch.cuda.stream(torch.cuda.Stream()) if DEVICE == "cuda" else contextlib.nullcontext()
+
+
+def idle_rate(shape: dict[str, int], step: Step, seconds: float) -> float:
+    """Returns the multiply-adds in a second of whole units, with their hashes. A gateway keeps two in progress."""
+    unit(**shape, seed="00" * 32, step=step)  # compiles
+    began = time.monotonic()
+
+    def work(_: int) -> int:
+        done = 0
+        with own_stream():
+            while not done or time.monotonic() - began < seconds:
+                unit(**shape, seed=os.urandom(32).hex(), step=step)
+                done += 1
+        return done
+
+    with ThreadPoolExecutor() as threads:  # the interpreter is not safe for two
+        done = sum(threads.map(work, range(2 if DEVICE == "cuda" else 1)))
+    return done * shape["steps"] * shape["rows"] * shape["width"] ** 2 / (time.monotonic() - began)
 
 
 def train(share):
@@ -207,23 +300,9 @@ def train(share):
 
 def measure():
     print(torch.cuda.get_device_name())
-    rates = {}
-    for shape in (1024, 8192, 1024), (2048, 16384, 256), (4096, 16384, 128), (1024, 32768, 128):
-        for step in step_by_triton, step_by_cublas:
-            rate = rates[shape, step] = idle_rate(shape, step, 5)
-            print(f"{shape} {step.__name__}: {rate:.3e} a second, {rate / PEAK:.1%} of the peak, {shape[0] * shape[1] ** 2 / rate * 1e3:.2f} ms a step")
-
-    for name, fill in ("random", lambda t: t.random_(-128, 128)), ("zero", torch.zero_):
-        x, w = (fill(torch.empty(n, 16384, dtype=torch.int8, device="cuda")) for n in (2048, 16384))
-        ms = triton.testing.do_bench(lambda: torch._int_mm(x, w.t()), warmup=1000, rep=2000)
-        following, sums = torch.empty_like(x), torch.zeros(2048, dtype=torch.int32, device="cuda")
-        fused = triton.testing.do_bench(lambda: step_by_triton(x, w, following, sums), warmup=1000, rep=2000)
-        print(f"on {name} entries: cuBLAS's bare product {2048 * 16384**2 / ms * 1e3 / PEAK:.1%} of the peak, a fused step {2048 * 16384**2 / fused * 1e3 / PEAK:.1%}")
-
-    shape = (2048, 16384, 256)
-    step = max((step_by_triton, step_by_cublas), key=lambda step: rates[shape, step])
+    shape, step = SHAPE, step_by_triton
     alone = idle_rate(shape, step, 15)
-    print(f"{shape} {step.__name__} alone: {alone / PEAK:.1%} of the peak")
+    print(f"{shape} alone: {alone / PEAK:.1%} of the peak")
     for share in 0.02, 0.1, 0.3:
         job = subprocess.Popen([sys.executable, __file__, "train", str(share)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         seconds_a_step = float(job.stdout.readline())
@@ -243,9 +322,12 @@ class Worker(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):
-        r = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        with torch.cuda.stream(torch.cuda.Stream()):
-            body = json.dumps({"result": unit(r["rows"], r["width"], r["steps"], bytes.fromhex(r["seed"]))}).encode()
+        try:
+            with own_stream():
+                task = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                body = json.dumps({"result": unit(**task, step=step_by_triton)}).encode()
+        except (TypeError, ValueError, struct.error) as error:
+            return self.send_error(400, explain=str(error))
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()

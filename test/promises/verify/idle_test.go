@@ -15,7 +15,7 @@ func TestTheDocumentIsEnoughToFindTheDrawnUnits(t *testing.T) {
 			SeedOpening string `json:"seed_opening"`
 			DrawnUnits  []struct {
 				Index, Unit, Bit int
-				Seed        string
+				Seed             string
 			} `json:"drawn_units"`
 		}
 	}

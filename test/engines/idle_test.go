@@ -1,0 +1,80 @@
+package engines
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+// It needs no card. It takes PyTorch from vLLM's folder.
+func TestTheGPUWorkerGivesTheCPUsBitsInTritonsInterpreterAndCompiles(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const source = "../../experiments/idlegpu/"
+	python, installed := enginetest.VLLMDir(t)+"/venv/bin/python", t.TempDir()
+	for _, args := range [][]string{
+		{"-m", "pip", "install", "--no-cache-dir", "--no-deps", "--target", installed, "triton==3.6.0"},
+		{"-B", source + "idlegpu.py", "check"},
+		{"-B", source + "hopper.py"},
+	} {
+		cmd := exec.CommandContext(t.Context(), python, args...)
+		cmd.Env = append(os.Environ(), "PYTHONPATH="+installed, "TRITON_HOME="+installed, "CUDA_VISIBLE_DEVICES=")
+		out, err := cmd.CombinedOutput()
+		t.Logf("%v:\n%s", args, out)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestThePluginDoesIdleWorkBetweenItsSteps(t *testing.T) {
+	longtest.Only(t)
+	const tick, tokens = 100 * time.Millisecond, 20
+	t.Setenv("TAPSEAL_IDLE_TICK_MS", "100")
+	server := enginetest.Start(t, enginetest.Config{VLLM: true, Context: contextSize, Threads: 2})
+	worker := idle.Remote{URL: server.URL, Client: &http.Client{Timeout: 2 * time.Minute}}
+	for _, body := range []string{"{", "\xff", `{"rows":1,"width":8192,"steps":1}`, strings.Repeat(" ", 2000)} {
+		response, err := http.Post(server.URL+"/idle", "application/json", strings.NewReader(body))
+		if err != nil || response.StatusCode/100 != 4 {
+			t.Fatalf("%.40q: got %v, %v", body, response, err)
+		}
+		response.Body.Close()
+	}
+
+	// This task would take hours. A chat must get past it, at the tick's pace, and so must tasks once it is dropped.
+	ctx, drop := context.WithCancel(t.Context())
+	go worker.Work(ctx, idle.Task{IdleShape: wire.IdleShape{Rows: 4096, Width: 4096, Steps: 32768}})
+	harness.Eventually(t, "a chat to keep to the tick", func() bool {
+		began := time.Now()
+		answer := harness.Post(server.URL, `{"messages":[{"role":"user","content":"Hi"}],"max_tokens":20,"ignore_eos":true}`)
+		if answer.Status != http.StatusOK {
+			t.Fatalf("status %d, %s", answer.Status, answer.Response)
+		}
+		return time.Since(began) >= (tokens-1)*tick
+	})
+	drop()
+
+	err := idle.CheckWithBands(t.Context(), worker)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, shape := range []wire.IdleShape{
+		{Rows: 290, Width: 1024, Steps: 3}, {Rows: 640, Width: 1088, Steps: 2, Bands: 128}, // in several slices
+	} {
+		want, _ := idle.CPU{}.Work(t.Context(), idle.Task{IdleShape: shape})
+		if got, err := worker.Work(t.Context(), idle.Task{IdleShape: shape}); !bytes.Equal(got, want) {
+			t.Errorf("%+v: got %x, %v", shape, got, err)
+		}
+	}
+}
