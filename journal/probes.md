@@ -13,6 +13,17 @@ A connection in the clear, or through a proxy that ends TLS, cannot be signed. T
 
 **A wrong guess.** Those were first ordinary receipts. But programs that take a stream's first `: tapseal-receipt` for its own had always worked on short streams, and one of our own scripts does so. So they have another name, `: tapseal-interim`, and a stream now has exactly one receipt unless it asks for more.
 
+## What it costs
+
+One tap served `tapseal load --rate 100 --pace 50` for 12 s, on four cores of a busy machine. The two builds ran alternately, three times each.
+
+| | The tap's processor time, s | What it wrote, MB |
+|---|---|---|
+| HTTPS, before | 5.0 to 5.9 | 51 |
+| HTTPS, after | 4.7 to 5.7 | 50 |
+| In the clear, before | 4.5 to 5.1 | 47 |
+| In the clear, after | 5.3 to 5.9 | 161 |
+
 ## What is left
 
 - **One budget,** for a connection that is cut between a release and its receipt. The strict parsers went: a bypass could always copy the tap's form, so they kept only a careless one out of a budget of two probes.
