@@ -69,6 +69,12 @@ func printStanding(r *console.PeriodReport) {
 	fmt.Printf("%s. %s.\n%s\n", capitals(r.Overall), r.Summary.Headline, r.Because)
 	printPeriod(r)
 	printSummary(r.Summary)
+	for i, c := range r.Cases {
+		if i == 0 {
+			fmt.Println()
+		}
+		fmt.Printf("%-9s %s, %s: %s.\n", "case", c.Name, c.State, c.About)
+	}
 }
 
 func printSummary(s console.Summary) {

@@ -197,6 +197,8 @@ func TestAnInspectorInvestigatesALinkInTheBrowser(t *testing.T) {
 	if got := verify(t, c, signed); got != "0 CASE" {
 		t.Errorf("offline, the case gives %s", got)
 	}
+	dossier := filepath.Join(t.TempDir(), "hour.dossier")
+	as(t, c, "office-0", "export", "--last=1h", "--out", dossier)
 
 	b.press("Overview")
 	serve("--cheat=other-model=0.15")
@@ -206,4 +208,10 @@ func TestAnInspectorInvestigatesALinkInTheBrowser(t *testing.T) {
 	b.sees("In no case")
 	b.picture("cases")
 	wantNoUsersText(t, c, name)
+
+	// The cluster has stopped. Somebody else verifies the hour, as it was exported before the new failure.
+	r := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), dossier)
+	if r.Exit != 1 || !strings.Contains(r.Stdout, "has explained why") || !strings.Contains(r.Stdout, name) {
+		t.Errorf("offline, the period gives %+v", r)
+	}
 }

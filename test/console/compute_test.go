@@ -3,6 +3,7 @@ package console
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -37,7 +38,9 @@ func TestTrainingShowsInTheBannerAndLeadsToItsEvidence(t *testing.T) {
 		if epoch.Compute.Closed {
 			next++
 		}
-		return epoch.Compute.Closed && epoch.Compute.OverBudget() && epoch.ByCredit > 0
+		// The first short epochs give no finding, since one stall could explain them.
+		status, _ := harness.Get(fmt.Sprint(c.Console, "/api/v1/findings/unexplained-compute/operator/", epoch.Epoch))
+		return status == http.StatusOK && epoch.Compute.Closed && epoch.Compute.OverBudget() && epoch.ByCredit > 0
 	})
 	b.do(chromedp.Navigate(fmt.Sprint(c.Console, "/findings/unexplained-compute/operator/", epoch.Epoch)))
 	b.sees("compute is over budget", "What to do")
