@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -25,6 +26,12 @@ type Site struct {
 	Accord *wire.Accord        `json:"-"` // nil only if it is silent, and has no epochs
 	Epochs []*evidence.Summary `json:"-"` // those of the period
 	Age    time.Duration       `json:"-"` // how long ago the last of them was cut
+}
+
+// Why returns the first sentence of the reason for the site's standing.
+func (s Site) Why() string {
+	first, _, _ := strings.Cut(strings.Replace(s.Because, ". ", ".\n", 1), "\n")
+	return first
 }
 
 // UnreadSite returns a site of which nothing is known, for a reason that is a sentence.

@@ -134,7 +134,9 @@ func printSites(j *register.Judgement, summary console.Summary) error {
 	}
 	printSummary(summary)
 	fmt.Println()
-	return PrintRows(OutputFlags{}, j.BySite, "SITE\tGRADE\tREQUESTS\tWHY", siteRow)
+	return PrintRows(OutputFlags{}, j.BySite, "SITE\tGRADE\tREQUESTS\tWHY", func(s standing.Site) string {
+		return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, s.Why())
+	})
 }
 
 func (c reportCmd) runForSites(ctx context.Context) error {
@@ -154,14 +156,6 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), j.Because, c.Out, len(j.BySite))
 	}
 	return err
-}
-
-func siteRow(s standing.Site) string {
-	if s.Overall == standing.Compliant {
-		s.Because = ""
-	}
-	why, _, _ := strings.Cut(strings.Replace(s.Because, ". ", ".\n", 1), "\n") // its first sentence
-	return fmt.Sprintf("%s\t%s\t%d\t%s", s.Name, s.Grade, s.Claims.Answers.Requests, why)
 }
 
 // errOneSite is the error of a command that is about one site, and was given a roster's folder.

@@ -38,7 +38,8 @@ func newCache(self *node.Self, path string) *cache {
 	return c
 }
 
-// codeEntry describes the encoding of what the cache keeps of one epoch.
+// codeEntry describes the encoding of what the cache keeps of one epoch. A [Keeper] uses it too, and its records may be
+// all that is left of a site, so those of every release must still decode.
 func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 	return func(c *canon.Coder) {
 		c.Nested(func() []byte { return wire.Marshal(s) }, func(data []byte) error { return wire.Unmarshal(data, s) })
