@@ -25,29 +25,39 @@ type Site struct {
 	Accord  wire.Hash `toml:"accord"`  // its identity
 	Console string    `toml:"console"` // the URL at which its receipts are looked up
 
-	// Left is when the site left the roster, to the second, or zero. It is then judged only up to LastEpoch.
+	// Joined is when the site was added, to the second. It tells a reader that an edition is too old for a period.
+	Joined time.Time `toml:"joined"`
+	// Left is when it left, or zero. It is then judged only up to LastEpoch.
 	Left      time.Time `toml:"left,omitzero"`
 	LastEpoch uint64    `toml:"last_epoch,omitempty"`
 }
 
 // SiteOf returns the entry of a site that has the given accord.
-func SiteOf(name string, a *wire.Accord) Site {
+func SiteOf(name string, a *wire.Accord, joined time.Time) Site {
 	office, _ := a.Node(a.Names(wire.Office)[0])
-	return Site{Name: name, Accord: a.ID(), Console: office.Public}
+	return Site{Name: name, Accord: a.ID(), Console: office.Public, Joined: joined.UTC().Truncate(time.Second)}
 }
 
 // HasLeft reports whether the site should no longer serve anybody.
 func (s Site) HasLeft() bool { return !s.Left.IsZero() }
 
+const lastRosterDate = 1 << 37 // in Unix seconds
+
+func isRosterDate(t time.Time) bool {
+	return t.IsZero() || 0 < t.Unix() && t.Unix() < lastRosterDate && t.Nanosecond() == 0
+}
+
 func (s *Site) code(c *canon.Coder) {
 	c.Name(&s.Name)
 	s.Accord.Code(c)
 	c.Name(&s.Console)
-	left := max(s.Left.Unix(), 0)
-	canon.I64(c, &left)
-	c.Require(0 <= left && left < 1<<37, "a date is out of range")
-	if c.Reading() && left > 0 {
-		s.Left = time.Unix(left, 0).UTC()
+	for _, t := range []*time.Time{&s.Joined, &s.Left} {
+		seconds := max(t.Unix(), 0)
+		canon.I64(c, &seconds)
+		c.Require(0 <= seconds && seconds < lastRosterDate, "a date is out of range")
+		if c.Reading() && seconds > 0 {
+			*t = time.Unix(seconds, 0).UTC()
+		}
 	}
 	c.U64(&s.LastEpoch)
 }
@@ -155,12 +165,12 @@ func (r Roster) CheckNext(e *Edition) error {
 		want(siteURL.MatchString(s.Console), "the console of %q should be like https://host:port, not %q", s.Name, s.Console)
 		want(!slices.ContainsFunc(e.Sites[:i], func(o Site) bool { return o.Name == s.Name || o.Accord == s.Accord }),
 			"%q has the name or the accord of another site", s.Name)
-		want(s.Left.Unix() > 0 && s.Left.Unix() < 1<<37 && s.Left.Nanosecond() == 0 || !s.HasLeft() && s.LastEpoch == 0,
-			"%q has no valid date of leaving", s.Name)
+		want(isRosterDate(s.Joined) && isRosterDate(s.Left) && (s.HasLeft() || s.LastEpoch == 0),
+			"%q has an invalid date", s.Name)
 	}
 	for i, was := range before.Sites {
-		want(i < len(e.Sites) && e.Sites[i].Name == was.Name && e.Sites[i].Accord == was.Accord,
-			"%s may leave, but must keep its place, its name and its accord", was.Name)
+		want(i < len(e.Sites) && e.Sites[i].Name == was.Name && e.Sites[i].Accord == was.Accord &&
+			e.Sites[i].Joined.Equal(was.Joined), "%s may leave, but must keep its place, name, accord and date", was.Name)
 	}
 	return errors.Join(errs...)
 }

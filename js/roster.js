@@ -6,7 +6,7 @@ import { Reader, equal, expect, hex, join, sha256, signedBy, tag } from "./bytes
 
 /** @param {Reader} r */
 function readSite(r) {
-  const [name, id, console, left] = [r.name(), r.take(32), r.name(), r.u64() > 0n, r.u64()];
+  const [name, id, console, , left] = [r.name(), r.take(32), r.name(), r.u64(), r.u64() > 0n, r.u64()];
   return { name, id: hex(id), console, left, domain: (/** @type {string} */ purpose) => join([tag(purpose), id]) };
 }
 

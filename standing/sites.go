@@ -55,8 +55,8 @@ type AllSites struct {
 	Cut    time.Time             `json:"cut,omitzero"` // the date of the last seal that the bounds cover
 }
 
-// clockSpread is how far apart the sites' presents may be, by their replicas' clocks and as the reader last saw them.
-const clockSpread = time.Minute
+// ClockSpread is how far apart the sites' presents may be, by their replicas' clocks and as the reader last saw them.
+const ClockSpread = time.Minute
 
 // AssessSites combines the sites' standings, which [Assess] has made for one period.
 func AssessSites(sites []Site) AllSites {
@@ -154,7 +154,7 @@ func doubtAtAllSites(sites []Site) string {
 	case len(silent) > 0:
 		return "The record of " + evidence.ListNames(silent) + " cannot all be read. Nothing bounds the rest of that " +
 			"traffic, so the amounts cover only what was read before."
-	case n > 0 && running[n-1].present().Sub(running[0].present()) > clockSpread:
+	case n > 0 && running[n-1].present().Sub(running[0].present()) > ClockSpread:
 		return fmt.Sprintf("The replicas' clocks at %s are %s ahead of those at %s, so their epochs cannot be put in order.",
 			running[n-1].Name, spell(running[n-1].present().Sub(running[0].present())), running[0].Name)
 	}

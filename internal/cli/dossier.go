@@ -30,6 +30,9 @@ func (c exportCmd) exportPeriod(ctx context.Context) (err error) {
 	if span.From, span.To, err = console.ParsePeriod(c.From, c.To, time.Now()); err != nil {
 		return err
 	}
+	if c.hasSites() {
+		return c.exportSites(ctx, span)
+	}
 	self, err := c.Self()
 	if err != nil {
 		return err
@@ -102,17 +105,8 @@ func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
 }
 
 func (c verifyCmd) show(d *recount.Dossier, report *console.PeriodReport) error {
-	if c.Report != "" {
-		if sameFile(c.Report, c.File) || sameFile(c.Report, c.Accord) {
-			return fmt.Errorf("--report would overwrite %s: give it another name", c.Report)
-		}
-		page, err := report.File()
-		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(c.Report, page, 0o644); err != nil {
-			return err
-		}
+	if err := c.writeReport(report.File); err != nil {
+		return err
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(report.Standing)
@@ -122,6 +116,21 @@ func (c verifyCmd) show(d *recount.Dossier, report *console.PeriodReport) error 
 	fmt.Printf("%s chose the period, and signed %s.\n\n", d.Signer, d.Sum)
 	printStanding(report)
 	return nil
+}
+
+// writeReport does what --report asks for, if anything.
+func (c verifyCmd) writeReport(render func() ([]byte, error)) error {
+	if c.Report == "" {
+		return nil
+	}
+	if sameFile(c.Report, c.File) || sameFile(c.Report, c.Accord) {
+		return fmt.Errorf("--report would overwrite %s: give it another name", c.Report)
+	}
+	page, err := render()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.Report, page, 0o644)
 }
 
 func sameFile(path, other string) bool {

@@ -13,8 +13,10 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -87,7 +89,7 @@ func outcomes(b *evidence.Bundle) (counts evidence.Verdicts) {
 var errUnconfirmed = errors.New("the evidence is sound and shows no violation, but it leaves a claim unconfirmed")
 
 type verifyCmd struct {
-	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord, or the roster, that it must verify under."`
 	Report string `type:"path" placeholder:"FILE" help:"For a dossier: also write its report to this HTML file."`
 	JSON   bool   `help:"For a dossier: print only its standing, as JSON."`
 	File   string `arg:"" type:"path" help:"A dossier, a bundle, or a finding or a case from the console."`
@@ -97,16 +99,22 @@ type verifyCmd struct {
 // has every verdict and shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
 // FINDING, UNFINISHED, NOT REPLAYED, OVER BUDGET, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
-	a, err := config.LoadAccord(c.Accord)
-	if err != nil {
-		return err
-	}
 	file, err := os.Open(c.File)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	in := bufio.NewReader(file)
+	if start, _ := in.Peek(len(register.SnapshotHeader)); string(start) == register.SnapshotHeader {
+		return c.verifySites(in)
+	}
+	if accord.IsRoster(c.Accord) {
+		return fmt.Errorf("%s is not about all of a roster's sites: give --accord its own site's accord.toml", c.File)
+	}
+	a, err := config.LoadAccord(c.Accord)
+	if err != nil {
+		return err
+	}
 	if start, _ := in.Peek(len(recount.DossierHeader)); string(start) == recount.DossierHeader {
 		return c.verifyDossier(a, in)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/standing"
@@ -134,7 +135,7 @@ func registerMonitor(r *register.Register, self *node.Self) http.Handler {
 	self.SetReady(r.Ready)
 	count := func(name, help string, is func(*register.Judgement, standing.Site) bool) {
 		self.Gauge("register_sites_"+name, help, func() float64 {
-			j := r.Judge(register.Period{Last: time.Minute})
+			j := r.Judge(recount.Span{Last: time.Minute})
 			return float64(len(slices.DeleteFunc(j.BySite, func(s standing.Site) bool { return !is(j, s) })))
 		})
 	}

@@ -105,7 +105,7 @@ func (c rosterProposeCmd) edit(e *evidence.Edition) error {
 		*key = public.Key
 	}
 	for _, name := range c.Add {
-		e.Sites = append(e.Sites, evidence.Site{Name: filepath.Base(strings.TrimSpace(name))})
+		e.Sites = append(e.Sites, evidence.Site{Name: filepath.Base(strings.TrimSpace(name)), Joined: time.Now()})
 	}
 	for _, leave := range c.Leave {
 		name, number, _ := strings.Cut(leave, "=")
@@ -125,7 +125,7 @@ func (c rosterProposeCmd) edit(e *evidence.Edition) error {
 		if err != nil {
 			return err
 		}
-		e.Sites[i] = evidence.SiteOf(s.Name, a)
+		e.Sites[i] = evidence.SiteOf(s.Name, a, s.Joined)
 	}
 	return nil
 }
@@ -138,10 +138,10 @@ func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error
 	was := roster.Draft()
 	var density *wire.Policy // of the first site that stays
 	for i, s := range e.Sites {
-		if s.HasLeft() {
-			if s.Left.After(time.Now().Add(time.Hour)) || i >= len(was.Sites) {
-				return fmt.Errorf("%s cannot have left on %s", s.Name, s.Left.UTC().Format(time.DateTime))
-			}
+		if soon := time.Now().Add(standing.ClockSpread); s.Joined.After(soon) || s.Left.After(soon) {
+			return fmt.Errorf("%s has a date in the future: check both parties' clocks", s.Name)
+		}
+		if s.HasLeft() && i < len(was.Sites) {
 			continue
 		}
 		path := site.Dir(f.Dir).Site(s.Name).Accord()
@@ -149,7 +149,7 @@ func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error
 		if err != nil {
 			return err
 		}
-		if evidence.SiteOf(s.Name, a) != s {
+		if own := evidence.SiteOf(s.Name, a, s.Joined); own.Accord != s.Accord || own.Console != s.Console {
 			return fmt.Errorf(`%s has another identity or console than the edition gives %s: try "tapseal accord fetch"`,
 				path, s.Name)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/standing"
@@ -33,7 +34,7 @@ import (
 type sitesQuestion struct {
 	periodFlags
 	roster evidence.Roster
-	period register.Period
+	period recount.Span
 	accord *wire.Accord // of any site
 }
 
@@ -148,7 +149,7 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page, err := console.NewSitesReport(q.accord, j, q.period).File()
+	page, err := console.NewSitesReport(q.accord, j, q.period, time.Now()).File()
 	if err == nil {
 		err = os.WriteFile(c.Out, page, 0o644)
 	}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -156,7 +157,7 @@ func createSites(ctx context.Context, d site.Dir, n int, plan site.Plan, opts Op
 		if err != nil {
 			return err
 		}
-		first.Sites = append(first.Sites, evidence.SiteOf(name, a))
+		first.Sites = append(first.Sites, evidence.SiteOf(name, a, time.Now()))
 	}
 	ports, err := FreePorts(1)
 	if err != nil {

@@ -10,6 +10,7 @@ class Site:
     name: str
     accord: bytes  # its identity
     console: str
+    joined: int
     left: int  # when it left the roster, or 0
     last_epoch: int
 
@@ -22,7 +23,8 @@ def read_edition(r: Reader) -> tuple[int, bytes, list[bytes], list[Site]]:
     r.name()
     r.name()  # register
     keys = [r.take(32), r.take(32)]
-    return number, previous, keys, [Site(r.name(), r.take(32), r.name(), r.uint(8), r.uint(8)) for _ in r.each()]
+    sites = [Site(r.name(), r.take(32), r.name(), r.uint(8), r.uint(8), r.uint(8)) for _ in r.each()]
+    return number, previous, keys, sites
 
 
 class Roster:

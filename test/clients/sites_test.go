@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/evidence"
@@ -56,7 +57,7 @@ func TestEachPackageAcceptsEverySiteOfARosterAndNoOther(t *testing.T) {
 	// A register cannot add a site by itself.
 	office := must(config.LoadSecrets(dir.Key(accord.RegisterName))).SigningKey()
 	forged := roster.Draft()
-	forged.Sites = append(forged.Sites, evidence.SiteOf("outsider", outsider.As("office-0").Accord()))
+	forged.Sites = append(forged.Sites, evidence.SiteOf("outsider", outsider.As("office-0").Accord(), time.Now()))
 	forged.OperatorSignature, forged.OfficeSignature = forged.Sign(office), forged.Sign(office)
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(map[string][]byte{"roster": append(roster, forged).Marshal()})

@@ -38,6 +38,19 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	report, saved := filepath.Join(c.Dir, "report.html"), filepath.Join(c.Dir, "saved")
 	c.Must("report", "--out", report)
 	pages := []string{string(must(os.ReadFile(report)))}
+	dossier, snapshot, roster := filepath.Join(c.Dir, "dossier"), filepath.Join(c.Dir, "snapshot"), site.Dir(c.Dir).Roster()
+	c.Must("export", "--last=1h", "--out", dossier)
+	ran := harness.Run(t, "verify", "--accord", roster, "--report", report, dossier)
+	if ran.Exit != 1 || !strings.HasPrefix(ran.Stdout, "COMPLETE") || !strings.Contains(ran.Stdout, "answers-only") {
+		t.Errorf("the dossier: %+v", ran)
+	}
+	pages = append(pages, string(must(os.ReadFile(report))))
+	_, signed := harness.Get(c.Console + "/api/v1/snapshot")
+	must(0, os.WriteFile(snapshot, []byte(signed), 0o644))
+	ran = harness.Run(t, "verify", "--accord", roster, snapshot)
+	if ran.Exit != 3 || !strings.Contains(ran.Stdout, "site-1  epoch") {
+		t.Errorf("the snapshot: %+v", ran)
+	}
 	for _, path := range []string{"/", "/report?period=hour", "/api/v1/report/file"} {
 		_, page := harness.Get(c.Console + path)
 		pages = append(pages, page)

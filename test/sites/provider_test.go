@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -49,7 +50,7 @@ func newProvider(t *testing.T, flags ...[]string) *provider {
 		e.Name, e.Register, e.Operator, e.Office = "test", "http://127.0.0.3:80", p.operator.Public(), p.office.Public()
 		for i, own := range flags {
 			c := bubble.New(t, append([]string{"--vaults=3", "--gateways=1", "--models=nano", "--samples=6"}, own...)...)
-			s := evidence.SiteOf(fmt.Sprint("site-", i), c.Accord())
+			s := evidence.SiteOf(fmt.Sprint("site-", i), c.Accord(), time.Now())
 			s.Console = fmt.Sprint("http://127.0.0.3:", 8000+i) // since every network has the same addresses
 			p.sites, e.Sites = append(p.sites, c), append(e.Sites, s)
 		}
@@ -77,10 +78,9 @@ func (p *provider) publish(edit func(*evidence.Edition)) {
 	p.roster.Store(new(must(roster.With(e))))
 }
 
-// startRegister runs a register on the provider's folder, until stop is called or the test ends.
-func (p *provider) startRegister() (r *register.Register, stop func()) {
+func (p *provider) newRegister() *register.Register {
 	log := slog.New(slog.DiscardHandler)
-	r = must(register.New(register.Config{
+	return must(register.New(register.Config{
 		Data: p.data, Log: log,
 		Roster: func() (evidence.Roster, error) { return *p.roster.Load(), nil },
 		Open: func(s evidence.Site) (*node.Self, error) {
@@ -94,6 +94,11 @@ func (p *provider) startRegister() (r *register.Register, stop func()) {
 			return nil, fmt.Errorf("%s has no folder", s.Name)
 		},
 	}))
+}
+
+// startRegister runs a register on the provider's folder, until stop is called or the test ends.
+func (p *provider) startRegister() (r *register.Register, stop func()) {
+	r = p.newRegister()
 	ctx, cancel := context.WithCancel(p.t.Context())
 	var wg sync.WaitGroup
 	wg.Go(func() { r.Run(ctx) })
@@ -105,7 +110,7 @@ func (p *provider) startRegister() (r *register.Register, stop func()) {
 // await returns the first judgement of the whole life that passes a test.
 func (p *provider) await(r *register.Register, what string, test func(*register.Judgement) bool) (j *register.Judgement) {
 	p.t.Helper()
-	if !bubble.Within(bubble.Timeout, func() bool { j = r.Judge(register.Period{}); return test(j) }) {
+	if !bubble.Within(bubble.Timeout, func() bool { j = r.Judge(recount.Span{}); return test(j) }) {
 		p.t.Fatalf("gave up waiting for %s: %s, because %s", what, j.Overall, j.Because)
 	}
 	return j

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -58,7 +59,7 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 		time.Sleep(12 * time.Second)
 
 		check := func(when string) {
-			j := r.Judge(register.Period{})
+			j := r.Judge(recount.Span{})
 			c := j.Claims.Answers
 			if j.Overall != standing.ComplianceUnconfirmed || j.Sites["site-0"] != standing.Compliant ||
 				!strings.Contains(j.Because, "site-1") || c.BadShare != 1 || c.BadRequests < bad || c.AwaitingRequests >= bad {
@@ -104,7 +105,7 @@ func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
 		leave(0) // which would hide what it served
 		r, _ = p.startRegister()
 		time.Sleep(3 * time.Second)
-		if j := r.Judge(register.Period{}); j.Overall != standing.ComplianceUnconfirmed {
+		if j := r.Judge(recount.Span{}); j.Overall != standing.ComplianceUnconfirmed {
 			t.Errorf("a site that served after it left: %s", j.Because)
 		}
 		leave(last)
@@ -112,7 +113,7 @@ func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
 			t.Errorf("the whole life has only %d requests", j.Claims.Answers.Requests)
 		}
 		time.Sleep(5 * time.Second)
-		if j := r.Judge(register.Period{Last: time.Second}); len(j.Sites) != 1 {
+		if j := r.Judge(recount.Span{Last: time.Second}); len(j.Sites) != 1 {
 			t.Errorf("a later period has the sites %v", j.Sites)
 		}
 	})
@@ -146,7 +147,7 @@ func TestTheRegisterFollowsNewEditionsAndKeysAndMendsItsFile(t *testing.T) {
 		p.await(r, "the new site", func(j *register.Judgement) bool { return j.Edition == 2 })
 		p.roster.Store(first)
 		time.Sleep(3 * time.Second)
-		if j := r.Judge(register.Period{}); j.Overall != standing.ComplianceUnconfirmed || j.BySite[0].Name != "unseen" {
+		if j := r.Judge(recount.Span{}); j.Overall != standing.ComplianceUnconfirmed || j.BySite[0].Name != "unseen" {
 			t.Errorf("an older file dropped a site: %v", j.Sites)
 		}
 	})
@@ -177,7 +178,7 @@ func TestACheatAtOneOfSixteenSitesIsCaughtAsOftenAsTheOddsSay(t *testing.T) {
 		time.Sleep(10 * time.Second)
 
 		// The odds are those of one draw over all the sites' requests, with as many samples by request as they had.
-		j := r.Judge(register.Period{})
+		j := r.Judge(recount.Span{})
 		var caught, expected, variance float64
 		for epoch := uint64(2); epoch <= rounds; epoch++ {
 			var samples, failed uint32

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -69,6 +70,7 @@ func (s RegisterServer) handler() http.Handler {
 	private.HandleFunc("GET "+apiPrefix+"/standing", func(w http.ResponseWriter, r *http.Request) {
 		c.api(func(q *query) (any, error) { return s.standing(q, w.Header()) })(w, r)
 	})
+	private.Handle("GET "+apiPrefix+"/snapshot", c.api(s.snapshot))
 	private.Handle("GET /", c.page("error", nothingHere))
 	private.Handle("GET "+apiPrefix+"/", c.api(nothingHere))
 
@@ -120,7 +122,7 @@ func (s RegisterServer) refer(q *query) (any, error) {
 }
 
 // sitesPeriod is like [query.dates], but also takes the length of a period that runs until now, as in last=90m.
-func (q *query) sitesPeriod() (p register.Period, err error) {
+func (q *query) sitesPeriod() (p recount.Span, err error) {
 	if last := q.FormValue("last"); last != "" {
 		p.Last, err = time.ParseDuration(last)
 		if err != nil || p.Last <= 0 {
@@ -130,7 +132,7 @@ func (q *query) sitesPeriod() (p register.Period, err error) {
 	}
 	p.From, p.To, err = q.dates()
 	if q.FormValue("from") == "" && !p.From.IsZero() {
-		p = register.Period{Last: q.now.Sub(p.From)}
+		p = recount.Span{Last: q.now.Sub(p.From)}
 	}
 	return p, err
 }
@@ -150,6 +152,15 @@ func (s RegisterServer) standing(q *query, header http.Header) (any, error) {
 		header.Set(SignatureHeader, hex.EncodeToString(ed25519.Sign(key, AnswerMessage(q.URL.RawQuery, body))))
 	}
 	return file{contentType: "application/json", data: body}, err
+}
+
+func (s RegisterServer) snapshot(q *query) (any, error) {
+	key, err := s.Key()
+	if err != nil {
+		return nil, err
+	}
+	name := "tapseal-" + q.now.Format("2006-01-02-150405") + ".snapshot"
+	return file{"application/octet-stream", name, s.Register.Snapshot(recount.Span{}).Sign(key)}, nil
 }
 
 // SummariseSites is like [Summarise], for all the sites. a is the accord of any, which names the operator.
@@ -203,14 +214,11 @@ type SitesReport struct {
 }
 
 // NewSitesReport returns the report of a judgement, which must be of the period p. a is as for [SummariseSites].
-func NewSitesReport(a *wire.Accord, j *register.Judgement, p register.Period) *SitesReport {
-	now := time.Now().UTC()
-	if p.Last > 0 {
-		p.From = now.Add(-p.Last)
-	}
+func NewSitesReport(a *wire.Accord, j *register.Judgement, p recount.Span, now time.Time) *SitesReport {
+	p.From = p.Start(now)
 	r := &SitesReport{
 		SitesView{Judgement: j, Summary: SummariseSites(a, &j.AllSites)},
-		&PeriodReport{Made: now, From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{},
+		&PeriodReport{Made: now.UTC(), From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{},
 	}
 	unchecked := -1
 	for _, s := range j.BySite {
@@ -236,7 +244,7 @@ func (s RegisterServer) report(q *query) (*SitesReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewSitesReport(q.accord, s.Register.Judge(p), p), nil
+	return NewSitesReport(q.accord, s.Register.Judge(p), p, q.now), nil
 }
 
 func (s RegisterServer) reportPage(q *query) (any, error) {

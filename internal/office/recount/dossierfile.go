@@ -38,16 +38,26 @@ type dossierHead struct {
 func (h *dossierHead) code(c *canon.Coder) {
 	h.accord.Code(c)
 	canon.List(c, &h.amendments, wire.CodeSigned)
-	for _, t := range []*time.Time{&h.From, &h.To} {
-		micros := t.UnixMicro()
-		if canon.I64(c, &micros); c.Reading() {
-			*t = time.UnixMicro(micros).UTC()
-		}
-	}
-	wire.CodeDuration(c, &h.Last)
-	c.Require(h.Last == 0 || h.From.IsZero() && h.To.IsZero(), "a period has dates or a length, and not both")
+	h.Span.Code(c)
 	canon.List(c, &h.testimonies, wire.CodeSigned)
 	canon.List(c, &h.facts, func(fact *[]byte, c *canon.Coder) { c.Bytes(fact) })
+}
+
+// Code encodes or decodes the span.
+func (s *Span) Code(c *canon.Coder) {
+	CodeDate(c, &s.From)
+	CodeDate(c, &s.To)
+	wire.CodeDuration(c, &s.Last)
+	c.Require(s.Last == 0 || s.From.IsZero() && s.To.IsZero(), "a period has dates or a length, and not both")
+}
+
+// CodeDate encodes or decodes a date, to the microsecond.
+func CodeDate(c *canon.Coder, t *time.Time) {
+	micros := t.UnixMicro()
+	canon.I64(c, &micros)
+	if c.Reading() {
+		*t = time.UnixMicro(micros).UTC()
+	}
 }
 
 // An epochEvidence is an epoch's bundle, or else, if it is not drawn yet, its seal and the one before.

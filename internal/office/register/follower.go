@@ -148,8 +148,8 @@ func (v *View) isFinished(s evidence.Site) bool {
 }
 
 // judge returns a site's part in the standing of a period, or nil if it was not in the roster then.
-func (v *View) judge(s evidence.Site, p Period, now time.Time) *standing.Site {
-	period, doubt := v.Timeline().Between(p.From, p.To), v.Doubt(now)
+func (v *View) judge(s evidence.Site, p recount.Span, now time.Time, doubt string) *standing.Site {
+	period := v.Timeline().Between(p.From, p.To)
 	if p.Last > 0 {
 		p.From = now.Add(-p.Last)
 		period = v.Observed.Timeline.Latest(v.Observed.At.Sub(p.From))
@@ -169,7 +169,7 @@ func (v *View) judge(s evidence.Site, p Period, now time.Time) *standing.Site {
 		}
 	}
 	if v.Accord == nil {
-		return new(standing.UnreadSite(s.Name, fmt.Sprintf("The register cannot ask this site: %v.", v.Err)))
+		return new(standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)))
 	}
 	if period.Ended && period.Last == 0 && v.Accord.Loss() == nil { // It had not begun.
 		return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -154,12 +155,6 @@ func (r *Register) Ready() error {
 	return nil
 }
 
-// A Period is the time between two dates, either of which may be zero, or else the Last stretch of real time.
-type Period struct {
-	From, To time.Time
-	Last     time.Duration
-}
-
 // A Judgement is the standing of all the sites, with what it was made from.
 type Judgement struct {
 	standing.AllSites
@@ -171,11 +166,21 @@ type Judgement struct {
 }
 
 // Judge judges a period from the latest readings. It uses no network.
-func (r *Register) Judge(p Period) *Judgement {
+func (r *Register) Judge(p recount.Span) *Judgement {
 	roster, views := r.Sites()
+	now := time.Now()
+	return judge(roster, views, p, now, func(v *View) string { return v.Doubt(now) })
+}
+
+// judge leaves out any site whose view is nil. doubt says why a view may be out of date, as [recount.Reading.Doubt] does.
+func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time, doubt func(*View) string) *Judgement {
 	j := &Judgement{RosterID: roster.ID().String(), Edition: len(roster), Roster: roster, Views: map[string]*View{}}
-	judged, now := make([]*standing.Site, len(views)), time.Now()
-	each(roster.Latest().Sites, func(i int, s evidence.Site) { judged[i] = views[i].judge(s, p, now) })
+	judged := make([]*standing.Site, len(views))
+	each(views, func(i int, v *View) {
+		if v != nil {
+			judged[i] = v.judge(roster.Latest().Sites[i], p, now, doubt(v))
+		}
+	})
 	var sites []standing.Site
 	for i, s := range judged {
 		if s != nil {
@@ -197,7 +202,7 @@ func (r *Register) Recent(last time.Duration) *Judgement {
 	r.judging.Lock()
 	defer r.judging.Unlock()
 	if began := time.Now(); !began.Before(r.recent[last].until) {
-		j := r.Judge(Period{Last: last})
+		j := r.Judge(recount.Span{Last: last})
 		r.recent[last] = recentJudgement{j, time.Now().Add(4 * time.Since(began))}
 	}
 	return r.recent[last].Judgement

@@ -1,10 +1,12 @@
 package register
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -52,8 +54,29 @@ func BenchmarkAMonthAtSixteenSites(b *testing.B) {
 	var r Register
 	r.listed.Store(l)
 	for b.Loop() {
-		if j := r.Judge(Period{Last: epochs * length}); j.Grade != standing.Passed {
+		if j := r.Judge(recount.Span{Last: epochs * length}); j.Grade != standing.Passed {
 			b.Fatal(j.Because)
 		}
 	}
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	operator, office := config.Secrets{Signing: wire.Key{1}}, config.Secrets{Signing: wire.Key{2}}
+	a, err := config.LoadAccord("../recount/testdata/accord.toml")
+	if err != nil {
+		f.Fatal(err)
+	}
+	e := evidence.Edition{
+		Number: 1, Name: "Example", Register: "https://office.example", Operator: operator.Public(), Office: office.Public(),
+		Sites: []evidence.Site{evidence.SiteOf("east", a, time.Unix(2e9, 0))},
+	}
+	e.OperatorSignature, e.OfficeSignature = e.Sign(operator.SigningKey()), e.Sign(office.SigningKey())
+	s := Snapshot{Roster: evidence.Roster{e}, Made: time.Unix(2e9, 0), Sites: []Checkpoint{{Accord: a}}}
+	file := s.Sign(office.SigningKey())
+	f.Add(file)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := ReadSnapshot(s.Roster, bytes.NewReader(data)); (err == nil) != bytes.HasPrefix(data, file) {
+			t.Errorf("only the file that was signed may pass: %v", err)
+		}
+	})
 }

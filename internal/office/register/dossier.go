@@ -1,0 +1,133 @@
+package register
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// A Dossier is a period's evidence at all the sites. Its file is a [Snapshot], and then each site's own dossier in the
+// roster's order. A site that has none is silent, so the office can leave one out only by leaving the standing
+// unconfirmed.
+type Dossier struct {
+	*Snapshot
+	parts []*recount.Dossier // one for each of its Sites, or nil
+}
+
+// WriteDossier writes the dossier of a span, for a register that does not run. It makes drafts in the folder scratch.
+func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.Span, office ed25519.PrivateKey,
+	scratch string) (*Dossier, error) {
+	followers := r.listed.Load().followers
+	d, inPeriod := &Dossier{r.Snapshot(span), make([]*recount.Dossier, len(followers))}, r.Judge(span).Views
+	d.Span = &span
+	errs := make([]error, len(followers))
+	each(followers, func(i int, f *follower) {
+		defer f.close()
+		if f.self == nil || d.Roster.Latest().Sites[i].HasLeft() && inPeriod[f.site.Name] == nil {
+			return
+		}
+		part, err := f.writeDossier(ctx, filepath.Join(scratch, f.site.Name), span)
+		if _, ofOurDisk := errors.AsType[*fs.PathError](err); ofOurDisk {
+			errs[i] = err
+		} else if err != nil {
+			r.config.Log.Warn("the dossier lacks a site", "site", f.site.Name, "error", err)
+		} else {
+			d.parts[i], d.Sites[i] = part, Checkpoint{part.Accord, lastCosigned(part.Reading), part.Sum, false}
+		}
+	})
+	if err := errors.Join(append(errs, ctx.Err())...); err != nil {
+		return nil, err
+	}
+	_, err := to.Write(d.Sign(office))
+	for i, f := range followers {
+		if err == nil && d.parts[i] != nil {
+			err = copyFile(to, filepath.Join(scratch, f.site.Name))
+		}
+	}
+	return d, err
+}
+
+func (f *follower) writeDossier(ctx context.Context, path string, span recount.Span) (*recount.Dossier, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	d, err := f.reader.WriteDossier(ctx, file, span)
+	return d, errors.Join(err, file.Close())
+}
+
+func copyFile(to io.Writer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(to, file)
+	return err
+}
+
+// ReadDossier verifies the dossiers that follow a snapshot, which must have a span.
+func (s *Snapshot) ReadDossier(from io.Reader) (*Dossier, error) {
+	d := &Dossier{s, make([]*recount.Dossier, len(s.Sites))}
+	for i, site := range s.Sites {
+		if site.Dossier == (wire.Hash{}) {
+			continue
+		}
+		part, err := recount.ReadDossier(site.Accord, from)
+		if err == nil && (part.Sum != site.Dossier || part.Span != *s.Span) {
+			err = errors.New("its dossier is not the one that was signed, or is of another period")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.Roster.Latest().Sites[i].Name, err)
+		}
+		d.parts[i] = part
+	}
+	return d, nil
+}
+
+// Judge judges the dossier's period. trusted is the reader's own roster, in case the office chose an edition from
+// before some site had joined.
+func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
+	roster, end := d.Roster, d.Made
+	if len(trusted) > len(roster) {
+		roster = trusted
+	}
+	for _, part := range d.parts {
+		if part != nil && part.Reading.Read.After(end) {
+			end = part.Reading.Read
+		}
+	}
+	if !d.Span.To.IsZero() && d.Span.To.Before(end) {
+		end = d.Span.To
+	}
+	views := make([]*View, len(roster.Latest().Sites))
+	for i, s := range roster.Latest().Sites {
+		switch listed := i < len(d.parts); {
+		case listed && d.parts[i] != nil:
+			views[i] = &View{Reading: d.parts[i].Reading, Accord: d.parts[i].Accord}
+		case listed && d.Sites[i].Violation:
+			views[i] = &View{Reading: new(recount.Reading), Err: errUnproved}
+		case listed || !s.Joined.After(end):
+			views[i] = &View{Reading: new(recount.Reading), Err: errors.New("the dossier lacks it")}
+		}
+	}
+	return judge(roster, views, *d.Span, d.Made, func(v *View) string {
+		if v.Read.Before(d.Made.Add(-standing.ClockSpread)) && (d.Span.To.IsZero() || v.Read.Before(d.Span.To)) {
+			return "Its evidence is from " + v.Read.UTC().Format(time.DateTime) + " UTC, before the dossier was made."
+		}
+		return ""
+	})
+}
+
+var errUnproved = errors.New("the dossier lacks it, but the office says that it had seen a violation there")
