@@ -166,7 +166,7 @@ func loadSites(dir site.Dir, settings *load.Config) error {
 		return err
 	}
 	for _, s := range roster.Latest().Sites {
-		if s.HasLeft() {
+		if _, err := cluster.ReadManifest(dir.Site(s.Name)); err != nil { // It is not running.
 			continue
 		}
 		if settings.Accord, err = config.LoadAccord(dir.Site(s.Name).Accord()); err != nil {

@@ -29,11 +29,15 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	for i := range 200 {
 		answers = append(answers, harness.WaitAnswer(t, c.Links[i%2], harness.Request("Hello", 10, i%3 == 0)))
 	}
+	// Without this site's accord, only the running register can give its standing.
+	hidden := site.Dir(c.Dir).Site("site-0").Accord()
+	must(0, os.Rename(hidden, hidden+".away"))
 	var j register.Judgement
 	harness.Eventually(t, "both sites' standings", func() bool {
 		j = standingOf(t, c)
 		return j.Overall == standing.NotCompliant && j.Sites["site-0"] == standing.Compliant
 	})
+	must(0, os.Rename(hidden+".away", hidden))
 
 	report, saved := filepath.Join(c.Dir, "report.html"), filepath.Join(c.Dir, "saved")
 	c.Must("report", "--out", report)
@@ -58,7 +62,7 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	for _, page := range pages {
 		_, rest, _ := strings.Cut(page, `data-site="site-1" data-value="not-compliant"`)
 		if !strings.Contains(rest, `data-site="site-0"`) || !strings.Contains(rest, j.RosterID) {
-			t.Errorf("a page does not list the sites, worst first:\n%s", page)
+			t.Errorf("a page does not list the sites, worst first: %.200s", page)
 		}
 	}
 
@@ -71,7 +75,7 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	}
 
 	c.Down()
-	must(0, os.RemoveAll(filepath.Join(c.Dir, "site-1", "nodes.json")))
+	must(0, os.RemoveAll(filepath.Join(c.Dir, "site-1")))
 	c.Up()
 	if j := standingOf(t, c); j.Overall != standing.NotCompliant || !j.BySite[0].Silent || len(c.Links) != 1 {
 		t.Errorf("with the site gone: %+v", j)

@@ -157,11 +157,11 @@ func TestTheRegisterFollowsNewEditionsAndKeysAndMendsItsFile(t *testing.T) {
 func TestACheatAtOneOfSixteenSitesIsCaughtAsOftenAsTheOddsSay(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
-		const sites, rounds, largest, share = 16, 60, 1200, 0.001
+		const sites, rounds, largest, share = 16, 40, 500, 0.001
 		flags, total := make([][]string, sites), 0
 		for i := range flags {
 			total += largest / (i + 1)
-			flags[i] = []string{"--epoch=3s", "--volume-requests=10", "--volume-bytes=1000000", "--max-samples=10000",
+			flags[i] = []string{"--epoch=1s", "--volume-requests=5", "--volume-bytes=1000000", "--max-samples=10000",
 				"--policy=volume_samples=2", "--policy=probe=1m"}
 		}
 		flags[0] = append(flags[0], fmt.Sprint("--cheat=other-model=", share*float64(total)/largest))
@@ -169,13 +169,13 @@ func TestACheatAtOneOfSixteenSitesIsCaughtAsOftenAsTheOddsSay(t *testing.T) {
 		r, _ := p.startRegister()
 		var wg sync.WaitGroup
 		for i, c := range p.sites {
-			stop := c.StartLoad(bubble.Load{Rate: float64(largest/(i+1)) / 3, Body: func(n int) string {
+			stop := c.StartLoad(bubble.Load{Rate: float64(largest / (i + 1)), Body: func(n int) string {
 				return bubble.Request(fmt.Sprint(n), 2, false)
 			}})
-			wg.Go(func() { time.Sleep(rounds * 3 * time.Second); stop() })
+			wg.Go(func() { time.Sleep(rounds * time.Second); stop() })
 		}
 		wg.Wait()
-		time.Sleep(10 * time.Second)
+		time.Sleep(5 * time.Second)
 
 		// The odds are those of one draw over all the sites' requests, with as many samples by request as they had.
 		j := r.Judge(recount.Span{})

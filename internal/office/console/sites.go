@@ -143,8 +143,8 @@ func (s RegisterServer) standing(q *query, header http.Header) (any, error) {
 		return nil, err
 	}
 	s.Register.Hurry(q.Context())
-	if s.Register.Ready() != nil {
-		header.Set("Tapseal-Incomplete", "true")
+	if s.Register.Ready() == nil { // The console has set it, since that reads no ledger here.
+		header.Del("Tapseal-Incomplete")
 	}
 	body, err := json.Marshal(s.Register.Judge(p))
 	body = append(body, '\n')

@@ -15,7 +15,8 @@ import (
 //
 // Its file has a record for each epoch. One that is lost costs only verifying that epoch again, so it needs no fsync.
 type cache struct {
-	file recordFile
+	self *node.Self
+	file recordFile // keyed with this node's secret, so that nobody else can plant a count
 
 	mu     sync.Mutex
 	epochs map[uint64]*evidence.Summary
@@ -28,8 +29,8 @@ type cache struct {
 type lateVote struct{ replica, key string }
 
 func newCache(self *node.Self, path string) *cache {
-	c := &cache{epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
-	c.file = recordFile{self, path, "verified-epoch"}
+	c := &cache{self: self, epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
+	c.file = recordFile{path, self.Key.Seed(), self.Accord().Domain("verified-epoch")}
 	for _, encoded := range c.file.read() {
 		if s := new(evidence.Summary); canon.Decode(encoded, codeEntry(s)) == nil {
 			c.epochs[s.Epoch] = s
@@ -102,6 +103,6 @@ func (c *cache) put(s *evidence.Summary) {
 		return
 	}
 	if err := c.file.add([][]byte{canon.Encode(codeEntry(s))}, false); err != nil {
-		c.file.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
+		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
 	}
 }

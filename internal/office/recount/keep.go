@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
@@ -15,8 +14,10 @@ import (
 // A Keeper saves what readings have verified, so that it outlasts the replicas. Without it, an operator could undo a
 // violation or a bad draw by destroying a site, and waiting for the reader's next start.
 //
-// Its file only grows, and its records can be read in any order, so several processes may share it. A Keeper is not safe
-// for concurrent use.
+// Its file only grows, and its records can be read in any order, so several processes may share it. It needs no
+// secret, since it must outlast the site's keys too. So it is trusted as far as its folder is.
+//
+// A Keeper is not safe for concurrent use.
 type Keeper struct {
 	file   recordFile
 	kept   map[any]bool                 // the timesheets, reports and incidents that are in the file, by their pointers
@@ -51,8 +52,8 @@ func (r *record) code(c *canon.Coder) {
 
 // NewKeeper returns the keeper of a file, and a reading of the inspection's whole life with all that the file holds.
 // That reading is stale, so no claim holds until [Reader.Next] has brought it up to date.
-func NewKeeper(self *node.Self, path string) (*Keeper, *Reading) {
-	k := &Keeper{recordFile{self, path, "kept-reading"}, map[any]bool{}, map[uint64]*evidence.Summary{}}
+func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
+	k := &Keeper{recordFile{path, nil, a.Domain("kept-reading")}, map[any]bool{}, map[uint64]*evidence.Summary{}}
 	epochs, l := map[uint64]*evidence.Summary{}, new(listing)
 	for _, encoded := range k.file.read() {
 		var r record

@@ -10,20 +10,18 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/node"
 )
 
-// A recordFile has a line for each record: its MAC and its bytes, in base64. The MAC is keyed with this node's secret
-// key, so nobody else can plant a record. A line that is torn or forged is skipped, so several processes may append.
+// A recordFile has a line for each record: its MAC and its bytes, in base64. A line that is torn or forged is skipped,
+// so several processes may append.
 type recordFile struct {
-	self    *node.Self
-	path    string
-	purpose string // of the MAC
+	path        string
+	key, domain []byte // of the MAC
 }
 
 func (f recordFile) mac(record []byte) []byte {
-	h := hmac.New(sha256.New, f.self.Key.Seed())
-	h.Write(f.self.Accord().Domain(f.purpose))
+	h := hmac.New(sha256.New, f.key)
+	h.Write(f.domain)
 	h.Write(record)
 	return h.Sum(nil)
 }

@@ -41,17 +41,27 @@ type follower struct {
 
 func newFollower(c Config, s evidence.Site) *follower {
 	f := &follower{config: c, site: s, wake: make(chan struct{}, 1)}
-	f.view.Store(&View{Reading: new(recount.Reading)})
-	if err := f.open(); err != nil {
-		f.view.Store(&View{Reading: new(recount.Reading), Err: err})
+	v := &View{Reading: new(recount.Reading)}
+	if kept, err := config.LoadAccord(f.path("accord.toml")); err == nil && kept.ID() == s.Accord {
+		v.Accord = kept
 	}
+	v.Err = f.open(v)
+	f.recall(v)
+	f.view.Store(v)
 	return f
+}
+
+// recall gives a view what was kept of the site, the first time that it has an accord.
+func (f *follower) recall(v *View) {
+	if f.keeper == nil && v.Accord != nil {
+		f.keeper, v.Reading = recount.NewKeeper(v.Accord, f.path("kept.v4"))
+	}
 }
 
 func (f *follower) path(name string) string { return filepath.Join(f.config.Data, f.site.Name, name) }
 
-// open takes up the site's files. It does nothing if they hold no newer key or amendment than it has.
-func (f *follower) open() error {
+// open takes up the site's files, and gives v their accord. It does nothing if they hold no newer key or amendment.
+func (f *follower) open(v *View) error {
 	self, err := f.config.Open(f.site)
 	if err != nil {
 		return err
@@ -60,25 +70,15 @@ func (f *follower) open() error {
 		self.Close()
 		return fmt.Errorf("the roster names the accord %s, and the site's folder has %s", f.site.Accord, id)
 	}
-	sameKey := f.self != nil && self.Key.Equal(f.self.Key)
-	if sameKey && f.self.Accord().Includes(self.Accord().Version()) {
+	if f.self != nil && self.Key.Equal(f.self.Key) && f.self.Accord().Includes(self.Accord().Version()) {
 		self.Close()
 		return nil
 	}
-	if kept, err := config.LoadAccord(f.path("accord.toml")); err == nil {
-		_, _ = self.Adopt(kept.Amendments()) // If they conflict, the seals say which were enacted.
+	if v.Accord != nil {
+		_, _ = self.Adopt(v.Accord.Amendments()) // If they conflict, the seals say which were enacted.
 	}
 	f.close()
-	f.self, f.reader = self, recount.NewReader(self, f.path("verified.v3"))
-	reading := f.view.Load().Reading
-	if !sameKey {
-		var kept *recount.Reading
-		f.keeper, kept = recount.NewKeeper(self, f.path("kept.v4"))
-		if reading.Last() == 0 {
-			reading = kept
-		}
-	}
-	f.view.Store(&View{Reading: reading, Accord: self.Accord()})
+	f.self, f.reader, v.Accord = self, recount.NewReader(self, f.path("verified.v3")), self.Accord()
 	return nil
 }
 
@@ -102,12 +102,13 @@ func (f *follower) run(ctx context.Context) {
 
 // read replaces the view. It keeps a reading before it shows it, so that no later start shows less.
 func (f *follower) read(ctx context.Context) {
-	failure := f.view.Load().Err
+	v := *f.view.Load()
+	failure := v.Err
 	var err error
 	if failure != nil { // The office's key may have been replaced.
-		err = f.open()
+		err = f.open(&v)
+		f.recall(&v)
 	}
-	v := *f.view.Load()
 	if f.self != nil {
 		var next *recount.Reading
 		next, err = f.reader.Next(ctx, v.Reading)
