@@ -193,7 +193,7 @@ func ReadDossier(a *wire.Accord, from io.Reader) (*Dossier, error) {
 	}
 	sum, end := in.sum(), new(dossierEnd)
 	data, err := in.read()
-	if err = cmp.Or(err, wire.Unmarshal(data, end)); err != nil {
+	if err := cmp.Or(err, wire.Unmarshal(data, end)); err != nil {
 		return nil, err
 	}
 	if end.Sum != sum || end.Epoch != t.sealed+1 {
@@ -217,7 +217,8 @@ func (h *dossierHead) verify(a *wire.Accord) (*testified, error) {
 		t := &h.testimonies[i]
 		encoded := make([][]byte, len(t.Facts))
 		for i, hash := range t.Facts {
-			if encoded[i] = byHash[hash]; encoded[i] == nil {
+			encoded[i] = byHash[hash]
+			if encoded[i] == nil {
 				return nil, fmt.Errorf("a finding, a timesheet or another fact that %s lists is left out", t.Signer)
 			}
 		}

@@ -152,7 +152,8 @@ func (w *dossierWriter) write(record []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	_, err := w.to.Write(binary.BigEndian.AppendUint64(w.prefix, uint64(len(record))))
-	if w.prefix = nil; err == nil {
+	w.prefix = nil
+	if err == nil {
 		_, err = w.to.Write(record)
 	}
 	return err

@@ -50,7 +50,8 @@ func (p *factPool) witness(a *wire.Accord, t *evidence.Testimony, encoded [][]by
 	}
 	for _, f := range facts {
 		if s, ok := f.(*evidence.Summary); ok {
-			if w.epochs = append(w.epochs, *s); s.Epoch != t.Skip+uint64(len(w.epochs)) {
+			w.epochs = append(w.epochs, *s)
+			if s.Epoch != t.Skip+uint64(len(w.epochs)) {
 				return w, errors.New("the summaries are out of order")
 			}
 		}
