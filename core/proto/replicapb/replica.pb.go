@@ -216,6 +216,7 @@ type Epoch struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Alone         bool                   `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`                              // for Bundle: answer from this replica's own disk, without asking the others
 	AsArchived    bool                   `protobuf:"varint,15,opt,name=as_archived,json=asArchived,proto3" json:"as_archived,omitempty"` // for Bundle: once the epoch is archived, send those very bytes, without any later votes
+	Stored        bool                   `protobuf:"varint,16,opt,name=stored,proto3" json:"stored,omitempty"`                           // for Bundle: send the archived bytes as this replica's own disk has them, or NOT_FOUND
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *Epoch) GetAlone() bool {
 func (x *Epoch) GetAsArchived() bool {
 	if x != nil {
 		return x.AsArchived
+	}
+	return false
+}
+
+func (x *Epoch) GetStored() bool {
+	if x != nil {
+		return x.Stored
 	}
 	return false
 }
@@ -728,12 +736,18 @@ func (x *Reminded) GetLacksRecords() bool {
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
-	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // the most summaries to return; only Epochs uses it
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // the most summaries that Epochs returns
 	// Observations leaves out those of the first `skip` epochs, and those of epochs after `through` unless that is 0.
-	Skip          uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
-	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
-	Take          uint64 `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"`                             // for Saved: the caller's own cursor, up to which the replica is to copy its facts, or 0
-	ColdNotes     bool   `protobuf:"varint,21,opt,name=cold_notes,json=coldNotes,proto3" json:"cold_notes,omitempty"` // for Saved: answer with those, and no facts
+	// With a `through`, Saved lists those epochs' closing facts, after the amendments beyond the first `limit`.
+	Skip      uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Through   uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	Take      uint64 `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"`                             // for Saved: the caller's own cursor, up to which the replica is to copy its facts, or 0
+	ColdNotes bool   `protobuf:"varint,21,opt,name=cold_notes,json=coldNotes,proto3" json:"cold_notes,omitempty"` // for Saved: answer with those, and no facts
+	Failed    bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`                        // for Epochs: list only those with a failed verdict, up to `through` unless that is 0
+	// A date, in Unix microseconds. Observations answers only with the timesheets that locate it. Testify leaves out
+	// the observations of the epochs in `omitted`, the first and the last, if all their dates are later.
+	Date          *int64   `protobuf:"varint,23,opt,name=date,proto3,oneof" json:"date,omitempty"`
+	Omitted       []uint64 `protobuf:"varint,24,rep,packed,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +824,27 @@ func (x *Cursor) GetColdNotes() bool {
 	return false
 }
 
+func (x *Cursor) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *Cursor) GetDate() int64 {
+	if x != nil && x.Date != nil {
+		return *x.Date
+	}
+	return 0
+}
+
+func (x *Cursor) GetOmitted() []uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
 type Facts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
@@ -818,6 +853,7 @@ type Facts struct {
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`                             // names the replica's process, or is 0 until that has caught up; only calls between replicas set it
 	Halted        bool                   `protobuf:"varint,20,opt,name=halted,proto3" json:"halted,omitempty"`                       // the replica awaits reminders or has stopped for good, and so counts in no majority; only Saved sets it
 	ColdNotes     []byte                 `protobuf:"bytes,21,opt,name=cold_notes,json=coldNotes,proto3" json:"cold_notes,omitempty"` // what the replica has noted of cold starts, if Saved is asked for that
+	Chapters      []byte                 `protobuf:"bytes,22,opt,name=chapters,proto3" json:"chapters,omitempty"`                    // for Saved: those written since the cursor, which stand for the facts in them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +926,13 @@ func (x *Facts) GetHalted() bool {
 func (x *Facts) GetColdNotes() []byte {
 	if x != nil {
 		return x.ColdNotes
+	}
+	return nil
+}
+
+func (x *Facts) GetChapters() []byte {
+	if x != nil {
+		return x.Chapters
 	}
 	return nil
 }
@@ -1711,12 +1754,13 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\"core/proto/replicapb/replica.proto\x12\x0ftapseal.replica\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Data\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"T\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"l\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
 	"\vas_archived\x18\x0f \x01(\bR\n" +
-	"asArchived\"\xba\x02\n" +
+	"asArchived\x12\x16\n" +
+	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xba\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
@@ -1752,7 +1796,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tmilestone\x18\x01 \x01(\fR\tmilestone\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
 	"\rawaits_vaults\x18\x03 \x01(\bR\fawaitsVaults\x12#\n" +
-	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\"\x95\x01\n" +
+	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\"\xe9\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -1760,7 +1804,11 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04take\x18\x05 \x01(\x04R\x04take\x12\x1d\n" +
 	"\n" +
-	"cold_notes\x18\x15 \x01(\bR\tcoldNotes\"\x9e\x01\n" +
+	"cold_notes\x18\x15 \x01(\bR\tcoldNotes\x12\x16\n" +
+	"\x06failed\x18\x16 \x01(\bR\x06failed\x12\x17\n" +
+	"\x04date\x18\x17 \x01(\x03H\x00R\x04date\x88\x01\x01\x12\x18\n" +
+	"\aomitted\x18\x18 \x03(\x04R\aomittedB\a\n" +
+	"\x05_date\"\xba\x01\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
@@ -1770,7 +1818,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06halted\x18\x14 \x01(\bR\x06halted\x12\x1d\n" +
 	"\n" +
-	"cold_notes\x18\x15 \x01(\fR\tcoldNotes\"\xf4\x01\n" +
+	"cold_notes\x18\x15 \x01(\fR\tcoldNotes\x12\x1a\n" +
+	"\bchapters\x18\x16 \x01(\fR\bchapters\"\xf4\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -2009,6 +2058,7 @@ func file_core_proto_replicapb_replica_proto_init() {
 	if File_core_proto_replicapb_replica_proto != nil {
 		return
 	}
+	file_core_proto_replicapb_replica_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
