@@ -165,7 +165,8 @@ func newRigWithKey(t *testing.T, recordKey []byte, edits ...func(*wire.Terms)) *
 }
 
 func newRigOf(t *testing.T, counts nodetest.Counts, recordKey []byte, edits ...func(*wire.Terms)) *rig {
-	r := &rig{Cluster: nodetest.New(t, counts, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
+	r := &rig{Cluster: nodetest.New(t, counts, edits...), t: t, nodes: map[string]*node.Self{}}
+	r.started, r.cancelled = make(chan exchange, 16), make(chan uint64, 16)
 	r.seeds, r.recordKey = make(chan exchange, 1024), recordKey
 	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.Machine("client"))}}
 	r.capacity.Store(100)
