@@ -51,6 +51,8 @@ All on four cores of a machine whose load was in the hundreds. The longest wait 
 
 `tapseal load --model steady --rate 100 --pace 200` over HTTPS got all of its 1,050 answers in each of three runs, with every receipt sealed and every sample a match. The gateway was killed, paused and stopped, and 105, 125 and 25 calls moved.
 
+We sent seeded requests twice, with choices, log-probabilities, stop strings, tools and penalties, and killed a server the second time. With one of three llama-servers, 8 answers or choices were resumed. With the core process of one of two vLLMs, 4 were. All were the same as before.
+
 The tap's processor seconds for 9 s of load at 50 tokens a second, with the builds in turn:
 
 | | Before | After | Peak memory |
