@@ -984,7 +984,11 @@ type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Cursor                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The lanes whose GC watermarks the caller wants. Their field "oldest" is not set.
-	Lanes         []*Watermark `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Lanes []*Watermark `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	// If it is set, the caller wants only the segments that have a shard on this vault, by that ring. A vault whose latest
+	// ring is another lists them all.
+	Home          string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
+	Ring          uint32 `protobuf:"varint,4,opt,name=ring,proto3" json:"ring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1035,20 @@ func (x *InventoryRequest) GetLanes() []*Watermark {
 		return x.Lanes
 	}
 	return nil
+}
+
+func (x *InventoryRequest) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *InventoryRequest) GetRing() uint32 {
+	if x != nil {
+		return x.Ring
+	}
+	return 0
 }
 
 // Watermark is a lane's GC watermark: the lowest exchange number that a draw may still need, as far as a vault knows.
@@ -1096,8 +1114,8 @@ func (x *Watermark) GetOldest() uint64 {
 
 type InventoryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What one file of each series holds from the cursor on, without offsets and sizes.
-	Entries []*IndexEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// What one file of each series holds from the cursor on, as a shard.Listing.
+	Listing []byte `protobuf:"bytes,11,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The cursor for the next request. The caller sends it at once if "more" is set, and otherwise in its next round.
 	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	More bool    `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
@@ -1149,9 +1167,9 @@ func (*InventoryPage) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *InventoryPage) GetEntries() []*IndexEntry {
+func (x *InventoryPage) GetListing() []byte {
 	if x != nil {
-		return x.Entries
+		return x.Listing
 	}
 	return nil
 }
@@ -1317,10 +1335,9 @@ func (x *IndexHead) GetFinishedBy() uint64 {
 
 // Section is the unit in which an index is read: some neighbouring segments of one stream.
 type Section struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The entries' own field "stream" is not set.
-	Entries       []*IndexEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Entries       []*IndexEntry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,9 +1389,8 @@ func (x *Section) GetEntries() []*IndexEntry {
 // IndexEntry describes the shards that one file holds of one segment.
 type IndexEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The segment: an encoded shard.Stream, and the number of the segment's first block.
-	Stream []byte `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Start  uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// The number of the segment's first block.
+	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// The erasure code, and which shard of each stripe the file holds.
 	Data   uint32 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
 	Parity uint32 `protobuf:"varint,4,opt,name=parity,proto3" json:"parity,omitempty"`
@@ -1429,13 +1445,6 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *IndexEntry) GetStream() []byte {
-	if x != nil {
-		return x.Stream
-	}
-	return nil
 }
 
 func (x *IndexEntry) GetStart() uint64 {
@@ -1625,16 +1634,18 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x1d\n" +
 	"\n" +
 	"large_file\x18\x04 \x01(\x04R\tlargeFile\x12!\n" +
-	"\flarge_offset\x18\x05 \x01(\rR\vlargeOffset\"]\n" +
+	"\flarge_offset\x18\x05 \x01(\rR\vlargeOffset\"\x85\x01\n" +
 	"\x10InventoryRequest\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\x12&\n" +
-	"\x05lanes\x18\x02 \x03(\v2\x10.vault.WatermarkR\x05lanes\"I\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x10.vault.WatermarkR\x05lanes\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\tR\x04home\x12\x12\n" +
+	"\x04ring\x18\x04 \x01(\rR\x04ring\"I\n" +
 	"\tWatermark\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\xc0\x02\n" +
-	"\rInventoryPage\x12+\n" +
-	"\aentries\x18\x01 \x03(\v2\x11.vault.IndexEntryR\aentries\x12!\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\xb3\x02\n" +
+	"\rInventoryPage\x12\x18\n" +
+	"\alisting\x18\v \x01(\fR\alisting\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
 	"\x04ring\x18\x04 \x01(\rR\x04ring\x12\x1b\n" +
@@ -1646,7 +1657,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\trefilling\x18\b \x01(\bR\trefilling\x12\x18\n" +
 	"\aextents\x18\t \x01(\fR\aextents\x12\x14\n" +
 	"\x05swept\x18\n" +
-	" \x01(\x04R\x05swept\"\xc9\x01\n" +
+	" \x01(\x04R\x05sweptJ\x04\b\x01\x10\x02\"\xc9\x01\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
@@ -1659,10 +1670,9 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"finishedBy\"N\n" +
 	"\aSection\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12+\n" +
-	"\aentries\x18\x02 \x03(\v2\x11.vault.IndexEntryR\aentries\"\xf4\x02\n" +
+	"\aentries\x18\x02 \x03(\v2\x11.vault.IndexEntryR\aentries\"\xe2\x02\n" +
 	"\n" +
-	"IndexEntry\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x14\n" +
+	"IndexEntry\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\rR\x04data\x12\x16\n" +
 	"\x06parity\x18\x04 \x01(\rR\x06parity\x12\x14\n" +
@@ -1678,7 +1688,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
 	"\x05first\x18\x0e \x01(\rR\x05first\x12\x12\n" +
 	"\x04born\x18\x0f \x01(\x04R\x04born\x12\x14\n" +
-	"\x05needs\x18\x10 \x01(\x04R\x05needs2\xe2\x02\n" +
+	"\x05needs\x18\x10 \x01(\x04R\x05needsJ\x04\b\x01\x10\x022\xe2\x02\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
@@ -1736,31 +1746,30 @@ var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	21, // 4: vault.Shards.sources:type_name -> vault.Shards.SourcesEntry
 	14, // 5: vault.InventoryRequest.from:type_name -> vault.Cursor
 	16, // 6: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	20, // 7: vault.InventoryPage.entries:type_name -> vault.IndexEntry
-	14, // 8: vault.InventoryPage.next:type_name -> vault.Cursor
-	16, // 9: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	20, // 10: vault.Section.entries:type_name -> vault.IndexEntry
-	11, // 11: vault.Vault.Write:input_type -> vault.Shards
-	13, // 12: vault.Vault.Read:input_type -> vault.ReadRequest
-	15, // 13: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	5,  // 14: vault.Vault.Drawn:input_type -> vault.DrawnRequest
-	6,  // 15: vault.Vault.Failed:input_type -> vault.FailedRequest
-	8,  // 16: vault.Vault.Erase:input_type -> vault.EraseRequest
-	3,  // 17: vault.Vault.Status:input_type -> vault.StatusRequest
-	0,  // 18: vault.Gateway.Packs:input_type -> vault.PacksRequest
-	12, // 19: vault.Vault.Write:output_type -> vault.Ack
-	11, // 20: vault.Vault.Read:output_type -> vault.Shards
-	17, // 21: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	10, // 22: vault.Vault.Drawn:output_type -> vault.DrawnReply
-	7,  // 23: vault.Vault.Failed:output_type -> vault.FailedReply
-	9,  // 24: vault.Vault.Erase:output_type -> vault.EraseReply
-	4,  // 25: vault.Vault.Status:output_type -> vault.StatusReply
-	1,  // 26: vault.Gateway.Packs:output_type -> vault.PackList
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 7: vault.InventoryPage.next:type_name -> vault.Cursor
+	16, // 8: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	20, // 9: vault.Section.entries:type_name -> vault.IndexEntry
+	11, // 10: vault.Vault.Write:input_type -> vault.Shards
+	13, // 11: vault.Vault.Read:input_type -> vault.ReadRequest
+	15, // 12: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	5,  // 13: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	6,  // 14: vault.Vault.Failed:input_type -> vault.FailedRequest
+	8,  // 15: vault.Vault.Erase:input_type -> vault.EraseRequest
+	3,  // 16: vault.Vault.Status:input_type -> vault.StatusRequest
+	0,  // 17: vault.Gateway.Packs:input_type -> vault.PacksRequest
+	12, // 18: vault.Vault.Write:output_type -> vault.Ack
+	11, // 19: vault.Vault.Read:output_type -> vault.Shards
+	17, // 20: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	10, // 21: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	7,  // 22: vault.Vault.Failed:output_type -> vault.FailedReply
+	9,  // 23: vault.Vault.Erase:output_type -> vault.EraseReply
+	4,  // 24: vault.Vault.Status:output_type -> vault.StatusReply
+	1,  // 25: vault.Gateway.Packs:output_type -> vault.PackList
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }

@@ -195,13 +195,10 @@ func sampleBlocks(ctx context.Context, vault vaultpb.VaultClient, stored map[lin
 			return err
 		}
 		page = next
-		for _, entry := range page.Entries {
-			stream, err := shard.ParseStream(entry.Stream)
-			if err != nil {
-				return err
-			}
+		for entry := range shard.Entries(page.Listing) {
+			stream, start := entry.Header.Segment.Stream, entry.Header.Segment.Start
 			if len(entry.Blocks) > 0 { // otherwise it is only an end mark, which is not encrypted
-				blocks := append(stored[stream.Conn], blockName{stream, entry.Start + uint64(entry.Blocks[0])})
+				blocks := append(stored[stream.Conn], blockName{stream, start + uint64(entry.Blocks[0])})
 				stored[stream.Conn] = blocks[max(0, len(blocks)-few):]
 			}
 		}

@@ -94,6 +94,9 @@ func (l *localStore) Held(segment shard.Segment, index int) (blocks []uint32, en
 	return l.store.Held(segment, index)
 }
 
+// Covers implements [repair.Store].
+func (l *localStore) Covers(e *shard.Entry) bool { return l.store.Covers(e) }
+
 // Prunable implements [repair.Store].
 func (l *localStore) Prunable(segment shard.Segment, limit uint64) bool {
 	return limit <= l.watermarks.oldest(segment.Stream.Conn.Lane) || l.store.Dropped(segment)
@@ -141,20 +144,25 @@ func (l *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Condi
 		from[0] = store.Position{File: cursor.GetFile(), Offset: cursor.GetOffset()}
 		from[1] = store.Position{File: cursor.GetLargeFile(), Offset: cursor.GetLargeOffset()}
 	}
-	var entries []*vaultpb.IndexEntry
+	var listing shard.Listing
+	list := func(e *shard.Entry) {
+		if repair.Wants(request, c.Rings, &e.Header) {
+			listing.Add(e)
+		}
+	}
 	var more bool
 	for i := range from {
-		found, next, unfinished, err := l.store.Inventory(from[i])
+		next, unfinished, err := l.store.Inventory(from[i], list)
 		if err != nil {
 			return nil, err
 		}
-		entries, from[i], more = append(entries, found...), next, more || unfinished
+		from[i], more = next, more || unfinished
 	}
 	next := &vaultpb.Cursor{
 		RunId: runID, File: from[0].File, Offset: from[0].Offset, LargeFile: from[1].File, LargeOffset: from[1].Offset,
 	}
 	page := &vaultpb.InventoryPage{
-		Entries: entries, Next: next, More: more,
+		Listing: listing.Bytes, Next: next, More: more,
 		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !l.uninformed.Load(), Refilling: l.Refilling(),
 	}
 	_, page.Swept = l.Floor()

@@ -27,7 +27,7 @@ import (
 const (
 	// arrivalDelay is the wait between seeing a stripe at a peer and concluding that this vault's shard of it is
 	// missing. The shard is most likely still on its way from the gateway. arrivalDelay is also the pause after an
-	// idle round, in which the peers listed nothing for this vault.
+	// idle round, in which the peers listed nothing that this vault may lack.
 	arrivalDelay = 500 * time.Millisecond
 	// eagerPause is the pause between idle rounds while the vault is not ready, so that it becomes ready sooner.
 	eagerPause = 100 * time.Millisecond
@@ -39,8 +39,8 @@ const (
 	repairWorkers = 3
 	// repairBurst is how many bytes may be rebuilt at once, ahead of [repairRate]. It is about one batch.
 	repairBurst = 1 << 20
-	// roundSize bounds the index entries that are read from one peer in one round.
-	roundSize = 4096
+	// roundSize is the bytes of listings from which a peer is asked for no further page in a round.
+	roundSize = 128 << 10
 )
 
 // repairRate returns the limit on rebuilt shards, in bytes a second, for a vault that holds so many bytes. The peers read
@@ -166,7 +166,7 @@ func (r *repairer) readInventories(ctx context.Context, peers []string) {
 				if err != nil {
 					return
 				}
-				taken, more = taken+len(page.Entries), page.More
+				taken, more = taken+len(page.Listing), page.More
 				r.committed.recall(page.Extents, &r.watermarks)
 				r.mu.Lock()
 				r.planner.AddPage(name, page)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -39,12 +40,12 @@ func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 	}
 	nodetest.Eventually(t, "the loss to be noticed", func() bool { return v.store.Stats().Losses > 0 })
 	past, err := server{Vault: v}.Inventory(ctx, new(vaultpb.InventoryRequest))
-	if err := errors.Join(err, os.Rename(file+".aside", file)); err != nil || len(past.Entries) > 0 {
-		t.Fatalf("it offers %v: %v", past.GetEntries(), err)
+	if err := errors.Join(err, os.Rename(file+".aside", file)); err != nil || len(past.Listing) > 0 {
+		t.Fatalf("it offers %v: %v", past.GetListing(), err)
 	}
 	nodetest.Eventually(t, "the peer to hear of it", func() bool {
 		page, _ := server{Vault: v}.Inventory(ctx, &vaultpb.InventoryRequest{From: past.Next})
-		return len(page.GetEntries()) == 1
+		return len(slices.Collect(shard.Entries(page.GetListing()))) == 1
 	})
 }
 

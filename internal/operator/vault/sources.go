@@ -6,18 +6,17 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
-	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// roundRecipes bounds the recipes that are read after one round of repair.
-const roundRecipes = 64
+// These bound the entries that are looked through, and the recipes that are read, after one round of repair.
+const roundEntries, roundRecipes = 4096, 64
 
 // A sourceSearch goes through a vault's recipes, oldest first, for those that name a segment which repair doubts (see
 // repair/sources.go). The zero value is ready to use.
 type sourceSearch struct {
 	doubts uint64 // the planner's count, when the search began
 	next   store.Position
-	unread []*vaultpb.IndexEntry
+	unread []*shard.Entry
 }
 
 // advance takes the search some way further. read returns a recipe's sources.
@@ -28,10 +27,11 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 	} else if doubts != s.doubts {
 		*s = sourceSearch{doubts: doubts, next: store.Position{File: store.FirstLarge}}
 	}
-	unwanted := func(e *vaultpb.IndexEntry) bool { return !p.WantsSources(e) }
+	unwanted := func(e *shard.Entry) bool { return !p.WantsSources(e) }
 	s.unread = slices.DeleteFunc(s.unread, unwanted)
-	for taken, more := 0, true; more && taken < roundSize && len(s.unread) < roundRecipes; {
-		entries, next, unfinished, err := own.Inventory(s.next)
+	for taken, more := 0, true; more && taken < roundEntries && len(s.unread) < roundRecipes; {
+		var entries []*shard.Entry
+		next, unfinished, err := own.Inventory(s.next, func(e *shard.Entry) { entries = append(entries, e.Clone()) })
 		if err != nil {
 			break // The next round tries again.
 		}
@@ -41,8 +41,7 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 	for range min(len(s.unread), roundRecipes) {
 		e := s.unread[0]
 		s.unread = s.unread[1:]
-		stream, _ := shard.ParseStream(e.Stream) // WantsSources has checked it.
-		if sources, err := read(shard.Segment{Stream: stream, Start: e.Start}); err == nil {
+		if sources, err := read(e.Header.Segment); err == nil {
 			p.AddSources(e, sources)
 		} else {
 			s.unread = append(s.unread, e)

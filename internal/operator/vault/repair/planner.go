@@ -43,6 +43,8 @@ type Store interface {
 	// Held returns the blocks of a segment for which the vault has the shard with that index, as sorted offsets
 	// from the segment's start. ended reports whether the vault has the segment's end mark.
 	Held(segment shard.Segment, index int) (blocks []uint32, ended bool)
+	// Covers reports cheaply whether the vault has a shard of all that a peer's entry shows. It may wrongly say no.
+	Covers(*shard.Entry) bool
 	// Prunable reports whether no draw can need a segment with that limit any more.
 	Prunable(segment shard.Segment, limit uint64) bool
 	// Floor returns the epoch from which shared segments are kept even if they are prunable. The vault has pruned none
@@ -142,7 +144,7 @@ func (p *Planner) resetCursors() {
 
 // Request returns what to ask a peer next.
 func (p *Planner) Request(peer string) *vaultpb.InventoryRequest {
-	request := &vaultpb.InventoryRequest{From: p.cursors[peer]}
+	request := &vaultpb.InventoryRequest{From: p.cursors[peer], Home: p.self, Ring: p.conditions.Rings.Current()}
 	for lane := range p.state.IncompleteLanes {
 		request.Lanes = append(request.Lanes, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Number})
 	}
@@ -156,46 +158,49 @@ func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 		lane := wire.LaneID{Tap: e.Tap, Number: e.Lane}
 		p.peerWatermarks[lane] = max(p.peerWatermarks[lane], e.Oldest)
 	}
-	for _, e := range page.Entries {
+	for e := range shard.Entries(page.Listing) {
 		p.addEntry(e)
 	}
 }
 
-// headerOf returns the header that an index entry stands for.
-func headerOf(e *vaultpb.IndexEntry) (shard.Shard, error) {
-	stream, err := shard.ParseStream(e.Stream)
-	header := shard.Shard{
-		Segment: shard.Segment{Stream: stream, Start: e.Start}, Limit: e.Limit, Born: e.Born, Needs: e.Needs,
-		Shape: shard.Shape{Data: int(e.Data), Parity: int(e.Parity)}, Placement: shard.Placement{Ring: e.Ring, First: e.First},
+// Wants reports whether the answer to a request must list a segment, by what the answering vault knows of the rings.
+func Wants(request *vaultpb.InventoryRequest, rings *shard.Rings, h *shard.Shard) bool {
+	if request.Home == "" || request.Ring != rings.Current() || h.Segment.Start == shard.AfterAll {
+		return true
 	}
-	return header, err
+	homes := rings.Homes(h.Placement, h.Shape)
+	return homes == nil || slices.Contains(homes, request.Home)
 }
 
-// addEntry adds a peer's index entry to the round's items, if this vault is the home of one of the segment's
-// shards.
-func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
-	header, err := headerOf(e)
-	tooLong := e.End != 0 && e.End-e.Start > shard.MaxBlocks
-	if err != nil || !header.Shape.Valid() || tooLong {
+// addEntry adds a peer's entry to the round's items, if this vault is the home of one of the segment's shards and
+// may lack it.
+func (p *Planner) addEntry(e *shard.Entry) {
+	header, rings := e.Header, p.conditions.Rings
+	start, ring := header.Segment.Start, header.Placement.Ring
+	if tooLong := e.End != 0 && e.End-start > shard.MaxBlocks; tooLong || !header.Shape.Valid() {
+		return
+	}
+	// Nearly all segments are of these two kinds. On the current ring, a vault has only ever had one index of each.
+	brief := header.Segment.Stream.Kind == shard.Shared || header.Segment.Stream.Kind == shard.Copies
+	if brief && ring == rings.Current() && p.incomplete[header.Segment] == nil && p.store.Covers(e) {
 		return
 	}
 	item := &repairItem{header: header, blocks: slices.Clone(e.Blocks), end: e.End, listed: true}
-	if e.Start == shard.AfterAll { // This mark has no placement: every vault needs it in order to prune.
+	if start == shard.AfterAll { // This mark has no placement: every vault needs it in order to prune.
 		addItem(p.items, item)
 		return
 	}
-	rings := p.conditions.Rings
-	p.sawLaterRing = p.sawLaterRing || e.Ring > rings.Current()
+	p.sawLaterRing = p.sawLaterRing || ring > rings.Current()
 	item.header.Index = slices.Index(rings.Homes(header.Placement, header.Shape), p.self)
 	if item.header.Index < 0 {
 		return
 	}
 	addItem(p.items, item)
-	if e.Ring < rings.Current() {
+	if ring < rings.Current() {
 		name := oldStream{layout{header.Placement, header.Shape}, header.Segment.Stream}
 		latest, ok := p.oldSegments[name]
-		lowerLimit := e.Start == latest.Segment.Start && e.Limit < latest.Limit
-		if !ok || e.Start > latest.Segment.Start || lowerLimit {
+		lowerLimit := start == latest.Segment.Start && header.Limit < latest.Limit
+		if !ok || start > latest.Segment.Start || lowerLimit {
 			p.oldSegments[name] = header
 		}
 	}
@@ -211,7 +216,7 @@ func (p *Planner) SomePeerCaughtUp() bool {
 	return false
 }
 
-// Idle reports whether the peers have listed nothing for this vault in this round.
+// Idle reports whether the peers have listed nothing in this round that this vault may lack.
 func (p *Planner) Idle() bool { return len(p.items) == 0 }
 
 // Plan returns what to rebuild in this round. This vault's shards of the stripes that the peers listed may still be

@@ -14,6 +14,7 @@ import (
 type disk struct{ refilling bool }
 
 func (disk) Held(shard.Segment, int) ([]uint32, bool) { return nil, false }
+func (disk) Covers(*shard.Entry) bool                 { return false }
 func (disk) Prunable(shard.Segment, uint64) bool      { return false }
 func (d disk) Floor() (uint64, uint64)                { return 0, 0 }
 func (d disk) Refilling() bool                        { return d.refilling }
@@ -36,13 +37,16 @@ func (s *scene) round() Report {
 	s.now = s.now.Add(retryEvery)
 	for _, peer := range s.Begin(s.now, nine) {
 		page := &vaultpb.InventoryPage{Next: &vaultpb.Cursor{File: 1}, Informed: true, CaughtUp: true, Refilling: s.refilling[peer]}
+		var listing shard.Listing
 		for start := uint64(0); start < s.segments && peer >= "e" && s.Request(peer).From == nil; start++ {
-			h := &vaultpb.IndexEntry{Stream: s.stream.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
+			header := shard.Shard{Segment: shard.Segment{Stream: s.stream, Start: start}, Limit: 1, Shape: shard.ShapeFor(9)}
+			h := &shard.Entry{Header: header, Blocks: []uint32{0}}
 			if s.marked {
 				h.End = start + 1
 			}
-			page.Entries = append(page.Entries, h)
+			listing.Add(h)
 		}
+		page.Listing = listing.Bytes
 		s.AddPage(peer, page)
 	}
 	for _, b := range s.Plan(s.now) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 // This file brings in what the recipes know. A shared segment is doubted if it cannot be rebuilt, and yet may have been
@@ -35,9 +34,9 @@ func (p *Planner) doubt(item *repairItem) {
 func (p *Planner) Doubts() (count uint64, open bool) { return p.doubts, len(p.doubtedBorn) > 0 }
 
 // WantsSources reports whether an entry of the vault's own index is of a recipe that could settle a doubt.
-func (p *Planner) WantsSources(e *vaultpb.IndexEntry) bool {
-	h, err := headerOf(e)
-	if err != nil || h.Needs == 0 || h.Needs > p.doubtedBorn[h.Placement] || p.expired(h.Segment, h.Limit) {
+func (p *Planner) WantsSources(e *shard.Entry) bool {
+	h := &e.Header
+	if h.Needs == 0 || h.Needs > p.doubtedBorn[h.Placement] || p.expired(h.Segment, h.Limit) {
 		return false
 	}
 	// A recipe that the vaults refused can be read too, and may name what was rightly pruned.
@@ -46,8 +45,8 @@ func (p *Planner) WantsSources(e *vaultpb.IndexEntry) bool {
 }
 
 // AddSources gives the planner the sources of such a recipe, between two rounds.
-func (p *Planner) AddSources(e *vaultpb.IndexEntry, sources []shard.Segment) {
-	recipe, _ := headerOf(e) // WantsSources has checked it.
+func (p *Planner) AddSources(e *shard.Entry, sources []shard.Segment) {
+	recipe := &e.Header
 	index := slices.Index(p.conditions.Rings.Homes(recipe.Placement, recipe.Shape), p.self)
 	if index < 0 {
 		return

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
@@ -56,7 +57,7 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 		blocks(s, 5)
 		for number := range uint64(2) {
 			s.Scrub(t.Context(), number, rate.NewLimiter(rate.Inf, 0))
-			s.Inventory(Position{File: number})
+			s.Inventory(Position{File: number}, func(*shard.Entry) {})
 		}
 		s.SaveIndexes()
 		prune(s, 0)

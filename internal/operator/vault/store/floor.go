@@ -73,25 +73,14 @@ func (s *Store) needsOf(f *file, oldest func(wire.LaneID) uint64, born *uint64) 
 func (s *Store) Holds(sources []shard.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held []*blockSet // in the section of the latest source, which is usually that of the next
+	var held blockSet // in the section of the latest source, which is usually that of the next
 	for i, source := range sources {
 		if name := sectionOf(source); i == 0 || name != sectionOf(sources[i-1]) {
-			held = held[:0]
-			for _, f := range s.filesBySection[name] {
-				if !f.condemned && !f.unreadable && !f.suspect {
-					held = append(held, &f.index.sections[name].starts)
-				}
-			}
+			held, _ = s.heldIn(name)
 		}
-		if !slices.ContainsFunc(held, func(starts *blockSet) bool { return starts.has(source.Start) }) {
+		if !held.has(source.Start) {
 			return false
 		}
 	}
 	return true
 }
-
-// A blockSet is a set of the block numbers that one section covers.
-type blockSet [sectionBlocks / 8]byte
-
-func (b *blockSet) add(block uint64)      { b[block%sectionBlocks/8] |= 1 << (block % 8) }
-func (b *blockSet) has(block uint64) bool { return b[block%sectionBlocks/8]&(1<<(block%8)) != 0 }

@@ -76,8 +76,9 @@ type section struct {
 	entries      []*vaultpb.IndexEntry // until the index is saved
 	offset, size int                   // in the saved index
 	newest       uint32                // the offset in the file of the section's last shard
-	starts       blockSet              // of the segments that have a shard here; it stays in memory
-	entered      blockSet              // of those that entryFor has met, which may have only an end mark
+	blocks       blockSet              // those in its range that have a shard here; it stays in memory
+	ended        blockSet              // likewise, the starts of the segments that have an end mark here
+	entered      blockSet              // the starts of all that entryFor has met
 }
 
 func newIndex() *index { return &index{sections: map[sectionName]*section{}} }
@@ -96,9 +97,10 @@ func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.IndexEnt
 	h.Newest, sec.newest = uint32(offset), uint32(offset)
 	if len(s.Data) == 0 { // an end mark
 		h.End = s.Block + 1
+		sec.ended.add(h.Start)
 	} else {
 		h.Promised = s.Limit
-		sec.starts.add(h.Start)
+		sec.noteBlock(h.Start, s.Block)
 		h.Blocks = append(h.Blocks, uint32(s.Block-s.Segment.Start))
 		h.Offsets = append(h.Offsets, uint32(offset))
 		h.Sizes = append(h.Sizes, uint32(size))
@@ -106,6 +108,22 @@ func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.IndexEnt
 	x.shards++
 	x.size = offset + int64(size)
 	return h, began
+}
+
+// noteBlock adds a block to the section's set, unless it is beyond the section of its segment's start.
+func (sec *section) noteBlock(start, block uint64) {
+	if block/sectionBlocks == start/sectionBlocks {
+		sec.blocks.add(block)
+	}
+}
+
+// headerOf returns the header that an entry's shards have in common, with the lowest limit.
+func headerOf(stream shard.Stream, h *vaultpb.IndexEntry) shard.Shard {
+	return shard.Shard{
+		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Limit, Born: h.Born, Needs: h.Needs,
+		Shape:     shard.Shape{Data: int(h.Data), Parity: int(h.Parity)},
+		Placement: shard.Placement{Ring: h.Ring, First: h.First},
+	}
 }
 
 // entryFor returns the entry that a shard belongs to, and creates it if need be. It is usually the last one.
@@ -255,8 +273,11 @@ func decodeIndex(b []byte) (*index, error) {
 		sec := &section{entries: entries, offset: offset, size: len(b) - len(c.Rest) - offset}
 		for _, h := range entries {
 			sec.newest = max(sec.newest, h.Newest)
-			if len(h.Blocks) > 0 {
-				sec.starts.add(h.Start)
+			for _, block := range h.Blocks {
+				sec.noteBlock(h.Start, h.Start+uint64(block))
+			}
+			if h.End != 0 {
+				sec.ended.add(h.Start)
 			}
 		}
 		x.sections[name] = sec

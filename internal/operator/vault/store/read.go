@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
 
@@ -16,23 +15,6 @@ import (
 // This file finds and reads shards. Each file of shards has an index, with an entry for each segment that the file
 // has shards of. The entries are grouped in sections, which are read from the disk on demand (see index.go). One
 // segment can have entries in several files.
-
-// entriesSince returns the entries in a section of a file that have a shard at or after the offset from.
-// The caller may change the entries, but not the contents of their slices.
-func (s *Store) entriesSince(f *file, name sectionName, from uint32) (found []*vaultpb.IndexEntry, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if sec := f.index.sections[name]; sec == nil || sec.newest < from {
-		return nil, nil
-	}
-	entries, err := s.section(f, name)
-	for _, h := range entries {
-		if h.Newest >= from {
-			found = append(found, cloneEntry(h))
-		}
-	}
-	return found, err
-}
 
 // A fileEntry is an index entry together with the file that it describes.
 type fileEntry struct {
@@ -84,7 +66,7 @@ func (s *Store) section(f *file, name sectionName) ([]*vaultpb.IndexEntry, error
 			return nil, nil
 		} else if !x.saved {
 			return sec.entries, nil
-		} else if found, ok := s.cache.sections[sec]; ok {
+		} else if found, ok := s.cache.find(sec); ok {
 			return found, nil
 		}
 		s.mu.Unlock()
@@ -104,21 +86,28 @@ func (s *Store) section(f *file, name sectionName) ([]*vaultpb.IndexEntry, error
 
 // A sectionCache holds saved sections that were read recently. Each peer asks for the inventory of the same file,
 // repair asks for each section many times in a row, and the samples of a small epoch ask for the same few sections
-// thousands of times. The samples of a large epoch rarely share a section, so no eviction policy would help them, and
-// the cache is simply emptied when it is full.
+// thousands of times. The samples of a large epoch rarely share a section, so no finer policy would help them than
+// to drop the older half of the cache when it is full.
 type sectionCache struct {
-	sections map[*section][]*vaultpb.IndexEntry
-	size     int // about how many bytes they take
+	newer, older map[*section][]*vaultpb.IndexEntry
+	size         int // about how many bytes the newer take
 }
 
 const maxCachedSize = 4 << 20
 
+func (r *sectionCache) find(sec *section) (entries []*vaultpb.IndexEntry, ok bool) {
+	if entries, ok = r.newer[sec]; !ok {
+		entries, ok = r.older[sec]
+	}
+	return entries, ok
+}
+
 func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
 	const perEntry, perShard = 200, 12
-	if r.sections == nil || r.size > maxCachedSize {
-		*r = sectionCache{sections: map[*section][]*vaultpb.IndexEntry{}}
+	if r.newer == nil || r.size > maxCachedSize {
+		*r = sectionCache{newer: map[*section][]*vaultpb.IndexEntry{}, older: r.newer}
 	}
-	r.sections[sec] = entries
+	r.newer[sec] = entries
 	for _, h := range entries {
 		r.size += perEntry + perShard*len(h.Blocks)
 	}
@@ -216,11 +205,8 @@ func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, 
 
 // read is readShards on an open file. In place of a shard that the disk fails to return, it yields the error.
 func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, yield func([]byte, error) bool) bool {
-	header := shard.Shard{
-		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Promised,
-		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
-		Placement: shard.Placement{Ring: h.Ring, First: h.First}, Born: h.Born, Needs: h.Needs,
-	}
+	header := headerOf(stream, h.IndexEntry)
+	header.Limit, header.Index = h.Promised, int(h.Index)
 	buffer := runBuffers.Get().(*[]byte)
 	defer runBuffers.Put(buffer)
 	var run []byte // the bytes of the last read, which began at runAt
@@ -280,71 +266,4 @@ func (h fileEntry) runEnd(i int) int64 {
 		i++
 	}
 	return h.end(i)
-}
-
-// Held returns the blocks of a segment for which the store has the shard with the given index. The blocks are sorted,
-// and given as offsets from the segment's start. It also reports whether the store has the segment's end mark. A
-// shard is left out if the index of its file cannot be read, so that repair fetches it again.
-func (s *Store) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
-	entries, _ := s.latestSegment(sectionOf(segment), segment.Start)
-	for _, h := range entries {
-		if h.Start != segment.Start {
-			continue
-		}
-		ended = ended || h.End != 0
-		if int(h.Index) == index {
-			blocks = append(blocks, h.Blocks...)
-		}
-	}
-	slices.Sort(blocks)
-	return blocks, ended
-}
-
-// A Position is a place in one series of a store's files. The series begin at the files 0 and [FirstLarge].
-type Position struct {
-	File   uint64
-	Offset uint32
-}
-
-// Inventory lists the unexpired shards from a position to the end of one file. To see everything that is
-// ever stored in that series, call it again with next: at once if more is true, and otherwise later.
-// Its cost is proportional to what it lists, so peers can ask often.
-func (s *Store) Inventory(from Position) (entries []*vaultpb.IndexEntry, next Position, more bool, err error) {
-	s.mu.Lock()
-	i, same := s.find(from.File)
-	if i == len(s.files) || seriesOf(s.files[i].number) != seriesOf(from.File) {
-		s.mu.Unlock()
-		return nil, from, false, nil
-	}
-	if !same {
-		from.Offset = 0
-	}
-	f := s.files[i]
-	next = Position{f.number, uint32(f.size)}
-	more = !s.isActive(f)
-	if more {
-		next = Position{File: f.number + 1}
-	}
-	names, dropped, floor := slices.Collect(maps.Keys(f.index.sections)), s.dropped, s.floor.born
-	s.mu.Unlock()
-
-	for _, name := range names {
-		stream, below := name.stream.Append(nil), dropped[name.stream]
-		shared := name.stream.Kind == shard.Shared
-		if name.number < below/sectionBlocks && !shared {
-			continue
-		}
-		found, err := s.entriesSince(f, name, from.Offset)
-		if err != nil {
-			return nil, from, false, err
-		}
-		for _, h := range found {
-			if h.Start >= below || shared && h.Born >= floor {
-				first, _ := slices.BinarySearch(h.Offsets, from.Offset)
-				h.Stream, h.Blocks, h.Offsets, h.Sizes = stream, h.Blocks[first:], nil, nil
-				entries = append(entries, h)
-			}
-		}
-	}
-	return entries, next, more, nil
 }

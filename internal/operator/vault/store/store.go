@@ -303,9 +303,11 @@ func (s *Store) SaveIndexes() error {
 		if err := disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode()); err != nil {
 			return err
 		}
+		sections := slices.Collect(maps.Values(f.index.sections))
+		slices.SortFunc(sections, func(a, b *section) int { return cmp.Compare(a.newest, b.newest) })
 		s.mu.Lock()
-		for _, sec := range f.index.sections {
-			s.cache.add(sec, sec.entries) // The peers are about to ask for the file's inventory.
+		for _, sec := range sections {
+			s.cache.add(sec, sec.entries) // The peers are about to ask for the newest of them.
 		}
 		f.index.unload()
 		s.mu.Unlock()

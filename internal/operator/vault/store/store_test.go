@@ -432,16 +432,14 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 			_ = s.SaveIndexes()
 		}
 		for more := true; more; {
-			var entries []*vaultpb.IndexEntry
-			entries, at, more, _ = s.Inventory(at)
-			for _, h := range entries {
+			at, more, _ = s.Inventory(at, func(h *shard.Entry) {
 				for _, b := range h.Blocks {
-					got = append(got, h.Start+uint64(b))
+					got = append(got, h.Header.Segment.Start+uint64(b))
 				}
 				if h.End != 0 && slices.Contains(want, ^(h.End-1)) { // it may be repeated with later shards
 					got = append(got, ^(h.End - 1))
 				}
-			}
+			})
 		}
 		slices.Sort(want)
 		slices.Sort(got)

@@ -45,7 +45,7 @@ func TestADiskThatFailsToReadForAWhileLosesNothing(t *testing.T) {
 			}
 		},
 		"an inventory": func(t *testing.T, s *Store) {
-			if _, next, _, err := s.Inventory(Position{}); err == nil {
+			if next, _, err := s.Inventory(Position{}, func(*shard.Entry) {}); err == nil {
 				t.Errorf("a peer is sent on to %v, past shards that it was not told of", next)
 			}
 		},
