@@ -246,7 +246,7 @@ func splitRequests(b []byte) ([]link.Exchange, error) {
 	return requests, nil
 }
 
-// A part is what one segment holds of one exchange's answer.
+// A part is what one segment holds of one exchange's answer, from its latest origin on.
 type part struct {
 	from   origin
 	pieces link.Piece // joined into one
@@ -266,8 +266,8 @@ func collect(frames []columns, exchanges []uint64) ([]part, error) {
 		if p == nil {
 			return
 		}
-		if from != nil {
-			p.from, p.found = *from, true
+		if from != nil { // If it is not the first, it names a renewal, which has the earlier pieces too.
+			*p = part{from: *from, pieces: link.Piece{Exchange: piece.Exchange}, found: true}
 		}
 		p.pieces.Extend(piece)
 	}

@@ -57,9 +57,6 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	if len(due) > 0 && !w.client.renewals.take(size, w.client.textBytes.Load()) {
 		return nil, nil
 	}
-	if len(due) > 0 && w.frames != nil { // A segment of frames has one origin for each exchange.
-		w.endFrames()
-	}
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if len(due) > 0 && w.requests != nil { // Until it ends, it has a generous limit.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
@@ -121,6 +122,36 @@ func TestARequestThatComesAfterItsRenewalIsKeptAsIfRenewed(t *testing.T) {
 		_, draws := l.Cut()
 		if err := cmp.Or(err, ring.Open(draws...)); err != nil || len(draws) == 0 {
 			t.Fatalf("%d samples: %v", len(draws), err)
+		}
+	})
+}
+
+// A busy link renews some exchanges four times a second. Each new segment would save every open exchange's transcript,
+// and bring its next block of copy nearer.
+func TestRenewalsDoNotEndTheSegmentOfFrames(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 1)
+		l, numbers := ring.Link(ring.Client(), 1), make([]uint64, 8)
+		for i := range numbers {
+			numbers[i], _ = l.Ask([]byte("go on"))
+		}
+		for _, below := range numbers {
+			renewed := l.Renew(below)
+			var pieces []link.Piece
+			for _, number := range numbers {
+				pieces = append(pieces, l.Piece(number, fmt.Sprint("word ", below), wire.Open))
+			}
+			if err := cmp.Or(renewed.Wait(t.Context()), l.Send(pieces...).Wait(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := ring.Open(l.Draws...); err != nil {
+			t.Fatal(err)
+		}
+		for _, d := range l.Draws {
+			if n := ring.Cost(d).Segments[shard.Frames]; n != 1 {
+				t.Fatalf("an opening reads %d segments of frames", n)
+			}
 		}
 	})
 }
