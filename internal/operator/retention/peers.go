@@ -23,9 +23,10 @@ import (
 const (
 	// maxChunks bounds a gateway's index, to about 1 GB. That is 20 GB of new text.
 	maxChunks = 1 << 24
-	// A peer gets each pack at once, up to listRate messages a second on average. Beyond that, packs share messages.
-	listRate, listBurst = 50, 1000
-	// listPacks is the most packs in a message.
+	// A peer gets each pack at once, while the whole site stores at most listRate a second on average. Beyond that, packs
+	// share messages. Otherwise a large site's gateways would send each other more messages than they send the vaults.
+	listRate, listBurst = 10, 100
+	// listPacks is the number of packs at which a message is full.
 	listPacks = 64
 	// peerRedial is the wait before a peer is called again.
 	peerRedial = time.Second
@@ -108,28 +109,27 @@ func (s peerServer) Packs(call vaultpb.Gateway_PacksServer) error {
 		_, _ = call.Recv() // It returns once the caller has gone.
 	}()
 	limiter := rate.NewLimiter(listRate, listBurst)
+	list := new(vaultpb.PackList)
 	for cursor, catchingUp := uint64(0), true; ctx.Err() == nil; {
 		packs, next, grown := s.client.index.Since(cursor, listPacks)
-		var list vaultpb.PackList
 		for _, p := range packs {
 			callers := catchingUp && p.Writer == rpc.Caller(ctx).Name
 			if callers || p.Writer == s.client.self.Name {
 				list.Packs = append(list.Packs, describe(p, callers))
 			}
 		}
-		if len(list.Packs) > 0 {
-			if err := call.Send(&list); err != nil {
+		if n := len(list.Packs); n >= listPacks || n > 0 && grown != nil {
+			if err := call.Send(list); err != nil {
 				return err
 			}
+			list = new(vaultpb.PackList)
 		}
 		cursor = next
 		if grown == nil {
 			continue
 		}
 		catchingUp = false
-		if len(list.Packs) > 0 {
-			_ = limiter.Wait(ctx) // It fails only when ctx ends.
-		}
+		_ = limiter.Wait(ctx) // It fails only when ctx ends.
 		select {
 		case <-grown:
 		case <-ctx.Done():
