@@ -368,3 +368,24 @@ func TestTheLossOfAnOldSourceRaisesTheAlarm(t *testing.T) {
 func TestTheLossOfAnOldSourceRaisesTheAlarmAfterAWipe(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { check(t, rotAnOldSource(t, vault(0))) })
 }
+
+// Vaults on busy hosts often stand still for a few tens of milliseconds. Storing each late call whole would add to that.
+func TestVaultsThatAreOftenLateAreNotGivenMoreToStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--gateways=1", "--vaults=12", "--epoch=1h")
+		stop := c.StartReferenceLoad(load.Config{Rate: 40, Seed: 7, Agents: 1, AgentPause: time.Second / 4})
+		for i := range 40 {
+			late := []string{vault(i % 12), vault((i + 1) % 12), vault((i + 2) % 12)}
+			c.Pause(late...)
+			time.Sleep(80 * time.Millisecond)
+			c.Resume(late...)
+			time.Sleep(40 * time.Millisecond)
+		}
+		calls := stop().Group(load.Agents)
+		whole := c.Metric("gateway-0", "retention_failed_recipes_total")
+		t.Logf("%v of %d calls were stored whole", whole, calls.Sent)
+		if whole == 0 || whole > 30 || calls.Answered != calls.Sent {
+			t.Errorf("%+v", calls.Counts)
+		}
+	})
+}

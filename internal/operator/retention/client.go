@@ -84,12 +84,14 @@ type Client struct {
 	index *chunk.Index
 	acks  *intake.Loop[struct{}] // reads all vaults' Acks on one thread
 
-	confirmationTime confirmationTime // of hedged blocks
-	renewals         renewalBudget
-	outOfSpace       atomic.Bool // see OutOfSpace
+	confirmationTime   confirmationTime // of hedged blocks, but for large requests
+	largeTime          confirmationTime // of those, and of recipes
+	renewals, lateness budget
+	outOfSpace         atomic.Bool // see OutOfSpace
 
 	// These are exported as metrics. See NewClientWithCode.
-	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes, unshared, unheardPeers atomic.Int64
+	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes atomic.Int64
+	unshared, lateRecipes, unheardPeers                            atomic.Int64
 }
 
 // NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
@@ -130,6 +132,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	counter("copy_blocks_total", "Blocks of long answers' copies that were begun.", &c.copyBlocks)
 	counter("hedged_segments_total", "Segments whose waiting blocks were also written elsewhere, because their vaults were late.", &c.twins)
 	counter("failed_recipes_total", "Requests stored whole, since their recipes were refused or late.", &c.unshared)
+	counter("late_recipes_total", "Those of the failed recipes that were only late.", &c.lateRecipes)
 	counter("text_bytes_total", "Prompt and answer text that was retained.", &c.textBytes)
 	counter("shard_bytes_total", "Shards made of that text and its metadata.", &c.shardBytes)
 	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {

@@ -44,6 +44,18 @@ func (c *confirmationTime) lateAfter() time.Duration {
 	return max(leastLateAfter, time.Duration(c.least.Load()), lateFactor*time.Duration(c.mean.Load()))
 }
 
+// lateAfter returns how long a vault may take over a shard. Those of large requests may take longer.
+func (c *Client) lateAfter(large bool) time.Duration {
+	return max(c.confirmationTime.lateAfter(), c.timeOf(large).lateAfter())
+}
+
+func (c *Client) timeOf(large bool) *confirmationTime {
+	if large {
+		return &c.largeTime
+	}
+	return &c.confirmationTime
+}
+
 // wide reports whether the ring has more vaults than a stripe uses.
 func (r *ring) wide() bool { return len(r.vaults) > shard.Widest }
 
@@ -51,7 +63,7 @@ func (r *ring) wide() bool { return len(r.vaults) > shard.Widest }
 func (v *vaultQueue) prompt() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	late := len(v.sent) > 0 && time.Since(v.sent[0].sentAt) > v.client.confirmationTime.lateAfter()
+	late := len(v.sent) > 0 && time.Since(v.sent[0].sentAt) > v.client.lateAfter(v.large == nil)
 	return !late && health(v.health.Load()) == hasSpace
 }
 
@@ -125,20 +137,42 @@ func (h *hedge) watch() {
 		return
 	}
 	h.watching = true
-	time.AfterFunc(max(hedgeRecheck, h.client.confirmationTime.lateAfter()-time.Since(h.waiting[0].since)), h.check)
+	lateAfter := h.client.lateAfter(h.sides[shard.Original].placement.large)
+	time.AfterFunc(max(hedgeRecheck, lateAfter-time.Since(h.waiting[0].since)), h.check)
 }
 
 // check begins the twin if the segment lacks a quorum of prompt vaults, and another placement has one.
 func (h *hedge) check() {
 	h.sending.Lock()
 	defer h.sending.Unlock()
-	if p, ok := h.client.ring.Load().insteadOf(h.sides[shard.Original].placement); ok {
-		h.beginTwin(p)
+	if size := h.waitingBytes(); size > 0 {
+		if p, ok := h.client.insteadOf(h.sides[shard.Original].placement, size); ok {
+			h.beginTwin(p)
+		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.watching = false
 	h.watch()
+}
+
+func (h *hedge) waitingBytes() (size int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, b := range h.waiting {
+		size += len(b.data)
+	}
+	return size
+}
+
+// insteadOf is [ring.insteadOf] for a write of some size. A large request whose vaults are late, but not silent, gets
+// another place only within the allowance for that.
+func (c *Client) insteadOf(original placement, size int) (p placement, ok bool) {
+	p, ok = c.ring.Load().insteadOf(original)
+	if ok && original.large && original.answering() {
+		ok = c.lateness.take(forLateness, size, c.textBytes.Load())
+	}
+	return p, ok
 }
 
 // insteadOf returns where to write a twin, if the original's vaults are late and that would help.
@@ -210,7 +244,7 @@ func (w hedgedWrite) resolve(err error) {
 	for len(w.waiting) > 0 {
 		b := w.waiting[0]
 		if b.number < w.tally.Confirmed() {
-			w.client.confirmationTime.observe(time.Since(b.since))
+			w.client.timeOf(w.sides[w.side].placement.large).observe(time.Since(b.since))
 			b.conf.extent.Header = w.sides[w.side].header // It is this side that has just confirmed the block.
 			b.conf.extent.Header.Block = b.number
 			b.conf.resolve(nil)

@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -103,21 +102,39 @@ func (l *largeWrite) run(size int64) error {
 		c.addUnconfirmed(true, -size)
 		l.exchange.hashRequest(c.self.Accord()) // while the vaults work
 	}
-	if id := sharer(l.exchange.request); id != (tenant.ID{}) {
-		recipe := l.writeRecipe(id)
+	id := sharer(l.exchange.request)
+	if id == (tenant.ID{}) {
+		whole := l.writeWhole()
 		queued()
-		packs, err := recipe.await()
-		l.exchange.packs.Store(&packs)
-		l.exchange.offerPacks(c.index)
-		if err == nil || c.ctx.Err() != nil || c.now.Load()-recipe.stripe.queuedAt > failTicks {
-			return err
-		}
-		c.unshared.Add(1)
-		c.addUnconfirmed(true, size)
+		return whole.Wait(c.ctx)
 	}
+	recipe := l.writeRecipe(id)
+	queued()
+	if !recipe.awaitOrGiveUp(int(size)) {
+		return l.finish(recipe)
+	}
+	c.unshared.Add(1)
+	c.addUnconfirmed(true, size)
 	whole := l.writeWhole()
 	queued()
+	select { // A late recipe may still come first. Even if it does not, the conversation's next call needs its packs.
+	case <-recipe.confirmed.Done():
+		if l.finish(recipe) == nil {
+			return nil
+		}
+	case <-whole.Done():
+		go func() { _ = l.finish(recipe) }()
+	case <-c.ctx.Done():
+	}
 	return whole.Wait(c.ctx)
+}
+
+// finish waits for a recipe's outcome, and offers its packs if it is confirmed.
+func (l *largeWrite) finish(r *recipeWrite) error {
+	packs, err := r.await()
+	l.exchange.packs.Store(&packs)
+	l.exchange.offerPacks(l.client.index)
+	return err
 }
 
 // encode returns a request after its length, and then the answer so far as a frame, if it has begun.
@@ -208,16 +225,10 @@ func lowestBorn(packs []*chunk.Pack) (lowest uint64) {
 	return lowest
 }
 
-var errRecipeLate = errors.New("the recipe's vaults are late")
-
-// await returns the new packs once the recipe is confirmed. It fails as soon as the request had better be stored whole.
+// await returns the new packs once the recipe is confirmed.
 func (r *recipeWrite) await() (packs []*chunk.Pack, _ error) {
 	c := r.client
-	err := r.outcome()
-	if err != nil {
-		if refused, _ := r.stripe.refusals(); refused {
-			c.index.Forget(r.Sources...)
-		}
+	if err := r.confirmed.Wait(c.ctx); err != nil {
 		return nil, err
 	}
 	for _, pack := range r.New {
@@ -254,20 +265,30 @@ func (c *Client) roomOf(h *link.Headers) uint64 {
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
-// outcome waits for the recipe's confirmation. Vaults that are all slow are no reason to give up, since the whole
-// request would only slow them more.
-func (r *recipeWrite) outcome() error {
-	for c := r.client; ; {
+// awaitOrGiveUp waits for the recipe's outcome, or returns true as soon as its request, of some size, had better be
+// stored whole. Vaults that are all slow are no reason for that, since the whole request would only slow them more.
+func (r *recipeWrite) awaitOrGiveUp(size int) bool {
+	for c, began := r.client, time.Now(); ; {
 		select {
 		case <-r.confirmed.Done():
-			return r.confirmed.err
 		case <-c.ctx.Done():
-			return c.ctx.Err()
-		case <-time.After(min(c.confirmationTime.lateAfter(), tick)):
+		case <-time.After(min(c.lateAfter(true), tick)):
 		}
-		_, elsewhere := c.ring.Load().insteadOf(r.stripe.placement)
-		if refused, quorumLeft := r.stripe.refusals(); elsewhere || refused && !quorumLeft {
-			return errRecipeLate
+		done := !r.confirmed.Pending()
+		if done && r.confirmed.err == nil || c.ctx.Err() != nil {
+			c.largeTime.observe(time.Since(began))
+			return false
+		}
+		if refused, quorumLeft := r.stripe.refusals(); refused && !quorumLeft {
+			c.index.Forget(r.Sources...)
+			return true
+		}
+		if done { // Its vaults were retired, unless it has timed out.
+			return c.now.Load()-r.stripe.queuedAt <= failTicks
+		}
+		if _, elsewhere := c.insteadOf(r.stripe.placement, size); elsewhere {
+			c.lateRecipes.Add(1)
+			return true
 		}
 	}
 }

@@ -40,6 +40,11 @@ func (v *vaultQueue) answering() bool {
 	return nearlyFull.reachedBy(v) && !v.silent() && !v.queueFor(true).silent()
 }
 
+// answering reports whether a quorum of the placement's vaults is.
+func (p placement) answering() bool {
+	return countFunc(p.vaults, (*vaultQueue).answering) >= p.shape.Quorum()
+}
+
 // silent is false of a vault that is working through a backlog, which larger shards would only lengthen.
 func (v *vaultQueue) silent() bool {
 	v.mu.Lock()
@@ -49,7 +54,7 @@ func (v *vaultQueue) silent() bool {
 
 // aroundSilence returns a placement and a code whose quorum is answering, if the ring has racks and p's quorum is not.
 func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {
-	if !r.racked() || countFunc(p.vaults, (*vaultQueue).answering) >= p.shape.Quorum() {
+	if !r.racked() || p.answering() {
 		return placement{}, false
 	}
 	other, answering := r.chooseFunc(int(p.recorded.First), r.shape.Width(), (*vaultQueue).answering)

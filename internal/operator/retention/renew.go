@@ -3,8 +3,6 @@ package retention
 import (
 	"cmp"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -17,14 +15,8 @@ import (
 // The tap asks for renewals, and moves the lane's oldest exchange on once they are confirmed (see core/tap/renew.go). If the
 // gateway dies before that, the older segments are still there, and the new one is only wasted space.
 
-const (
-	// renewStep is how many bytes one call of Renew writes, unless one exchange is larger.
-	renewStep = 2 << 20
-	// Clients choose how long and how large their exchanges are. So that they cannot multiply the vaults' load, renewals add at most
-	// a quarter to the text that a gateway retains, and renewRate bytes a second. At most renewBurst of that can be saved up.
-	renewRate  = 256 << 10
-	renewBurst = 32 << 20
-)
+// renewStep is how many bytes one call of Renew writes, unless one exchange is larger.
+const renewStep = 2 << 20
 
 // Renew begins to renew the open exchanges that are numbered below a number, so that every later frame rests only on segments whose limits
 // are above it. It returns the writes that it has begun, by exchange. A frame with a piece of one would wait for it.
@@ -54,7 +46,7 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 		}
 		due, size = append(due, x), size+x.size()
 	}
-	if len(due) > 0 && !w.client.renewals.take(size, w.client.textBytes.Load()) {
+	if len(due) > 0 && !w.client.renewals.take(forRenewals, size, w.client.textBytes.Load()) {
 		return nil, nil
 	}
 	w.requestsMu.Lock()
@@ -106,26 +98,4 @@ func (w *Writer) FrameStalled(number uint64) (stalled []uint64, _ *Confirmation)
 		f.Pieces[i].Exchange = exchange
 	}
 	return stalled, w.Frame(&f)
-}
-
-// A renewalBudget limits the bytes of a gateway's renewals. The zero value is ready to use.
-type renewalBudget struct {
-	mu      sync.Mutex
-	balance int64
-	at      time.Time // when the balance was last brought up to date
-	text    int64     // how much the gateway had retained by then
-}
-
-// take reports whether so many bytes may be renewed now, given how much text the gateway has retained since its start. It may go
-// into debt, since an exchange cannot be divided.
-func (b *renewalBudget) take(size int, text int64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	earned := int64(min(time.Since(b.at), time.Hour).Seconds()*renewRate) + (text-b.text)/4
-	b.balance, b.at, b.text = min(b.balance+earned, renewBurst), time.Now(), text
-	if b.balance < 0 {
-		return false
-	}
-	b.balance -= int64(size)
-	return true
 }
