@@ -179,3 +179,16 @@ func TestAnOriginalThatFailsGetsAnEndMarkForWhatItConfirmed(t *testing.T) {
 		f.run(5 * time.Millisecond)
 	})
 }
+
+// With thousands of streams, the next segment's first frame would be large, and so be late and get a twin in its turn.
+func TestATwinEndsItsSegmentOnlyOnceThatHasPaidForItsTranscripts(t *testing.T) {
+	c := unconnected(t).client
+	for _, v := range c.ring.Load().vaults {
+		v.health.Store(int32(hasSpace))
+	}
+	s := segmentState{placement: c.choosePlacement(), began: time.Now(), size: 10 * sizePerExchange, hedge: new(hedge)}
+	s.hedge.hasTwin.Store(true)
+	if few, many := s.shouldEnd(c, 10*sizePerExchange), s.shouldEnd(c, 2000*sizePerExchange); !few || many {
+		t.Errorf("it ends with 10 streams: %t, and with 2,000: %t", few, many)
+	}
+}

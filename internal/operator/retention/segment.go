@@ -36,20 +36,20 @@ type segmentState struct {
 	hedge     *hedge // nil unless the ring has racks, or vaults to spare
 }
 
-// shouldEnd reports whether the segment should end. Its size and age are no reason to end it until it has at least
-// minSize bytes.
+// shouldEnd reports whether the segment should end. Its size, its age and a twin are no reason to end it until it has
+// at least minSize bytes.
 func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Policy().Epoch.Duration/4)
 	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
 	r := c.currentRing() // A placement is unusable as soon as the gateway knows that too many of its vaults are retired.
 	otherRacks := r.racked() && e.placement.recorded.Ring != r.number
-	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice || otherRacks {
+	if e.blocks >= segmentBlocks || !e.placement.usable() || otherRacks {
 		return true
 	}
 	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.
 		return true
 	}
-	return e.size >= minSize && (e.full() || time.Since(e.began) > maxAge)
+	return e.size >= minSize && (writtenTwice || e.full() || time.Since(e.began) > maxAge)
 }
 
 // full reports whether the segment has grown large enough. A segment that reaches a quarter of the usual size within

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A segment of frames does not end for its size or age until it has sizePerExchange bytes for each open exchange.
+	// A segment of frames does not end, unless it must, until it has sizePerExchange bytes for each open exchange.
 	// Every segment saves the transcript of each exchange that continues in it. A transcript is the state of the
 	// exchange's running hashes, and takes about a hundred bytes. So this keeps that overhead to about a tenth.
 	sizePerExchange = 1024
