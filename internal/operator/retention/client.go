@@ -157,9 +157,9 @@ func (c *Client) run() {
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)
+			v.flush() // Some shards, such as end marks, are queued with no frame to flush them.
+			v.queueFor(true).flush()
 		}
-		c.flush() // Some shards, such as end marks, are queued with no frame to flush them.
-		c.sendLarge()
 		c.updateRefusal()
 	}
 }
@@ -349,14 +349,12 @@ func (c *Client) flushLarge() {
 	go func() {
 		sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
 		c.largeDue.Store(false)
-		c.sendLarge()
+		for _, v := range c.ring.Load().vaults {
+			if q := v.queueFor(true); q.awaited() { // End marks alone would cost a message and a sync for each request.
+				q.flush()
+			}
+		}
 	}()
-}
-
-func (c *Client) sendLarge() {
-	for _, v := range c.ring.Load().vaults {
-		v.queueFor(true).flush()
-	}
 }
 
 // addUnconfirmed counts bytes that have begun, or ceased, to wait for the vaults.

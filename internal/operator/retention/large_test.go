@@ -129,3 +129,14 @@ func TestOneKeyCannotFillTheIndexUnderManyNames(t *testing.T) {
 		t.Error("another key's chunk is pushed out")
 	}
 }
+
+func TestEndMarksAloneAreNoReasonForAMessage(t *testing.T) {
+	c := unconnected(t).client
+	p, shards := c.choosePlacement(), make([][]byte, shard.Widest)
+	c.queue(p, shards, nil)
+	alone := p.vaults[0].awaited()
+	c.queue(p, shards, new(sequence).add())
+	if alone || !p.vaults[0].awaited() {
+		t.Errorf("a queue is awaited with a mark: %t, and with a block too: %t", alone, p.vaults[0].awaited())
+	}
+}

@@ -159,6 +159,13 @@ func (v *vaultQueue) flush() {
 	v.behind = len(v.queued) > 0
 }
 
+// awaited reports whether anybody waits for one of the queued shards.
+func (v *vaultQueue) awaited() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.ContainsFunc(v.queued, func(p queuedShard) bool { return p.stripe.conf != nil })
+}
+
 // abandon gives up on a shard after the queue has stopped. If the whole client has stopped, the write fails. If
 // only this vault has been retired, the write fails only when too few vaults are left for a quorum.
 func (v *vaultQueue) abandon(p queuedShard) {
