@@ -96,7 +96,8 @@ type sectionCache struct {
 const maxCachedSize = 4 << 20
 
 func (r *sectionCache) find(sec *section) (entries []*vaultpb.IndexEntry, ok bool) {
-	if entries, ok = r.newer[sec]; !ok {
+	entries, ok = r.newer[sec]
+	if !ok {
 		entries, ok = r.older[sec]
 	}
 	return entries, ok
