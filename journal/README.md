@@ -133,6 +133,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [draw-by-work](draw-by-work.md) | What catches a cheat on only the longest prompts? | Up to a third of the samples go by the padded size of long prompts |
 | [follow-ups](follow-ups.md) | How can the office look closer at a link, without aiming at a user? | Reserves that the draw fixes, opened by orders in a later seal |
 | [dossier](dossier.md) | How can a stranger see, offline, that a period's evidence is whole? | A majority of the replicas each sign a list of all that they hold |
+| [many sites](many-sites.md) | How are sixteen sites inspected as one, when none may wait for another? | An accord for each, a signed roster, one density, and one cut |
 | [two-draw-keys](two-draw-keys.md) | How are the office and a replica kept from trying seals? | A second VRF key, which the checkers share and use only on a cosigned seal |
 | [office-stops-drawing](office-stops-drawing.md) | May the checkers draw alone if the office will not? | No: a checker and a replica could then read a chosen exchange |
 | [lone-bypass-report](lone-bypass-report.md) | May two checkers overrule a third that saw a bypass? | No: most brief bypasses are seen by only one |

@@ -18,8 +18,8 @@ const maxStream = 256 << 20;
 const restFactor = 4;
 
 /**
- * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need be.
- * findSite resolves to the verifier of the site under whose accord a check passes.
+ * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need
+ * be. findSite resolves to the verifier of the site under whose accord a check passes.
  */
 export function wrapFetch(verifier, { mayBeStolen, findSite }, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {

@@ -15,9 +15,11 @@ import (
 // verifier for each site, and passes each exchange on to one. A receipt does not name its site, but its leaf has the
 // accord's identity, so it covers its exchange under only one.
 
-var errNoSite = fmt.Errorf("%w: %w; or else it is from a site that the roster lacks", ErrInvalid, evidence.ErrNotCovered)
+var errNoSite = fmt.Errorf("%w: %w; or else it is from a site that the roster lacks",
+	ErrInvalid, evidence.ErrNotCovered)
 
-// Roster returns the roster with all the editions that the verifier has seen. It is nil if the verifier is for one accord.
+// Roster returns the roster with all the editions that the verifier has seen. It is nil if the verifier is for one
+// accord.
 func (v *Verifier) Roster() evidence.Roster {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -109,7 +109,8 @@ func (s *Site) rank() int {
 	return 0
 }
 
-// worstClaim returns the i-th claim of the first site at which that is worst, and names the others at which it is as bad.
+// worstClaim returns the i-th claim of the first site at which that is worst, and names the others at which it is as
+// bad.
 func worstClaim(sites []Site, i int) Claim {
 	for _, state := range []ClaimState{Violated, Unconfirmed, NotChecked, Holds} {
 		var names, reasons []string
@@ -309,7 +310,8 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 	}
 	where := "the sites that are accounted for"
 	if whole {
-		where, c.Unproved, c.Unexplained = "all the sites", c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
+		where = "all the sites"
+		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
 	}
 	c.Because = fmt.Sprintf("At %s, up to %s of %s %s are unexplained. "+
 		"That is the whole time of %s %ss, which could all be at one site.",

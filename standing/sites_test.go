@@ -27,6 +27,7 @@ func TestTheWorstSiteSetsTheStanding(t *testing.T) {
 	stale.Doubt = "It cannot be read."
 	clean, silent, violator := siteOf(a, 0, cleanEvidence()), siteOf(a, 1, stale), siteOf(a, 2, failed)
 	silent.Silent = true
+	unread := standing.UnreadSite("x", "No key.")
 	early, late := clean, siteOf(a, 3, cleanEvidence())
 	early.Claims.Coverage.Through, late.Claims.Coverage.Through = time.Now(), time.Now().Add(time.Hour)
 	for name, c := range map[string]struct {
@@ -37,7 +38,7 @@ func TestTheWorstSiteSetsTheStanding(t *testing.T) {
 		"none":            {nil, standing.ComplianceUnconfirmed, "No site"},
 		"all clean":       {[]standing.Site{clean, clean}, standing.Compliant, "in order"},
 		"one silent":      {[]standing.Site{clean, silent}, standing.ComplianceUnconfirmed, "site-1"},
-		"one never read":  {[]standing.Site{clean, standing.UnreadSite("x", "No key.")}, standing.ComplianceUnconfirmed, " x "},
+		"one never read":  {[]standing.Site{clean, unread}, standing.ComplianceUnconfirmed, " x "},
 		"one violation":   {[]standing.Site{clean, silent, violator}, standing.NotCompliant, "site-2: 1 random sample"},
 		"clocks disagree": {[]standing.Site{early, late}, standing.ComplianceUnconfirmed, "clocks at site-3"},
 	} {
@@ -78,7 +79,8 @@ func TestDelayingTheSitesThatWereCaughtDoesNotMakeTheBoundFalse(t *testing.T) {
 			falseSiteBySite++
 		}
 	}
-	t.Logf("false in %d of %d trials with one cut, and in %d with a cut at each site", falseWithOneCut, trials, falseSiteBySite)
+	t.Logf("false in %d of %d trials with one cut, and in %d with a cut at each site",
+		falseWithOneCut, trials, falseSiteBySite)
 	if falseWithOneCut > trials/20 || falseSiteBySite < trials/2 {
 		t.Fail()
 	}

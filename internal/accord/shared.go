@@ -12,8 +12,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// SharedTerms are what several sites' terms have in common, as a file to edit. They say what every site should have, and
-// not what to change, so a site that has them already needs no amendment. That is what lets a change be resumed.
+// SharedTerms are what several sites' terms have in common, as a file to edit. They say what every site should have,
+// and not what to change, so a site that has them already needs no amendment. That is what lets a change be resumed.
 //
 // Policy is a map in the file, since it has only some of the keys.
 type SharedTerms[Policy any] struct {

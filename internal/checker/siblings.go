@@ -46,7 +46,8 @@ func newSiblings(self *node.Self, path string) (*receipt.Verifier, error) {
 }
 
 // atSibling judges again a probe that has no valid receipt from this site, and was found to be as given. The result is
-// rerouted if another site has it on record. It is odd, which accuses nobody, if the office does not say within lookUpFor.
+// rerouted if another site has it on record. It is odd, which accuses nobody, if the office does not say within
+// lookUpFor.
 func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, found sighting) sighting {
 	_, ended, streamed := readLeniently(x.response)
 	reached := func(site *receipt.Verifier) bool { return site.Accord() != nil && x.reachedTap(site.Accord()) }

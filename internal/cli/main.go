@@ -48,7 +48,7 @@ type Commands struct {
 	Status  statusCmd  `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 
 	Roster   rosterCmd   `cmd:"" group:"Many sites" help:"Make, change or check the list of an operator's sites."`
-	Register registerCmd `cmd:"" group:"Many sites" help:"As the office, read every site of a roster, and show them as one."`
+	Register registerCmd `cmd:"" group:"Many sites" help:"As the office, show all the sites of a roster as one."`
 
 	Version     versionCmd       `cmd:"" help:"Print the version of this binary."`
 	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this binary."`

@@ -247,7 +247,8 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 		client := clients[known.ID()]
 		return client != nil && client.CatchUp(ctx) == nil && known.Includes(client.Self.Accord().Version())
 	}
-	return v, func(ctx context.Context, v *receipt.Verifier, releases []wire.Release) (statuses []receipt.Status, _ error) {
+	return v, func(ctx context.Context, v *receipt.Verifier, releases []wire.Release) (
+		statuses []receipt.Status, _ error) {
 		client := clients[v.AccordID()]
 		if client == nil {
 			return nil, fmt.Errorf("%s has no key for the accord %s", c.Dir, v.AccordID())

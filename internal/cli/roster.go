@@ -21,8 +21,8 @@ import (
 	"github.com/tapseal/tapseal/standing"
 )
 
-// rosterCmd makes and changes the list of an operator's sites. As with an amendment, the operator proposes each edition,
-// and the office adds its signature. docs/operate/sites.md has the steps.
+// rosterCmd makes and changes the list of an operator's sites. As with an amendment, the operator proposes each
+// edition, and the office adds its signature. docs/operate/sites.md has the steps.
 type rosterCmd struct {
 	Propose rosterProposeCmd `cmd:"" help:"As the operator, sign the roster's first or next edition."`
 	Enact   rosterEnactCmd   `cmd:"" help:"As the office, review a proposed edition, and sign it."`
@@ -30,13 +30,13 @@ type rosterCmd struct {
 }
 
 type rosterDirFlag struct {
-	Dir string `required:"" type:"path" placeholder:"D" help:"The folder for roster.toml, with keys/ and each SITE/accord.toml."`
+	Dir string `required:"" type:"path" placeholder:"D" help:"The roster's folder, with keys/ and each SITE/accord.toml."`
 }
 
 type rosterProposeCmd struct {
 	rosterDirFlag
 	Add      []string `placeholder:"SITE" help:"Add the site whose accord is D/SITE/accord.toml."`
-	Leave    []string `sep:"none" placeholder:"SITE=EPOCH" help:"Let a site leave, after the last epoch in which it served."`
+	Leave    []string `sep:"none" placeholder:"SITE=EPOCH" help:"Let a site leave, after the last epoch that it served."`
 	Name     string   `help:"The roster's name."`
 	Register string   `placeholder:"URL" help:"Where the office serves its register, as in https://office.example:443."`
 	Office   string   `type:"existingfile" placeholder:"FILE" help:"The office's register.pub, at first or to replace it."`

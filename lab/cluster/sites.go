@@ -20,8 +20,8 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// This file runs several sites on one machine ("tapseal up --sites"). Each is an ordinary cluster in a folder of its own,
-// and the folder above them has the roster and runs the register.
+// This file runs several sites on one machine ("tapseal up --sites"). Each is an ordinary cluster in a folder of its
+// own, and the folder above them has the roster and runs the register.
 
 // UpSites is like [Up], for the sites of a roster and their register. If dir holds no roster yet, it first creates n
 // sites from the plan. In the options' Flags, a name such as "site-1/gateway" stands for one site's nodes.
@@ -193,7 +193,8 @@ func signRoster(d site.Dir, first evidence.Edition) error {
 	}
 	first.OperatorSignature, first.OfficeSignature = first.Sign(operator.SigningKey()), first.Sign(office.SigningKey())
 	err := errors.Join(os.MkdirAll(filepath.Dir(d.Key(accord.OperatorName)), 0o700),
-		config.Replace(d.Key(accord.OperatorName), operator, 0o600), config.Replace(d.Key(accord.RegisterName), office, 0o600))
+		config.Replace(d.Key(accord.OperatorName), operator, 0o600),
+		config.Replace(d.Key(accord.RegisterName), office, 0o600))
 	if err != nil {
 		return err
 	}

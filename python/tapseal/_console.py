@@ -101,8 +101,7 @@ class Console:
         expect(roster.id == self._id, f"expected {self._id.hex()}, but got the roster {roster.id.hex()}")
         if roster.editions > self._editions:
             sites = {
-                site: self._sites.get(site) or Console(site.console, site.accord.hex(), self._http_options, site)
-                for site in roster.sites
+                site: self._sites.get(site) or Console(site.console, site.accord.hex(), self._http_options, site) for site in roster.sites
             }
             for old, new in zip(self._sites.values(), sites.values(), strict=False):
                 new._accord = old._accord

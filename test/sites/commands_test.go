@@ -42,7 +42,8 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	report, saved := filepath.Join(c.Dir, "report.html"), filepath.Join(c.Dir, "saved")
 	c.Must("report", "--out", report)
 	pages := []string{string(must(os.ReadFile(report)))}
-	dossier, snapshot, roster := filepath.Join(c.Dir, "dossier"), filepath.Join(c.Dir, "snapshot"), site.Dir(c.Dir).Roster()
+	dossier, snapshot := filepath.Join(c.Dir, "dossier"), filepath.Join(c.Dir, "snapshot")
+	roster := site.Dir(c.Dir).Roster()
 	c.Must("export", "--last=1h", "--out", dossier)
 	ran := harness.Run(t, "verify", "--accord", roster, "--report", report, dossier)
 	if ran.Exit != 1 || !strings.HasPrefix(ran.Stdout, "COMPLETE") || !strings.Contains(ran.Stdout, "answers-only") {
@@ -132,7 +133,8 @@ func TestThePartiesMakeAndChangeARosterFromTheirOwnFolders(t *testing.T) {
 		}
 	}
 	propose := func(flags ...string) harness.Result {
-		return harness.Run(t, append([]string{"roster", "propose", "--dir", string(operator), "--out", proposal}, flags...)...)
+		args := []string{"roster", "propose", "--dir", string(operator), "--out", proposal}
+		return harness.Run(t, append(args, flags...)...)
 	}
 	enact := func(flags ...string) harness.Result {
 		return harness.Run(t, append([]string{"roster", "enact", "--dir", string(office), proposal}, flags...)...)

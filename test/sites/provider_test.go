@@ -108,7 +108,8 @@ func (p *provider) startRegister() (r *register.Register, stop func()) {
 }
 
 // await returns the first judgement of the whole life that passes a test.
-func (p *provider) await(r *register.Register, what string, test func(*register.Judgement) bool) (j *register.Judgement) {
+func (p *provider) await(r *register.Register, what string, test func(*register.Judgement) bool) (
+	j *register.Judgement) {
 	p.t.Helper()
 	if !bubble.Within(bubble.Timeout, func() bool { j = r.Judge(recount.Span{}); return test(j) }) {
 		p.t.Fatalf("gave up waiting for %s: %s, because %s", what, j.Overall, j.Because)

@@ -33,7 +33,9 @@ func TestDestroyingASiteUndoesNoViolation(t *testing.T) {
 		p.sites[1].Wipe(p.sites[1].Names()...)
 
 		r, _ = p.startRegister()
-		after := p.await(r, "the other site", func(j *register.Judgement) bool { return j.Sites["site-0"] == standing.Compliant })
+		after := p.await(r, "the other site", func(j *register.Judgement) bool {
+			return j.Sites["site-0"] == standing.Compliant
+		})
 		worst := after.BySite[0]
 		if after.Overall != standing.NotCompliant || worst.Name != "site-1" || !worst.Silent ||
 			after.Claims.Answers.ByRequest.Failed < before.Claims.Answers.ByRequest.Failed {
@@ -54,7 +56,7 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 			e := j.Views["site-1"].Epoch(1)
 			return e != nil && e.Drawn
 		})
-		cheat.Wipe(cheat.Names()...)
+		cheat.Isolate(cheat.Names()...)
 		load := honest.StartLoad(bubble.Load{})
 		time.Sleep(12 * time.Second)
 
@@ -69,11 +71,12 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 				t.Errorf("%s, the other site was last read %v ago", when, lag)
 			}
 		}
-		check("while the register runs")
+		check("once it is cut off")
+		cheat.Wipe(cheat.Names()...)
 		stop()
 		r, _ = p.startRegister()
 		time.Sleep(2 * time.Second)
-		check("after a restart")
+		check("once it is destroyed, and the register has restarted")
 		if failed := load().Failed(); len(failed) > 0 {
 			t.Errorf("%d requests failed at the other site", len(failed))
 		}

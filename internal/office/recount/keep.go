@@ -89,7 +89,8 @@ func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
 	}
 	if t := r.Observed.Timeline; len(t) > 0 { // All the time since belongs to the next epoch, and is unseen.
 		end := t[len(t)-1].End
-		r.Observed.At, r.Observed.Timeline = end, append(t, &evidence.Timesheet{Epoch: uint64(len(t)) + 1, Start: end, End: end})
+		r.Observed.At = end
+		r.Observed.Timeline = append(t, &evidence.Timesheet{Epoch: uint64(len(t)) + 1, Start: end, End: end})
 	}
 	r.deriveFindings(new(Reading), []*listing{l}, 0)
 	r.listConcealment(time.Time{})

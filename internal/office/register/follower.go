@@ -140,8 +140,8 @@ func (v *View) servedAfter(epoch uint64) bool {
 	return slices.ContainsFunc(v.Epochs, func(e *evidence.Summary) bool { return e.Epoch > epoch && e.Totals.HasOutput() })
 }
 
-// isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch is
-// final, and the next shows that it had stopped.
+// isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch
+// is final, and the next shows that it had stopped.
 func (v *View) isFinished(s evidence.Site) bool {
 	next := v.Epoch(s.LastEpoch + 1)
 	return s.HasLeft() && uint64(v.Archived) >= s.LastEpoch && next != nil && !next.Unverified &&

@@ -172,7 +172,8 @@ func (r *Register) Judge(p recount.Span) *Judgement {
 	return judge(roster, views, p, now, func(v *View) string { return v.Doubt(now) })
 }
 
-// judge leaves out any site whose view is nil. doubt says why a view may be out of date, as [recount.Reading.Doubt] does.
+// judge leaves out any site whose view is nil. doubt says why a view may be out of date, as [recount.Reading.Doubt]
+// does.
 func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time, doubt func(*View) string) *Judgement {
 	j := &Judgement{RosterID: roster.ID().String(), Edition: len(roster), Roster: roster, Views: map[string]*View{}}
 	judged := make([]*standing.Site, len(views))
@@ -196,8 +197,8 @@ type recentJudgement struct {
 	until time.Time
 }
 
-// Recent is like [Register.Judge] for the last stretch of time, which must be one of a few. Callers share a judgement for
-// four times as long as it took, so that pages which are left open cannot starve the readers.
+// Recent is like [Register.Judge] for the last stretch of time, which must be one of a few. Callers share a judgement
+// for four times as long as it took, so that pages which are left open cannot starve the readers.
 func (r *Register) Recent(last time.Duration) *Judgement {
 	r.judging.Lock()
 	defer r.judging.Unlock()
