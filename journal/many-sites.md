@@ -21,7 +21,7 @@ Samples by work used to come out of the two halves, so long prompts could thin a
 With the real draw and 2,000 seeds, a cheat was caught in 37.2% of epochs at the largest site, 49.9% at the smallest and 39.9% at one padded fourfold. One draw gives 39.4%, and the standard error is 1.1.
 
 On the fake clock, sixteen whole clusters served 243,492 requests, with the register 70 ms from each. The largest faked 0.1% of the total. Samples by request caught it in **19 of 59 epochs, where one draw would in 20.0**, and no other site was accused.
-That run took 31 core-minutes, so the test now has shorter epochs and fewer requests.
+That run took 31 core-minutes, so the test now has shorter epochs and fewer requests. It then gave 11 of 39 against 11.4, in 15 core-minutes.
 
 ## One cut
 
