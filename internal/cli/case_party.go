@@ -51,7 +51,7 @@ type party struct {
 // party takes the first key in the folder that has one of the roles, and reads the cases with it.
 func (f partyFlags) party(ctx context.Context, roles ...wire.Role) (_ *party, err error) {
 	p, dir := &party{partyFlags: f}, site.Dir(f.Dir)
-	if p.accord, err = config.LoadAccord(dir.Accord()); err != nil {
+	if p.accord, err = loadSiteAccord(dir); err != nil {
 		return nil, err
 	}
 	var names []string

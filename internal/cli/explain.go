@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
@@ -27,7 +26,7 @@ type VaultFlags struct {
 }
 
 func (c VaultFlags) vault() (*node.Self, error) {
-	a, err := config.LoadAccord(site.Dir(c.Dir).Accord())
+	a, err := loadSiteAccord(site.Dir(c.Dir))
 	if err != nil {
 		return nil, err
 	}

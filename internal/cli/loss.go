@@ -55,7 +55,7 @@ func (f lossFlags) data(name string) string {
 // be asked for them, because its history is lost.
 func (f lossFlags) accord() (*wire.Accord, error) {
 	dir := site.Dir(f.Dir)
-	a, err := config.LoadAccord(dir.Accord())
+	a, err := loadSiteAccord(dir)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (f retentionFlags) rotate(ctx context.Context, inTurn func(config.Secrets) 
 	if err != nil {
 		return err
 	}
-	a, err := config.LoadAccord(dir.Accord())
+	a, err := loadSiteAccord(dir)
 	if err != nil {
 		return err
 	}

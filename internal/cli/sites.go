@@ -159,6 +159,14 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 	return err
 }
 
+// loadSiteAccord reads the accord in one site's folder.
+func loadSiteAccord(dir site.Dir) (*wire.Accord, error) {
+	if dir.HasSites() {
+		return nil, ClientFlags{Dir: string(dir)}.errOneSite()
+	}
+	return config.LoadAccord(dir.Accord())
+}
+
 // errOneSite is the error of a command that is about one site, and was given a roster's folder.
 func (f ClientFlags) errOneSite() error {
 	roster, err := f.roster()

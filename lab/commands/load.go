@@ -166,7 +166,7 @@ func loadSites(dir site.Dir, settings *load.Config) error {
 		return err
 	}
 	for _, s := range roster.Latest().Sites {
-		if _, err := cluster.ReadManifest(dir.Site(s.Name)); err != nil { // It is not running.
+		if m, err := cluster.ReadManifest(dir.Site(s.Name)); err != nil || m.Bare() { // It gives no receipts.
 			continue
 		}
 		if settings.Accord, err = config.LoadAccord(dir.Site(s.Name).Accord()); err != nil {
