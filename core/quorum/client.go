@@ -58,6 +58,14 @@ var (
 // PollHold is the longest that a replica holds a long poll before it answers that nothing has changed.
 const PollHold = time.Second
 
+// FewTaps is how many taps are on duty for a draw, and the most that a call turns to at once.
+const FewTaps = 8
+
+// DutyRank returns how far the tap with some index, among so many, comes after an epoch's own tap.
+func DutyRank(index, taps int, epoch uint64) uint64 {
+	return (uint64(index+taps) - epoch%uint64(taps)) % uint64(taps)
+}
+
 // StoredHold is about the longest that a tap keeps a vault waiting for news of what is stored.
 const StoredHold = 4 * PollHold
 
@@ -196,6 +204,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 	for asked := 0; ; {
 		select {
 		case <-askNext.C:
+			before := asked
 			for range n {
 				i := next
 				next = (next + 1) % n
@@ -203,8 +212,8 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", servers[i])
 					asked++
 					go ask(i)
-					// There may be dozens of taps and only one that works, so after the first they are all asked at once.
-					if c.Replicas != nil || asked == 1 {
+					// There may be dozens of taps and only one that works, so after the first, several are asked at once.
+					if c.Replicas != nil || asked == 1 || asked == before+FewTaps {
 						break
 					}
 				}
@@ -234,7 +243,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 			return none, unavailable(caller, errs)
 		}
 		switch {
-		case asked < n:
+		case asked < min(n, FewTaps):
 			askNext.Reset(0)
 		case time.Since(*lastAlive.Load()) < unresponsiveTimeout:
 			askNext.Reset(RetryDelay)

@@ -26,16 +26,47 @@ const (
 	ackTimeout = 5 * time.Second
 )
 
+// A usage follows the calls on one connection.
+type usage struct {
+	mayIdle  bool // it need not be kept alive between calls
+	open     atomic.Int32
+	answered atomic.Pointer[time.Time]
+}
+
+func (u *usage) call(
+	ctx context.Context, method string, in, out any, c *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
+) error {
+	u.open.Add(1)
+	defer u.open.Add(-1)
+	err := call(ctx, method, in, out, c, o...)
+	if err == nil {
+		u.answered.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (u *usage) stream(
+	ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, call grpc.Streamer, o ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	s, err := call(ctx, d, c, method, o...)
+	if err == nil {
+		u.open.Add(1)
+		context.AfterFunc(s.Context(), func() { u.open.Add(-1) })
+	}
+	return s, err
+}
+
 // ping gives both ends of a connection something to read, until it is closed. A refusal does that as well as an answer.
 // So does any other call, so it waits until pingEvery after the last was answered.
-func ping(conn *grpc.ClientConn, answered *atomic.Pointer[time.Time]) {
+func (u *usage) ping(conn *grpc.ClientConn) {
+	answered := &u.answered
 	for state := conn.GetState(); state != connectivity.Shutdown; state = conn.GetState() {
 		waiting, stop := context.WithTimeout(context.Background(), pingEvery-time.Since(*answered.Load()))
 		due := !conn.WaitForStateChange(waiting, state) && time.Since(*answered.Load()) >= pingEvery
 		if due {
 			answered.Store(new(time.Now()))
 		}
-		if due && state == connectivity.Ready {
+		if due && state == connectivity.Ready && (!u.mayIdle || u.open.Load() > 0) {
 			calling, cancel := context.WithTimeout(context.Background(), pingEvery)
 			_ = conn.Invoke(calling, pingMethod, new(grpc_health_v1.HealthCheckRequest), new(grpc_health_v1.HealthCheckResponse))
 			cancel()

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -52,32 +53,29 @@ func (e *Endpoint) Dial(name string) *grpc.ClientConn {
 // DialNew is like Dial, but the connection is the caller's own, to keep
 // bulk traffic apart from urgent traffic. The caller closes it.
 func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
-	var answered atomic.Pointer[time.Time]
-	answered.Store(new(time.Now()))
-	note := func(
-		ctx context.Context, method string, in, out any, c *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
-	) error {
-		err := call(ctx, method, in, out, c, o...)
-		if err == nil {
-			answered.Store(new(time.Now()))
-		}
-		return err
+	// The operator's nodes seldom need most of the taps, so they let those connections close while no call is open.
+	var idleTimeout time.Duration
+	if n, _ := e.config.Accord().LastListed(name); n.Role == wire.Tap && e.node().Role.Inside() {
+		idleTimeout = deadAfter - pingEvery
 	}
+	use := &usage{mayIdle: idleTimeout > 0}
+	use.answered.Store(new(time.Now()))
 	conn, err := grpc.NewClient("passthrough:///"+name, append(slices.Clip(e.Hooks.Dial),
-		grpc.WithContextDialer(e.dialTCP), grpc.WithChainUnaryInterceptor(note),
+		grpc.WithContextDialer(e.dialTCP),
+		grpc.WithChainUnaryInterceptor(use.call), grpc.WithChainStreamInterceptor(use.stream),
 		grpc.WithTransportCredentials(handshake{credentials.NewTLS(e.TLS(name)), e, nil}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never, Timeout: ackTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage)),
-		grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
+		grpc.WithDisableRetry(), grpc.WithIdleTimeout(idleTimeout),
 	)...)
 	if err != nil {
 		panic(err) // only bad options fail here
 	}
 	conn.Connect()
-	go ping(conn, &answered)
+	go use.ping(conn)
 	return conn
 }
 

@@ -91,11 +91,15 @@ func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
 	}) > 0
 }
 
-// upstreamIn returns the replicas of the accord a, other than this node.
+// upstreamIn returns the replicas of the accord a, other than this node. Of many taps it returns a few, at random.
+// Each costs a handshake, so asking them all would turn a moment's overload into a lasting one.
 func (e *Endpoint) upstreamIn(a *wire.Accord) []wire.Node {
-	return slices.DeleteFunc(slices.Clone(a.Nodes), func(n wire.Node) bool {
+	const most = 8
+	nodes := slices.DeleteFunc(slices.Clone(a.Nodes), func(n wire.Node) bool {
 		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
 	})
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(most, len(nodes))]
 }
 
 // OfferAmendments sends each other replica the amendments that it lacks. Replicas call this regularly,
