@@ -99,6 +99,7 @@ func (c *Client) Seal(ctx context.Context, epoch uint64) (*wire.Published, error
 const maxSealReply = 2 * wire.MaxSeal
 
 // ParseSeal verifies the seal in a reply from r. It also returns the epoch's draw, unverified, if there is one.
+// Taps and vaults need no reasons, so for them both the result and the reply are left with a bare seal.
 func (c *Client) ParseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64, reply *replicapb.Facts) (p *wire.Published, d *wire.Draw, err error) {
 	a, err := c.AccordWith(ctx, r, reply.Amendments)
 	if err != nil {
@@ -108,12 +109,17 @@ func (c *Client) ParseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch
 	if len(reply.Facts) > len(a.Names(wire.Replica))+2 || proto.Size(reply) > maxSealReply {
 		return nil, nil, errors.New("the answer is larger than a seal with its cosignatures and draw")
 	}
-	p = new(wire.Published)
-	for _, data := range reply.Facts {
+	p, role := new(wire.Published), c.Self.Node().Role
+	bare := role == wire.Tap || role == wire.Vault
+	for i, data := range reply.Facts {
 		switch wire.KindOf(data) {
 		case p.Seal.Kind():
 			p.Seal = wire.Seal{}
 			err = wire.Unmarshal(data, &p.Seal)
+			if bare && err == nil {
+				p.Seal = p.Seal.Bare()
+				reply.Facts[i] = wire.Marshal(&p.Seal)
+			}
 		case d.Kind():
 			d = new(wire.Draw)
 			err = wire.Unmarshal(data, d)
@@ -128,6 +134,9 @@ func (c *Client) ParseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch
 	}
 	if p.Seal.Epoch != epoch {
 		return nil, nil, fmt.Errorf("the answer lacks the seal of epoch %d", epoch)
+	}
+	if bare {
+		return p, d, p.VerifyRoot(a)
 	}
 	return p, d, p.Verify(a)
 }

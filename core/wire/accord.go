@@ -284,6 +284,7 @@ type Accord struct {
 	version   Hash // see Version
 	byName    map[string]Node
 	byKey     map[Key]Node
+	byRole    map[Role][]string
 	models    catalogue
 	added     []*declared // the models that the terms before did not have
 	dropped   []*declared // and those that only they had
@@ -326,8 +327,9 @@ func NewAccord(t Terms) (*Accord, error) {
 
 func (a *Accord) indexNodes() {
 	a.byName, a.byKey = make(map[string]Node, len(a.Nodes)), make(map[Key]Node, len(a.Nodes))
+	a.byRole = map[Role][]string{}
 	for _, n := range a.Nodes {
-		a.byName[n.Name], a.byKey[n.Key] = n, n
+		a.byName[n.Name], a.byKey[n.Key], a.byRole[n.Role] = n, n, append(a.byRole[n.Role], n.Name)
 	}
 }
 
@@ -390,18 +392,10 @@ func (a *Accord) Node(name string) (Node, bool) { n, ok := a.byName[name]; retur
 func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
 
 // Names returns the names of the nodes with the given role, in the accord's order.
-func (a *Accord) Names(role Role) []string {
-	var names []string
-	for _, n := range a.Nodes {
-		if n.Role == role {
-			names = append(names, n.Name)
-		}
-	}
-	return names
-}
+func (a *Accord) Names(role Role) []string { return slices.Clone(a.byRole[role]) }
 
 // Majority returns the number of replicas that form a quorum.
-func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
+func (a *Accord) Majority() int { return len(a.byRole[Replica])/2 + 1 }
 
 // Overlap returns how many replicas any two majorities share. It is two of four or six, so that one is honest even if
 // another lies. It is one of three or five, which therefore tolerate only crashes.

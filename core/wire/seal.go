@@ -89,6 +89,12 @@ func (s *Seal) Body(c *canon.Coder) {
 // not depend on which replica signed the seal.
 func (s *Seal) Root() Hash { return s.Tree().Root() }
 
+// Bare returns the seal with only what its root covers.
+func (s Seal) Bare() Seal {
+	s.Reports, s.Forks, s.Signed = nil, nil, Signed{}
+	return s
+}
+
 // Tree returns the Merkle tree over the seal's header and entries.
 func (s *Seal) Tree() Tree {
 	leaves := []Hash{LeafHash(canon.Append([]byte(TagPrefix+"epoch\n"), s.header))}
@@ -205,10 +211,19 @@ func (p *Published) Code(c *canon.Coder) {
 
 // Verify checks the seal, and that a majority of replicas cosigned its root.
 func (p *Published) Verify(a *Accord) error {
+	if err := p.Seal.Verify(a); err != nil {
+		return err
+	}
+	return p.VerifyRoot(a)
+}
+
+// VerifyRoot is like Verify, but takes the majority's word that the seal is sound, and so checks no head's signature.
+// It says nothing of what [Seal.Bare] leaves out.
+func (p *Published) VerifyRoot(a *Accord) error {
 	if len(p.Cosignatures) > len(a.Names(Replica)) { // Every summary and proof of the epoch would repeat the padding.
 		return fmt.Errorf("epoch %d has more cosignatures than there are replicas", p.Seal.Epoch)
 	}
-	if err := p.Seal.Verify(a); err != nil {
+	if err := errors.Join(a.CheckVersion(&p.Seal), p.Seal.Earlier.CheckPrecedes(p.Seal.Epoch)); err != nil {
 		return err
 	}
 	return a.CheckCosigned(p.Seal.Epoch, p.Seal.LogRoot(), p.Cosignatures)
