@@ -26,7 +26,7 @@ import (
 const (
 	memoryFile = "lane"
 
-	rememberEvery = 50 * time.Millisecond // the file is written this often, and synced at most every syncEvery
+	rememberEvery = 50 * time.Millisecond // the file is written at most this often, and synced at most every syncEvery
 	syncEvery     = time.Second
 )
 
@@ -97,7 +97,8 @@ func (m *memory) raise(l quorum.LaneSize) {
 }
 
 // keep calls look, which should call raise, again and again until ctx ends. It writes what is new to the file, which may be nil.
-func (m *memory) keep(ctx context.Context, file node.File, look func()) {
+// Before each look it calls await, which may wait until there is something new.
+func (m *memory) keep(ctx context.Context, file node.File, await func(context.Context), look func()) {
 	written, unsynced := m.latest.Load(), make(chan struct{}, 1)
 	defer close(unsynced)
 	if file != nil {
@@ -110,7 +111,9 @@ func (m *memory) keep(ctx context.Context, file node.File, look func()) {
 		}()
 	}
 	for running := true; running; {
-		running = sleep.Beat(ctx, rememberEvery)
+		next := time.Now().Add(rememberEvery)
+		await(ctx)
+		running = sleep.For(ctx, time.Until(next))
 		look()
 		if latest := m.latest.Load(); file != nil && latest != written {
 			data := node.EncodeState(m.self.Accord().ID(), memoryFile, m.body(latest.LaneSize))
@@ -129,6 +132,7 @@ func (m *memory) keep(ctx context.Context, file node.File, look func()) {
 // vaults have been heard.
 func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
 	m, replica, latest := &t.memory, c.Replicas[0], t.memory.latest.Load()
+	began, own := time.Now(), t.relay.Memory.Reminder()
 	m.mu.Lock()
 	last := m.answers[replica]
 	m.mu.Unlock()
@@ -143,12 +147,15 @@ func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req
 	}
 	last.Reminded, last.lane = reply, latest.Lane
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	m.answers[replica] = last
 	for other, a := range m.answers { // Of two replicas, one is honest.
 		if other != replica && last.GetLacksRecords() && a.GetLacksRecords() && a.lane == last.lane {
 			t.seals.abandon(last.lane)
 		}
+	}
+	m.mu.Unlock()
+	if err == nil && reply.Nonce == req.Nonce && !reply.AwaitsVaults && !reply.LacksRecords {
+		t.relay.AwaitNews(ctx, replica, own, began.Add(-wire.StandbyWithin)) // A milestone comes a little after the news.
 	}
 	return reply, err
 }

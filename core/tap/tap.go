@@ -140,7 +140,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	var background sync.WaitGroup
 	t.memory.self, t.memory.answers = self, map[string]reminded{}
 	file := t.memory.open()
-	background.Go(func() { t.memory.keep(lanes, file, func() { t.remember(t.session.Load()) }) })
+	background.Go(func() { t.memory.keep(lanes, file, t.awaitGrowth, func() { t.remember(t.session.Load()) }) })
 	background.Go(func() { t.relay.Memory.Run(lanes, t.remind) })
 	background.Go(func() { t.openLanes(lanes) })
 	background.Go(func() {
@@ -242,6 +242,13 @@ func (t *tap) openLane(ctx context.Context, client *quorum.Client) (lane quorum.
 	// might serve a model that is no longer declared.
 	_, err = client.Await(ctx, func(quorum.Status) bool { return true })
 	return lane, err
+}
+
+// awaitGrowth waits until the lane has committed more than the tap remembers, or cannot commit.
+func (t *tap) awaitGrowth(ctx context.Context) {
+	if s := t.session.Load(); s != nil {
+		_ = s.writer.Wait(ctx, t.memory.latest.Load().Size+1)
+	}
 }
 
 // remember notes how far a session's lane is committed. The session may be nil.

@@ -67,6 +67,14 @@ func (c *Client) PreferTapOf(ctx context.Context, epoch uint64) {
 	}
 }
 
+// KeepToDuty makes the client turn to an epoch's own tap, unless its present one is on duty for the oldest draw.
+func (c *Client) KeepToDuty(oldest, epoch uint64) {
+	taps := len(c.Servers())
+	if quorum.DutyRank(int(c.Preferred.Load()%uint32(taps)), taps, oldest) >= quorum.FewTaps {
+		c.Preferred.Store(uint32(min(epoch, oldest+quorum.FewTaps-1) % uint64(taps)))
+	}
+}
+
 // Revealed returns which challenges have reveals that a majority of the replicas holds, as far as a tap knows. The caller names the
 // epochs that it is working on, oldest first. If givenUp is not 0, it declares that it will open nothing more of that epoch or an earlier
 // one, which lets their challenges be missed.

@@ -137,8 +137,7 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 		})
 		reply.Time = int64(s.clock.Now())
 		// Most new facts do not change the status, and need not be spread for it.
-		status := s.progress(state).Status
-		status.Time = 0
+		status := s.timeless(state)
 		if shown := s.shown.Load(); shown == nil || *shown != status {
 			if err := s.spread(ctx, state); err != nil {
 				return nil, err
@@ -228,7 +227,11 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 		if err != nil {
 			return nil, err
 		}
-		facts := [][]byte{wire.Marshal(&p.Seal)}
+		seal := p.Seal
+		if rpc.Caller(ctx).Role == wire.Tap {
+			seal = seal.Bare()
+		}
+		facts := [][]byte{wire.Marshal(&seal)}
 		for _, co := range p.Cosignatures {
 			facts = append(facts, wire.Marshal(&co))
 		}

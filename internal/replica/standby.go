@@ -43,13 +43,15 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	return reply, nil
 }
 
-// holdStandby waits for news that the tap lacks, but only while no deadline can run. It answers all the taps together,
+// holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,
 // and soon enough that none seems to be away.
 func (s service) holdStandby(ctx context.Context, state rules.State, tap string) rules.State {
+	known := s.timeless(state)
+	if !rpc.Knows(ctx, known.Message()) {
+		return state
+	}
 	for due := sleep.NextBeat(3 * wire.StandbyEvery); ; state = s.local() {
-		p := s.progress(state)
-		p.Time = 0
-		if due == nil || p.Settled < p.Drawn || !rpc.Knows(ctx, p.Message()) {
+		if due == nil || s.timeless(state) != known {
 			return state
 		}
 		select {

@@ -27,6 +27,13 @@ func (r *replica) progress(state rules.State) progress {
 	return p
 }
 
+// timeless returns a state's status without ledger time, which changes at every tick.
+func (r *replica) timeless(state rules.State) quorum.Status {
+	status := r.progress(state).Status
+	status.Time = 0
+	return status
+}
+
 // registerMetrics registers a gauge for each stage that an epoch passes, so that a stall shows where it is.
 func (r *replica) registerMetrics() {
 	gauge := func(name, help string, read func(rules.State) float64) {

@@ -29,6 +29,7 @@ type StoredLanes struct {
 	Amendments    uint64                 `protobuf:"varint,5,opt,name=amendments,proto3" json:"amendments,omitempty"`                         // how many the tap has; a vault that has more adds them to its next reminder
 	Version       []byte                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`                                // of the tap's accord
 	Reminder      []byte                 `protobuf:"bytes,8,opt,name=reminder,proto3" json:"reminder,omitempty"`                              // the tap's wire.Reminder
+	InTouch       bool                   `protobuf:"varint,9,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // with a majority of the replicas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +104,13 @@ func (x *StoredLanes) GetReminder() []byte {
 		return x.Reminder
 	}
 	return nil
+}
+
+func (x *StoredLanes) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
+	}
+	return false
 }
 
 type StoredLane struct {
@@ -536,7 +544,7 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\xf1\x01\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"\x8c\x02\n" +
 	"\vStoredLanes\x121\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x1b.tapseal.replica.StoredLaneR\x05lanes\x124\n" +
 	"\aearlier\x18\x02 \x03(\v2\x1a.tapseal.replica.LastFrameR\aearlier\x12#\n" +
@@ -545,7 +553,8 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"amendments\x18\x05 \x01(\x04R\n" +
 	"amendments\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\fR\aversion\x12\x1a\n" +
-	"\breminder\x18\b \x01(\fR\breminder\"V\n" +
+	"\breminder\x18\b \x01(\fR\breminder\x12\x19\n" +
+	"\bin_touch\x18\t \x01(\bR\ainTouch\"V\n" +
 	"\n" +
 	"StoredLane\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

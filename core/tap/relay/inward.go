@@ -91,7 +91,7 @@ func (s service) draw(ctx context.Context, epoch uint64) (d *draw, err error) {
 		switch {
 		case epoch <= s.status.Settled:
 			err = errSettled
-		case !s.inTouch():
+		case !s.inTouch() || s.duty.excused:
 		case s.draws[epoch] == nil:
 			return false
 		default:

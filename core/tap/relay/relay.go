@@ -2,7 +2,7 @@
 // reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
 // docs/internals/promises.md). The relay:
 //
-//   - follows the audit, by asking every replica on its own schedule (relay.go);
+//   - follows the audit, by asking every replica on its own schedule (relay.go, duty.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
 //   - hands the vaults back what the gateways have said is stored (stored.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
@@ -46,17 +46,19 @@ type Relay struct {
 	Memory   *quorum.Memory // the tap's, which its caller must run
 
 	mu       sync.Mutex
-	changed  chan struct{}       // closed and replaced whenever the fields below may have changed
-	replies  map[string]reply    // each replica's latest
-	status   quorum.Status       // what a majority has reported; no field ever decreases
-	draws    map[uint64]*draw    // of the epochs after status.Settled, as far as they have been fetched
-	prunable *pb.SettledSeal     // nil until an epoch is settled
-	shown    map[string]shown    // by vault; see rollback.go
-	verdicts map[uint64]verdicts // of some settled epochs; see verdicts.go
-	followed uint64              // the last settled epoch that has been put there
-	recorded time.Time           // when a majority last confirmed an opening that the tap held
-	hearing  vaultCalls          // since watchVaults last looked
-	heard    vaultCalls          // what it then found
+	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply // each replica's latest
+	status   quorum.Status    // what a majority has reported; no field ever decreases
+	duty     duty
+	news     map[string]time.Time // when each replica last told of progress, or failed to answer
+	draws    map[uint64]*draw     // of the epochs after status.Settled, as far as they have been fetched
+	prunable *pb.SettledSeal      // nil until an epoch is settled
+	shown    map[string]shown     // by vault; see rollback.go
+	verdicts map[uint64]verdicts  // of some settled epochs; see verdicts.go
+	followed uint64               // the last settled epoch that has been put there
+	recorded time.Time            // when a majority last confirmed an opening that the tap held
+	hearing  vaultCalls           // since watchVaults last looked
+	heard    vaultCalls           // what it then found
 
 	vaultsWanted time.Time // when VaultsHeard was last called
 
@@ -80,7 +82,7 @@ type reply struct {
 // New returns a relay that does nothing until Run is called.
 func New(self *node.Self) *Relay {
 	r := &Relay{
-		Memory: quorum.LoadMemory(self), shown: map[string]shown{},
+		Memory: quorum.LoadMemory(self), shown: map[string]shown{}, news: map[string]time.Time{},
 		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
 		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
 	}
@@ -115,13 +117,14 @@ func (r *Relay) Run(ctx context.Context) error {
 
 // standBy keeps sending one replica a [wire.Standby], which says that the tap is offering certain draws to the vaults
 // and would post their openings. From the replies it learns how far that replica's ledger has got.
-// While there is no draw, the replica holds each call for a moment, and answers at once if its ledger moves on.
+// While it need offer no draw, the replica holds each call for a moment, and answers at once if its ledger moves on.
 func (r *Relay) standBy(ctx context.Context, replica string) {
 	// A connection of its own keeps the statements from waiting behind large openings.
 	conn := r.self.RPC.DialNew(replica)
 	defer conn.Close()
 	var nonce wire.Hash
 	var known *pb.Progress // the last that this replica told of, without the time
+	calm := false
 	for asked := time.Now(); ctx.Err() == nil; asked = time.Now() {
 		request, standby := new(pb.Data), r.statement()
 		if standby.Offered > standby.Settled {
@@ -130,25 +133,40 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 			request.Data = wire.Marshal(&standby)
 		}
 		call, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
-		if known != nil {
-			call, known = rpc.Knowing(call, known), nil
+		before := known
+		if known != nil && calm {
+			call = rpc.Knowing(call, known)
 		}
+		known = nil
 		answer, err := pb.NewReplicaClient(conn).StandBy(call, request)
 		copy(nonce[:], answer.GetNonce())
 		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
 		// from a tap that is in touch with a majority.
 		if err == nil && answer.Progress.GetAmendments() <= r.self.Accord().AmendmentCount() {
-			r.update(func() { r.learn(replica, reply{answer, asked, standby.Offered}) })
+			r.update(func() {
+				r.learn(replica, reply{answer, asked, standby.Offered})
+				calm = r.duty.excused || answer.Progress.GetDrawn() <= answer.Progress.GetSettled()
+			})
 			known = proto.CloneOf(cmp.Or(answer.Progress, new(pb.Progress)))
 			known.Time = 0
 		} else if err == nil {
 			_, _ = r.ledger.Pinned(replica).UpdateAccord(call) // The next round tries again.
 		}
 		cancel()
+		if known == nil || !proto.Equal(known, before) {
+			r.update(func() { r.news[replica] = time.Now() })
+		}
 		if time.Since(asked) < wire.StandbyEvery {
 			sleep.Beat(ctx, wire.StandbyEvery)
 		}
 	}
+}
+
+// AwaitNews waits a few seconds, but not if the tap's reminder changes, or a replica has had news since some time.
+func (r *Relay) AwaitNews(ctx context.Context, replica string, sent *wire.Reminder, since time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, 4*quorum.PollHold)
+	defer cancel()
+	r.await(ctx, func() bool { return r.news[replica].After(since) || r.Memory.Reminder() != sent })
 }
 
 // statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority, and no epoch that the
@@ -222,19 +240,23 @@ func (r *Relay) majority(holds func(reply) bool) bool {
 	return lacking <= 0
 }
 
+// agreed returns the highest value that a majority's replies reach, or known if that is more. The caller holds r.mu.
+func (r *Relay) agreed(known uint64, value func(reply) uint64) uint64 {
+	for _, candidate := range r.replies {
+		if v := value(candidate); v > known && r.majority(func(a reply) bool { return value(a) >= v }) {
+			known = v
+		}
+	}
+	return known
+}
+
 // learn takes in a replica's reply. The tap believes only what a majority says, because one replica's lie could make the
 // operator miss a reveal: vaults prune an epoch when told that it is settled, and drop an opening when told that it is
 // recorded. The caller holds r.mu.
 func (r *Relay) learn(replica string, latest reply) {
 	r.replies[replica] = latest
 	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
-		for _, candidate := range r.replies {
-			value := field(candidate.Progress)
-			if value > known && r.majority(func(a reply) bool { return field(a.Progress) >= value }) {
-				known = value
-			}
-		}
-		return known
+		return r.agreed(known, func(a reply) uint64 { return field(a.Progress) })
 	}
 	s := &r.status
 	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
@@ -244,6 +266,7 @@ func (r *Relay) learn(replica string, latest reply) {
 	r.noteRollback()
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
+	r.noteDuty()
 	for epoch, d := range r.draws {
 		var sets []wire.ChallengeSet
 		for _, a := range r.replies {
@@ -257,10 +280,10 @@ func (r *Relay) learn(replica string, latest reply) {
 	}
 }
 
-// fetchDraws fetches and verifies each draw, oldest first, as soon as a majority has it.
+// fetchDraws fetches and verifies each draw, oldest first, as soon as a majority has it and the tap is needed.
 func (r *Relay) fetchDraws(ctx context.Context) {
 	var epoch uint64
-	for r.await(ctx, func() bool { epoch = r.offered() + 1; return epoch <= r.status.Drawn }) {
+	for r.await(ctx, func() bool { epoch = r.offered() + 1; return epoch <= r.status.Drawn && !r.duty.excused }) {
 		drawn, err := r.ledger.Challenges(ctx, epoch)
 		if err != nil {
 			r.ledger.AskAnother() // This replica may be lying or behind.
@@ -330,7 +353,7 @@ func (r *Relay) Err() error { return *r.failure.Load() }
 func (r *Relay) watch(ctx context.Context) {
 	var debt time.Duration
 	var reason error // for which the debt last grew
-	for last := time.Now(); sleep.Beat(ctx, wire.StandbyEvery); last = time.Now() {
+	for last := time.Now(); sleep.Beat(ctx, postEvery); last = time.Now() {
 		step := min(time.Since(last), wire.StandbyWithin) // A tap that was paused was not serving.
 		limit := r.self.Accord().TermsAt(r.self.Epoch()).Policy.Overdue.Duration
 		r.mu.Lock()
@@ -338,7 +361,7 @@ func (r *Relay) watch(ctx context.Context) {
 		_, stuck := r.waiting(limit)
 		stuck = stuck && time.Since(r.recorded) > limit
 		switch {
-		case !prompt || r.offered() < r.status.Drawn || r.pruned() > r.status.Settled:
+		case !prompt || r.offered() < r.status.Drawn && !r.duty.excused || r.pruned() > r.status.Settled:
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing
 		case r.majority(func(a reply) bool { return a.Unfetched }):
 			debt, reason = min(debt+step, limit+wire.StandbyEvery), ErrUnfetched

@@ -176,6 +176,7 @@ func (s service) stored() *pb.StoredLanes {
 	a := s.self.Accord()
 	version := a.Version()
 	n, reply := &s.notes, &pb.StoredLanes{Amendments: a.AmendmentCount(), Version: version[:]}
+	_, reply.InTouch = s.Published()
 	reply.Reminder = canon.Encode(s.Memory.Reminder().Code)
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -35,7 +35,7 @@ type verdicts struct {
 // followVerdicts asks about one epoch at a time, among those that may still gain a verdict. Every other turn goes to
 // the latest of them, and the rest go round the others. A turn lasts for as long as it completes epochs, so that a backlog is soon done.
 func (r *Relay) followVerdicts(ctx context.Context) {
-	for turn := 0; sleep.Beat(ctx, verdictsEvery); turn++ {
+	for turn := 0; sleep.Beat(ctx, verdictsEvery*time.Duration(r.crowding())); turn++ {
 		for open := r.unjudged(); len(open) > 0; open = r.unjudged() {
 			if !r.fetchVerdicts(ctx, open[turn%2*(turn/2%len(open))]) {
 				break
@@ -45,7 +45,8 @@ func (r *Relay) followVerdicts(ctx context.Context) {
 }
 
 // recallVerdicts goes slowly round all the older epochs, the latest first. A vault that was away for long may still keep
-// samples of any of them, and the tap must not ask on its behalf.
+// samples of any of them, and the tap must not ask on its behalf. In a large accord each tap takes a share of the
+// epochs, since a vault asks one tap after another.
 func (r *Relay) recallVerdicts(ctx context.Context) {
 	for epoch := uint64(0); sleep.Beat(ctx, recallEvery); {
 		if epoch == 0 {
@@ -54,7 +55,9 @@ func (r *Relay) recallVerdicts(ctx context.Context) {
 			r.mu.Unlock()
 		}
 		if epoch > 0 {
-			r.fetchVerdicts(ctx, epoch)
+			if own := slices.Index(r.self.Accord().Names(wire.Tap), r.self.Name); (epoch+uint64(own))%r.crowding() == 0 {
+				r.fetchVerdicts(ctx, epoch)
+			}
 			epoch--
 		}
 	}

@@ -131,7 +131,7 @@ var errLedgerLacksAmendment = errors.New("the ledger lacks an amendment that thi
 // amendmentWait is far longer than a tap that is in touch with the replicas takes to hear of an amendment.
 const amendmentWait = 10 * time.Second
 
-// followTaps follows every tap's extents, until ctx ends. It closes v.askedTaps once each has answered or failed.
+// followTaps follows the taps' extents, until ctx ends. It closes v.askedTaps once each has answered or failed.
 // It also notes if the taps keep lacking an amendment.
 func (v *Vault) followTaps(ctx context.Context) {
 	var asking sync.WaitGroup
@@ -140,12 +140,17 @@ func (v *Vault) followTaps(ctx context.Context) {
 	defer asked()
 	var lackedSince time.Time
 	taps := map[string]*followedTap{}
-	for ; ctx.Err() == nil; sleep.Beat(ctx, v.askTapsAgainIn()) {
+	for ctx.Err() == nil {
 		var oneHas, oneLacks bool
 		rest := v.resting()
+		share := v.shareOf(taps, rest)
 		for _, name := range v.self.Accord().NamesSince(wire.Tap, 0) {
 			tap := cmp.Or(taps[name], &followedTap{name: name})
-			taps[name], oneHas, oneLacks = tap, oneHas || tap.has.Load(), oneLacks || tap.lacks.Load()
+			taps[name] = tap
+			if share != nil && tap.well.Load() && !slices.Contains(share, name) {
+				continue
+			}
+			oneHas, oneLacks = oneHas || tap.has.Load(), oneLacks || tap.lacks.Load()
 			if tap.asking.TryLock() {
 				asking.Go(func() {
 					defer tap.asking.Unlock()
@@ -163,13 +168,44 @@ func (v *Vault) followTaps(ctx context.Context) {
 		case oneLacks && time.Since(lackedSince) >= amendmentWait && !v.ledgerLacksAmendment.Swap(true):
 			v.self.Log.Error("the audit is about to stop", "reason", errLedgerLacksAmendment)
 		}
+		if share == nil {
+			rest = ctx
+		}
+		select {
+		case <-sleep.NextBeat(v.askTapsAgainIn()):
+		case <-rest.Done(): // Repair needs the other taps' word at once.
+		case <-ctx.Done():
+		}
 	}
+}
+
+// shareOf returns the taps that the vault must follow, or nil for all. At rest it lacks nothing, and only keeps extents
+// in case a tap restarts. Two vaults are enough for each tap then, so that no tap's work grows with their number.
+func (v *Vault) shareOf(followed map[string]*followedTap, rest context.Context) (share []string) {
+	const followers, fewest = 2, 4
+	taps, vaults := v.self.Admitted(wire.Tap), v.self.Accord().Names(wire.Vault)
+	own, well := slices.Index(vaults, v.self.Name), 0
+	if gone, _ := v.earlier.count(); gone > 0 || own < 0 || rest.Err() != nil || len(taps) <= fewest {
+		return nil
+	}
+	for i := range min(len(taps), max(fewest, followers*len(taps)/len(vaults)+1)) {
+		name := taps[(own*len(taps)/len(vaults)+i)%len(taps)]
+		share = append(share, name)
+		if tap := followed[name]; tap != nil && tap.well.Load() {
+			well++
+		}
+	}
+	if well < 2 { // The vault's reminder must be able to reach the replicas, and one tap may lie.
+		return nil
+	}
+	return share
 }
 
 // A followedTap is what one tap last said.
 type followedTap struct {
 	name       string
 	has, lacks atomic.Bool // it has this vault's version of the accord; it says that the ledger does not
+	well       atomic.Bool // it has that version, and hears the replicas
 
 	asking sync.Mutex             // held during a call; guards last
 	last   *replicapb.StoredLanes // nil if the next call must not be held
@@ -200,6 +236,7 @@ func (v *Vault) hearTap(ctx, rest context.Context, tap *followedTap) {
 		lacks = err == nil && status.Amendments == answer.Amendments
 	}
 	tap.has.Store(has)
+	tap.well.Store(has && answer.InTouch && answer.EarlierKnown)
 	tap.lacks.Store(lacks)
 	v.committed.hear(tap.name, answer)
 	v.earlier.hear(tap.name, answer)

@@ -101,6 +101,10 @@ func (r *revealer) run(ctx context.Context, from uint64) {
 			status, _ = await(ctx, r.ledger, func(s quorum.Status) bool { return s.Drawn >= epoch && s.Drawn > s.Settled })
 			epoch = max(epoch, status.Settled+1)
 		}
+		if epoch > r.doubted.Load() {
+			r.ledger.KeepToDuty(status.Settled+1, epoch)
+			r.courier.KeepToDuty(status.Settled+1, epoch)
+		}
 		drawn := r.readDraw(ctx, epoch)
 		// A retired vault gets no shares. It may have been retired while it waited for the draw, so this check and the
 		// schedule use the same list.
