@@ -21,7 +21,7 @@ func awaitCorrectedClock(ctx context.Context, now func() time.Time) bool {
 			return true
 		}
 		wasAhead = ahead
-		if !sleep.For(ctx, time.Second) {
+		if !sleep.Beat(ctx, time.Second) {
 			return false
 		}
 	}

@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -95,6 +98,7 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 		runtime.GOMAXPROCS(f.Threads)
 	}
 	self.RPC.Bind, self.Drain, self.Linger = f.Listen, f.Drain, f.Linger
+	sleep.SetPhase(phaseOf(self))
 	go adjustHeadroom(ctx, self.Node().Role == wire.Tap)
 	go func() {
 		if awaitCorrectedClock(ctx, time.Now) {
@@ -120,6 +124,16 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 	}
 	self.Log.Info("stopped")
 	return nil
+}
+
+// phaseOf keeps nodes' beats apart, except that taps beat in groups. A group's heartbeats then share each replica's
+// sync, and are too few to hold up a frame. A wrong clock costs only that sharing.
+func phaseOf(self *node.Self) time.Duration {
+	const group, apart = 16, 95 * time.Millisecond
+	if i := slices.Index(self.Accord().Names(wire.Tap), self.Name); i >= 0 {
+		return time.Duration(i/group) * apart
+	}
+	return rand.N(time.Minute)
 }
 
 // reportStopping makes /readyz fail as soon as ctx ends, while the role may still be draining.

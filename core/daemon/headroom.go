@@ -18,7 +18,7 @@ import (
 // of the memory of a tap whose streams are slow, so a tap's follows the rate at which it allocates.
 
 const (
-	headroomPoll = 200 * time.Millisecond
+	headroomPoll = 250 * time.Millisecond
 
 	// A frugal node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
 	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.

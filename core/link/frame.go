@@ -80,6 +80,9 @@ func (p *Piece) Extend(next *Piece) {
 // sent, it sends an empty message anyway, so that the tap can tell it from one that has hung.
 const HeartbeatInterval = 50 * time.Millisecond
 
+// UnusedPause is how much longer a gateway may wait, on a connection that the tap keeps only in case another fails.
+const UnusedPause = 8 * HeartbeatInterval
+
 // SilenceLimit is how long a gateway may send nothing at all before a tap takes its requests away.
 const SilenceLimit = 3 * time.Second
 

@@ -125,7 +125,7 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 		})
 	}
 	for failing := false; ctx.Err() == nil; {
-		sleep.Beat(ctx, wire.StandbyEvery)
+		sleep.Beat(ctx, PollHold/4)
 		err := m.Save()
 		if err != nil && !failing {
 			m.self.Log.Warn("cannot save how far the ledger has come", "err", err)

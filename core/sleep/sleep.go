@@ -4,7 +4,7 @@ package sleep
 
 import (
 	"context"
-	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +18,10 @@ func For(ctx context.Context, d time.Duration) bool {
 }
 
 // phase keeps different processes' beats apart.
-var phase = rand.N(time.Minute)
+var phase atomic.Int64
+
+// SetPhase shifts the process's beats from those of the wall clock.
+func SetPhase(d time.Duration) { phase.Store(int64(d)) }
 
 // Beat is like For, but for a loop that looks at something once in each period. It waits until the next multiple of
 // that, so that all of a process's loops share their wake-ups. Those cost far more than most looks do.
@@ -30,7 +33,7 @@ func NextBeat(period time.Duration) <-chan time.Time { return time.After(untilBe
 func untilBeat(period time.Duration) time.Duration {
 	now := time.Duration(time.Now().UnixNano())
 	if !clockIsFake() {
-		now += phase
+		now += time.Duration(phase.Load())
 	}
 	return period - now%max(period, 1)
 }

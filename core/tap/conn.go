@@ -177,6 +177,8 @@ func (c *conn) receive(ctx context.Context) error {
 		heard := time.Since(c.session.started)
 		if msg.Stuck { // Like a dead gateway, it then gets no new exchanges. But it keeps those that it has.
 			heard -= deadAfter
+		} else if msg.Unused {
+			heard += link.UnusedPause
 		}
 		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)

@@ -243,6 +243,9 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 	request.Number = x.number
 	c.open[x.number] = x
 	c.backlog.Join(time.Now())
+	if heard, now := c.heard.Load(), int64(time.Since(s.started)); heard > now {
+		c.heard.CompareAndSwap(heard, now) // The connection is no longer unused.
+	}
 	x.beganQuiet = c.quiet()
 	if len(request.Prompt) > link.SliceSize {
 		request = c.sliced.add(request, x.transcript)

@@ -18,6 +18,8 @@ import (
 
 const (
 	threadsPoll = 100 * time.Millisecond
+	// A node that uses under restingCores polls only when its other loops wake it anyway.
+	restingCores, restingPoll = 0.05, 250 * time.Millisecond
 
 	// A node gets more threads at once, and gives them up when it has not needed them for this many polls.
 	// Each change stops the world for a moment.
@@ -52,8 +54,12 @@ func Follow(ctx context.Context, least int, cpuTime func() time.Duration) {
 			long = nil
 		case <-ticks:
 			now, used := time.Now(), cpuTime()
-			runtime.GOMAXPROCS(threads.next(float64(used-before) / float64(max(now.Sub(then), threadsPoll))))
-			then, before, long, ticks = now, used, longTask, sleep.NextBeat(threadsPoll)
+			cores, poll := float64(used-before)/float64(max(now.Sub(then), threadsPoll)), threadsPoll
+			had := runtime.GOMAXPROCS(threads.next(cores))
+			if had <= least && cores < restingCores {
+				poll = restingPoll
+			}
+			then, before, long, ticks = now, used, longTask, sleep.NextBeat(poll)
 		}
 	}
 }

@@ -195,7 +195,7 @@ func (c *checker) retryInTurn(ctx context.Context) {
 	for epochs := new(epochCache); ctx.Err() == nil; {
 		due := c.aside.takeDue(true, 1, c.pool.offers)
 		if len(due) == 0 {
-			sleep.For(ctx, firstRetry)
+			sleep.Beat(ctx, firstRetry)
 			continue
 		}
 		var rs rulings

@@ -16,7 +16,7 @@ import (
 // replayer offers it a slot for that model's profile, which a replayer does only while it gives the known answers.
 
 // attestEvery is how often a checker compares its attestations with its slots.
-const attestEvery = 50 * time.Millisecond
+const attestEvery = 100 * time.Millisecond
 
 // followAttestations keeps c.attestations up to date until ctx ends.
 func (c *checker) followAttestations(ctx context.Context) {
@@ -50,7 +50,9 @@ func (c *checker) attest(ctx context.Context) {
 				due = append(due, t)
 			}
 		}
-		c.submitAttestations(ctx, due)
+		if len(due) > 0 {
+			c.submitAttestations(ctx, due)
+		}
 	}
 }
 

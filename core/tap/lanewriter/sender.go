@@ -277,6 +277,12 @@ func (s *Sender) commit() {
 	}
 }
 
+// atRest reports whether every replica has acknowledged every record, so that nothing depends on the time.
+func (s *Sender) atRest() bool {
+	behind := func(f *follower) bool { return !f.idle() || f.held < s.tree.Size }
+	return !s.fenced && s.committed == s.tree.Size && s.count(behind) == 0
+}
+
 // Stalled reports whether the stream to replica i should be given up.
 func (s *Sender) Stalled(i int, now time.Duration) bool {
 	return s.replicas[i].inFlight > 0 && now-s.replicas[i].waitingSince > redialAfter

@@ -33,7 +33,7 @@ var (
 	ErrFenced = errors.New("the lane is fenced")
 )
 
-// tick is how often timeouts are checked. No batch waits for it.
+// tick is how often timeouts are checked, while anything is under way. No batch waits for it.
 const tick = 50 * time.Millisecond
 
 // A Writer appends to one lane, which must never have had another writer. It is safe for concurrent use.
@@ -43,6 +43,8 @@ type Writer struct {
 	err    atomic.Pointer[error] // changed only under mu
 
 	mu      sync.Mutex
+	ticks   *time.Ticker
+	resting bool // ticks is stopped
 	sender  *Sender
 	checked uint64        // the size of the last head that checkHeads has seen
 	stepped time.Duration // when step last ran, which it does at every tick
@@ -64,7 +66,7 @@ func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 	limits := DefaultLimits
 	limits.Silence = self.Accord().TermsAt(self.Epoch()).Policy.Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
-	w.accord = self.Accord
+	w.accord, w.ticks = self.Accord, time.NewTicker(tick)
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
@@ -90,6 +92,7 @@ func (w *Writer) Append(records []wire.Record, counters wire.Counters) (first ui
 	defer w.mu.Unlock()
 	first = w.sender.Size()
 	if len(records) > 0 {
+		w.wake()
 		w.sender.Add(records, counters, time.Since(w.start))
 	}
 	return first
@@ -210,18 +213,32 @@ func (w *Writer) checkHeads() {
 	}
 }
 
+// wake starts the ticks, if they have stopped. The caller holds mu.
+func (w *Writer) wake() {
+	if w.resting {
+		w.resting, w.stepped = false, time.Since(w.start)
+		w.ticks.Reset(tick)
+	}
+}
+
 // step calls change under the lock, and sends whatever is then due. If the committed size or Err has
 // changed, it wakes the callers of Wait.
 func (w *Writer) step(change func(now time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, committed := time.Since(w.start), w.sender.committed
-	if lost := now - w.stepped - tick; lost > tick {
+	if lost := now - w.stepped - tick; lost > tick && !w.resting {
 		w.sender.HeldUp(lost, now)
 	}
 	w.stepped = now
 	change(now)
 	w.send(now)
+	if w.sender.atRest() {
+		w.resting = true
+		w.ticks.Stop()
+	} else {
+		w.wake()
+	}
 	if w.sender.committed > committed {
 		w.grew = now
 	}
@@ -247,7 +264,7 @@ func (w *Writer) watch(ctx context.Context) {
 		case <-ctx.Done():
 			w.step(func(time.Duration) { w.ended = ctx.Err() })
 			return
-		case <-sleep.NextBeat(tick):
+		case <-w.ticks.C:
 		}
 		w.step(func(now time.Duration) {
 			for i := range w.streams {

@@ -39,6 +39,9 @@ const (
 	// maxPieces likewise limits a frame's pieces. The opening of a sample by byte has a Merkle leaf for each of them.
 	maxPieces = 2048
 
+	// unusedAfter is how long a connection keeps its frequent heartbeats after a frame: see [link.UnusedPause].
+	unusedAfter = 10 * time.Second
+
 	// renewalRetry is the time between the steps of a renewal (see [retention.Writer.Renew]).
 	renewalRetry = 250 * time.Millisecond
 )
@@ -379,14 +382,19 @@ func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 // so the frame can never be drawn and its shards are only wasted space. If the gateway dies after it, the vaults
 // already hold the frame, all earlier frames and their requests.
 func (c *conn) send(ctx context.Context) error {
-	heartbeat, justSent := sleep.NextBeat(link.HeartbeatInterval), false
+	heartbeat, skip := sleep.NextBeat(link.HeartbeatInterval), 0 // skip counts the looks that need send nothing
+	var used time.Time
+	var unused bool
 	var refusing bool // as last sent
 	var lacks []byte
 	var noteTold sync.Once
 	key := link.NewRecordKey(c.self.Secrets.Retention)
 	for m := (&linkpb.Message{RecordKey: key[:]}); ; {
 		if m != nil {
-			refusing, lacks, justSent = c.ready() != nil, c.engines.lacks(), true
+			refusing, lacks, skip, unused = c.ready() != nil, c.engines.lacks(), 1, m.Unused
+			if unused {
+				skip += int(link.UnusedPause / link.HeartbeatInterval)
+			}
 			m.Refusing, m.Capacity, m.Lacks, m.Begun = refusing, c.capacity, lacks, c.begun.Load()
 			if err := c.stream.Send(m); err != nil {
 				return err
@@ -399,6 +407,7 @@ func (c *conn) send(ctx context.Context) error {
 		case f := <-c.frames:
 			err := c.awaitVaults(ctx, f.confirmed)
 			c.retaining.Add(-1)
+			used = time.Now()
 			if err != nil {
 				return err
 			}
@@ -420,17 +429,25 @@ func (c *conn) send(ctx context.Context) error {
 			if c.retention.OutOfSpace() {
 				c.endAll()
 			}
-			m = new(linkpb.Message)
-			if justSent && refusing == (c.ready() != nil) && bytes.Equal(lacks, c.engines.lacks()) {
+			m = &linkpb.Message{Unused: time.Since(used) > unusedAfter && c.isIdleFallback()}
+			if skip > 0 && unused == m.Unused && refusing == (c.ready() != nil) && bytes.Equal(lacks, c.engines.lacks()) {
 				m = nil
 			}
-			heartbeat, justSent = sleep.NextBeat(link.HeartbeatInterval), false
+			heartbeat, skip = sleep.NextBeat(link.HeartbeatInterval), skip-1
 		case <-c.writer.Lost():
 			return errors.New("the vaults have lost some of what it stored, so nothing more of its answers could be revealed")
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// isIdleFallback reports whether the connection has no exchange, and its tap prefers another gateway.
+func (c *conn) isIdleFallback() bool {
+	tap, _ := c.self.Accord().Node(rpc.Caller(c.stream.Context()).Name)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.open) == 0 && slices.Index(tap.Gateways, c.self.Name) > 0
 }
 
 // tooLate reports whether a tap could count a stall against the operator for a piece that was due at the given time. Links
