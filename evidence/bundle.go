@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
@@ -101,8 +102,8 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 	if len(b.Challenges) != len(samples) {
 		return fmt.Errorf("the draw has %d samples, but the bundle has %d challenges", len(samples), len(b.Challenges))
 	}
-	for i, sample := range samples {
-		if err := b.Challenges[i].Verify(a, seal, sample); err != nil {
+	for i, err := range b.verifyChallenges(a, samples) {
+		if err != nil {
 			return fmt.Errorf("challenge %d: %w", i, err)
 		}
 		if needVerdicts && b.Challenges[i].Verdict() == Undecided {
@@ -113,6 +114,21 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 		return fmt.Errorf("the endings: %w", err)
 	}
 	return a.CheckSigned(b, seal.Epoch, wire.Replica)
+}
+
+// verifyChallenges returns each challenge's error, at least up to the first. A large draw takes several processors.
+func (b *Bundle) verifyChallenges(a *wire.Accord, samples []wire.Sample) []error {
+	errs, share := make([]error, len(samples)), max(1000, len(samples)/8+1)
+	var verifying sync.WaitGroup
+	for from := 0; from < len(samples); from += share {
+		verifying.Go(func() {
+			for i := from; i < min(from+share, len(samples)) && (i == from || errs[i-1] == nil); i++ {
+				errs[i] = b.Challenges[i].Verify(a, &b.Published.Seal, samples[i])
+			}
+		})
+	}
+	verifying.Wait()
+	return errs
 }
 
 // verifyLink checks that the bundle's seal continues from the previous epoch's seal.

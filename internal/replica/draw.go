@@ -111,16 +111,36 @@ func (r *replica) prove(ctx context.Context, s *wire.Seal, picked []wire.Sample)
 	proofs := make([]wire.Proof, len(picked))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readers())
+	under := map[wire.Head][]int{}
 	for i, sample := range picked {
-		g.Go(func() (err error) {
-			if proofs[i], err = r.lanes.Find(ctx, s.EntryOf(sample).Head, sample.By, sample.Position); err != nil {
-				return fmt.Errorf("proving challenge %d: %w", i, err)
-			}
-			return proofs[i].Check(s, sample)
+		head := s.EntryOf(sample).Head
+		under[head] = append(under[head], i)
+	}
+	for head, indexes := range under {
+		slices.SortFunc(indexes, func(i, j int) int {
+			return cmp.Or(cmp.Compare(picked[i].By, picked[j].By), cmp.Compare(picked[i].Position, picked[j].Position))
 		})
+		for neighbours := range slices.Chunk(indexes, min(1+len(picked)/readers(), provedTogether)) {
+			g.Go(func() (err error) {
+				find := r.lanes.Finder(head)
+				for _, i := range neighbours {
+					proofs[i], err = find(ctx, picked[i].By, picked[i].Position)
+					if err == nil {
+						err = proofs[i].Check(s, picked[i])
+					}
+					if err != nil {
+						return fmt.Errorf("proving challenge %d: %w", i, err)
+					}
+				}
+				return nil
+			})
+		}
 	}
 	return proofs, g.Wait()
 }
+
+// provedTogether is the most samples that share their reads of a lane.
+const provedTogether = 256
 
 // readers is how many records one call reads at once.
 func readers() int { return min(2*runtime.GOMAXPROCS(0), 16) }

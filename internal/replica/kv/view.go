@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"weak"
 
 	"github.com/google/btree"
 )
@@ -15,6 +17,24 @@ type Entry struct {
 	Key      string
 	Value    []byte
 	Revision uint64 // the view's revision when the entry was written; unique among entries
+
+	decoded *atomic.Value // a weak pointer; nil if the value is smaller than largeValue
+}
+
+const largeValue = 1 << 10
+
+// Decoded returns decode(e). For a large value, callers share the result until the collector takes it.
+func Decoded[T any](e Entry, decode func(Entry) *T) *T {
+	if e.decoded == nil {
+		return decode(e)
+	}
+	held, _ := e.decoded.Load().(weak.Pointer[T])
+	value := held.Value()
+	if value == nil {
+		value = decode(e)
+		e.decoded.Store(weak.Make(value))
+	}
+	return value
 }
 
 // A View is the whole map at one revision. A view begins as a draft, which one goroutine builds
@@ -144,6 +164,9 @@ func (v *View) Apply(t Txn) {
 }
 
 func (v *View) insert(e Entry) {
+	if len(e.Value) >= largeValue {
+		e.decoded = new(atomic.Value)
+	}
 	v.remove(e.Key)
 	v.byKey.ReplaceOrInsert(&e)
 	v.byRevision.ReplaceOrInsert(&e)

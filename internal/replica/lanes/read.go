@@ -8,6 +8,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
 // This file finds one record of a lane and proves that it is under a given head, for Store.Record and Store.Find.
@@ -21,6 +22,8 @@ type query struct {
 	head *wire.Head
 	by   pb.Prove_By
 	k    uint64
+
+	cache *tile.Cache // shared with the queries before it, or nil
 }
 
 // counted returns the running total that a query by exchange, byte, credit or work refers to.
@@ -100,6 +103,7 @@ func (inc *incarnation) prove(ctx context.Context, q query) (wire.Proof, error) 
 // the record's inclusion path under the query's head. The caller must verify the result.
 func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	state, tree := inc.logStore.Lane(q.head.Lane)
+	tree = tree.Cached(q.cache)
 	switch {
 	case q.head.Size <= state.Pruned:
 		return p, ErrPruned
@@ -138,7 +142,7 @@ func (inc *incarnation) serveProof(question *pb.Prove, a *pb.Answer) error {
 	if err != nil {
 		return err
 	}
-	p, err := inc.lookUp(query{head, question.By, question.K})
+	p, err := inc.lookUp(query{head: head, by: question.By, k: question.K})
 	if errors.Is(err, ErrPruned) {
 		a.Pruned = true
 		return nil

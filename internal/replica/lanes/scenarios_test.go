@@ -100,7 +100,7 @@ func (s script) readAll(i int) {
 	head := s.last()
 	must(s.t, s.on(i, func(inc *incarnation) error {
 		for index := range head.Size {
-			proof, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
+			proof, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index, nil})
 			if err != nil {
 				return err
 			}
@@ -172,7 +172,7 @@ func TestADeadTapsLastBatchCannotTurnUpAfterTheClose(t *testing.T) {
 	for i := range 3 {
 		s.want(s.holds(i) == 300, "a replica kept or took the batch beyond the close")
 		err := s.on(i, func(inc *incarnation) error {
-			_, err := inc.prove(context.Background(), query{&late.Head, pb.Prove_INDEX, 302})
+			_, err := inc.prove(context.Background(), query{&late.Head, pb.Prove_INDEX, 302, nil})
 			return err
 		})
 		s.want(errors.Is(err, ErrFenced), "a record beyond the close was served")
@@ -469,7 +469,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	s.reach(C)
 	for index, want := range map[uint64]error{0: ErrPruned, old.Size - 1: ErrPruned, old.Size: nil, head.Size - 1: nil} {
 		err := s.on(C, func(inc *incarnation) error {
-			_, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
+			_, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index, nil})
 			return err
 		})
 		s.want(err == want, "a record on the wrong side of the pruning")

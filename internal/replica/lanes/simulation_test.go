@@ -211,7 +211,7 @@ func (s *schedule) read(inc *incarnation, l *simLane) error {
 		return nil
 	}
 	index := s.rand.Uint64N(head.Size)
-	q, want := query{&head, pb.Prove_INDEX, index}, l.history.records[index]
+	q, want := query{&head, pb.Prove_INDEX, index, nil}, l.history.records[index]
 	if want.Size > 0 && want.Kind == wire.FrameRecord {
 		q.by, q.k = pb.Prove_BYTE, want.Totals.Bytes-1
 	} else if want.Size > 0 {

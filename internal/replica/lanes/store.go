@@ -270,17 +270,25 @@ func prunedTo(h *wire.Head) logstore.Flags { return logstore.Flags{Pruned: h.Siz
 // is damaged, it fetches the record from another. It returns ErrPruned if the record has expired.
 // It works while this replica is catching up.
 func (s *Store) Record(ctx context.Context, head wire.Head, index uint64) (wire.Proof, error) {
-	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
+	return s.prove(ctx, query{head: &head, by: pb.Prove_INDEX, k: index})
 }
 
 // Find is like Record, but looks for the record in which a sample falls. Depending on by, that is the record of the
 // lane's k-th exchange that had output, of its k-th byte of output, or of its k-th microsecond of credit, counted from 0.
 func (s *Store) Find(ctx context.Context, head wire.Head, by wire.Basis, k uint64) (wire.Proof, error) {
+	return s.Finder(head)(ctx, by, k)
+}
+
+// Finder returns a function like Find, for one goroutine. It is much quicker for samples that come in order.
+func (s *Store) Finder(head wire.Head) func(context.Context, wire.Basis, uint64) (wire.Proof, error) {
+	cache := new(tile.Cache)
 	queries := [...]pb.Prove_By{
 		wire.ByRequest: pb.Prove_EXCHANGE, wire.ByByte: pb.Prove_BYTE,
 		wire.ByCredit: pb.Prove_CREDIT, wire.ByWork: pb.Prove_WORK,
 	}
-	return s.prove(ctx, query{&head, queries[by], k})
+	return func(ctx context.Context, by wire.Basis, k uint64) (wire.Proof, error) {
+		return s.prove(ctx, query{&head, queries[by], k, cache})
+	}
 }
 
 // LastFrame returns the record of the last frame with output that this replica holds of a lane, or nil if there is none.

@@ -157,7 +157,11 @@ func (p prefix[V]) numberIn(key string) uint64 {
 	return n
 }
 
-func padded(n uint64) string { return fmt.Sprintf("%010d", n) }
+// padded formats a number as %010d does, in a fraction of the time.
+func padded(n uint64) string {
+	digits := strconv.FormatUint(n, 10)
+	return "0000000000"[min(len(digits), 10):] + digits
+}
 
 // An epochTable is the keys of the form NAME/EPOCH.
 type epochTable[V any] struct{ prefix[V] }

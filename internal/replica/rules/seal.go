@@ -92,7 +92,13 @@ func (s State) notePublished(seal *wire.Seal) kv.Txn {
 }
 
 // Published returns an epoch's seal with its cosignatures, or nil if the epoch is not published or is forgotten.
-func (s State) Published(epoch uint64) *wire.Published { return publishedSeals.at(epoch).get(s) }
+// The caller must not change it.
+func (s State) Published(epoch uint64) *wire.Published {
+	if e, ok := s.View.Get(publishedSeals.at(epoch).name); ok {
+		return kv.Decoded(e, publishedSeals.parse)
+	}
+	return nil
+}
 
 // Seal is like [State.Published], without the cosignatures.
 func (s State) Seal(epoch uint64) *wire.Seal {

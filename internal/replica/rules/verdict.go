@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -33,53 +34,87 @@ func (c *VoteCount) Pending() (n uint32) {
 	return n + c.FollowUps.Pending()
 }
 
+// A counted is what one challenge adds to a [VoteCount].
+type counted struct {
+	opening          wire.Hash
+	revealed, missed bool
+	verdict, due     evidence.Reason // due is what a slot should end it as
+	voted, dissented [wire.Checkers]bool
+	revision         uint64 // of the last entry that changed it, as far as a cache has seen
+}
+
+func (s State) count(epoch uint64, index uint32, ch *evidence.Challenge) counted {
+	c, checkers := counted{verdict: ch.Verdict()}, s.Accord.Names(wire.Checker)
+	if ch.Reveal != nil {
+		c.opening, c.revealed, c.missed = ch.Reveal.Blob, true, ch.Reveal.Missed()
+	}
+	if c.verdict == evidence.Undecided && len(ch.Votes) >= 2 {
+		c.due = s.dueEnding(epoch, index)
+	}
+	for _, v := range ch.Votes {
+		if at := slices.Index(checkers, v.Signer); at >= 0 {
+			c.voted[at], c.dissented[at] = true, v.Reason.Contradicts(c.verdict)
+		}
+	}
+	return c
+}
+
+// recount reads one challenge's reveal and votes, and counts them.
+func (s State) recount(epoch uint64, index uint32) counted {
+	ch := &evidence.Challenge{Reveal: s.Reveal(epoch, index), Votes: s.votesOn(epoch, index)}
+	s.sortVotes(epoch, index, ch)
+	return s.count(epoch, index, ch)
+}
+
+func (s State) countEach(epoch uint64) (each []counted) {
+	for i, ch := range s.Challenges(epoch) {
+		each = append(each, s.count(epoch, uint32(i), &ch))
+	}
+	return each
+}
+
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
-func (s State) CountVotes(epoch uint64) *VoteCount {
+func (s State) CountVotes(epoch uint64) *VoteCount { return s.addUp(epoch, s.countEach(epoch)) }
+
+func (s State) addUp(epoch uint64, each []counted) *VoteCount {
 	var bases []wire.Basis
-	challenges := s.Challenges(epoch)
-	if len(challenges) > 0 {
+	if len(each) > 0 {
 		seal := s.Seal(epoch)
 		bases = seal.Bases(s.AccordFor(seal))
 	}
-	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(wire.Checker)
-	for _, name := range checkers {
+	c := &VoteCount{Challenges: uint32(len(each))}
+	for _, name := range s.Accord.Names(wire.Checker) {
 		c.Participation = append(c.Participation, evidence.Participation{Checker: name})
 	}
 	var forThirdVotes []wire.Hash
-	for index, ch := range challenges {
-		if ch.Reveal != nil {
+	for index, ch := range each {
+		if ch.revealed {
 			c.Reveals++
 		}
-		if ch.Reveal != nil && ch.Reveal.Missed() {
+		if ch.missed {
 			c.Misses++
 		}
-		verdict := ch.Verdict()
 		if index < len(bases) {
-			c.Verdicts[bases[index]].Count(verdict)
+			c.Verdicts[bases[index]].Count(ch.verdict)
 		} else {
-			c.FollowUps.Count(verdict)
+			c.FollowUps.Count(ch.verdict)
 		}
-		if verdict == evidence.Undecided && len(ch.Votes) >= 2 && len(c.Endings) < MaxBatch {
-			if due := s.dueEnding(epoch, uint32(index)); due != evidence.Undecided {
-				c.Endings = append(c.Endings, evidence.Ending{Index: uint32(index), Verdict: due})
-			}
+		if ch.due != evidence.Undecided && len(c.Endings) < MaxBatch {
+			c.Endings = append(c.Endings, evidence.Ending{Index: uint32(index), Verdict: ch.due})
 		}
 		switch {
-		case ch.Reveal == nil || ch.Reveal.Missed():
-		case verdict == evidence.Undecided:
-			c.awaited = append(c.awaited, ch.Reveal.Blob)
-		case len(ch.Votes) < len(checkers):
-			forThirdVotes = append(forThirdVotes, ch.Reveal.Blob)
+		case !ch.revealed || ch.missed:
+		case ch.verdict == evidence.Undecided:
+			c.awaited = append(c.awaited, ch.opening)
+		case slices.Contains(ch.voted[:], false):
+			forThirdVotes = append(forThirdVotes, ch.opening)
 		}
-		for _, v := range ch.Votes {
-			at := slices.Index(checkers, v.Signer)
-			if at < 0 {
-				continue
+		for i := range c.Participation {
+			if ch.voted[i] {
+				c.Participation[i].Votes++
 			}
-			p := &c.Participation[at]
-			p.Votes++
-			if v.Reason.Contradicts(verdict) {
-				p.Dissents++
+			if ch.dissented[i] {
+				c.Participation[i].Dissents++
 			}
 		}
 	}
@@ -112,14 +147,19 @@ func (s State) AddVotes(epoch uint64, challenges []evidence.Challenge) {
 		}
 	}
 	for i := range challenges {
-		ch, ending := &challenges[i], endingKey(epoch, uint32(i)).get(s)
-		if ch.Ended { // The bundle is archived, and the notes are gone.
-			ending = ch.Verdict()
-		}
-		all := append(ch.Votes, ch.FirstVotes...)
-		ch.Votes, ch.Ended = countedVotes(ending, all), ending != evidence.Undecided
-		ch.FirstVotes = firstVotes(all, ch.Votes)
+		s.sortVotes(epoch, uint32(i), &challenges[i])
 	}
+}
+
+// sortVotes leaves a challenge with the votes that count, and notes whether a slot has ended it.
+func (s State) sortVotes(epoch uint64, index uint32, ch *evidence.Challenge) {
+	ending := endingKey(epoch, index).get(s)
+	if ch.Ended { // The bundle is archived, and the notes are gone.
+		ending = ch.Verdict()
+	}
+	all := append(ch.Votes, ch.FirstVotes...)
+	ch.Votes, ch.Ended = countedVotes(ending, all), ending != evidence.Undecided
+	ch.FirstVotes = firstVotes(all, ch.Votes)
 }
 
 // votesLike returns the keys of the votes that have v's challenge and signer.
@@ -167,34 +207,81 @@ func (s State) Summary(epoch uint64, c *VoteCount) *evidence.Summary {
 	return summary
 }
 
-// A VoteCountCache remembers each epoch's count until the epoch has a new fact, so that a long backlog of
-// epochs costs little to watch. The zero value is ready, and it is safe for concurrent use.
+// A VoteCountCache remembers each epoch's count, and reads again only the challenges that have new facts. So neither
+// a backlog nor a large draw costs much to watch. The zero value is ready, and it is safe for concurrent use.
 type VoteCountCache struct {
 	mu       sync.Mutex
 	revision uint64 // every count in byEpoch is correct at this revision
-	byEpoch  map[uint64]*VoteCount
+	byEpoch  map[uint64]*cachedCount
+}
+
+type cachedCount struct {
+	since uint64 // the revision at which it was first counted
+	each  []counted
+	sum   *VoteCount // nil if each has changed
 }
 
 // Get returns an epoch's count in s. The caller must not change it.
 func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.View.Revision() < c.revision || s.CheckUnderReview(epoch) != nil {
+	c.follow(s)
+	count, revision := c.byEpoch[epoch], s.View.Revision()
+	switch {
+	case s.CheckUnderReview(epoch) != nil || revision < c.revision && (count == nil || revision < count.since):
 		return s.CountVotes(epoch)
-	}
-	if c.byEpoch == nil {
-		c.byEpoch = map[uint64]*VoteCount{}
-	}
-	for e := range s.View.Since(c.revision) {
-		for _, table := range []string{drawnEpochs.name, batches.name, endingLists.name, archives.name} {
-			if strings.HasPrefix(e.Key, table) {
-				delete(c.byEpoch, byEpoch(table, raw).numberIn(e.Key))
+	case revision < c.revision:
+		then := slices.Clone(count.each)
+		for i := range then {
+			if then[i].revision > revision {
+				then[i] = s.recount(epoch, uint32(i))
 			}
 		}
+		return s.addUp(epoch, then)
+	case count == nil:
+		count = &cachedCount{since: revision, each: s.countEach(epoch)}
+		c.byEpoch[epoch] = count
 	}
-	c.revision = s.View.Revision()
-	if c.byEpoch[epoch] == nil {
-		c.byEpoch[epoch] = s.CountVotes(epoch)
+	if count.sum == nil {
+		count.sum = s.addUp(epoch, count.each)
 	}
-	return c.byEpoch[epoch]
+	return count.sum
+}
+
+// follow brings the cache up to a state, if that is later. The caller holds mu.
+func (c *VoteCountCache) follow(s State) {
+	revision := s.View.Revision()
+	if revision <= c.revision {
+		return
+	}
+	maps.DeleteFunc(c.byEpoch, func(epoch uint64, _ *cachedCount) bool { return epoch <= s.LastArchived() })
+	if len(c.byEpoch) == 0 {
+		c.byEpoch, c.revision = map[uint64]*cachedCount{}, revision
+	}
+	for e := range s.View.Since(c.revision) {
+		epoch, index := challengeOf(e.Key)
+		if count := c.byEpoch[epoch]; count != nil && index < uint64(len(count.each)) {
+			if count.each[index].revision <= c.revision {
+				count.each[index], count.sum = s.recount(epoch, uint32(index)), nil
+			}
+			count.each[index].revision = e.Revision
+		}
+	}
+	c.revision = revision
+}
+
+// challengeOf returns the challenge to which the key of a reveal, a vote or an ending belongs, or else zeros.
+func challengeOf(key string) (epoch, index uint64) {
+	switch {
+	case indexedReveals.contains(key):
+		epoch = indexedReveals.numberIn(key)
+		index = indexedReveals.below(epoch).numberIn(key)
+	case endings.contains(key):
+		epoch = endings.numberIn(key)
+		index = endings.below(epoch).numberIn(key)
+	case drawnEpochs.contains(key) && votes(drawnEpochs.numberIn(key)).contains(key):
+		epoch = drawnEpochs.numberIn(key)
+		index = votes(epoch).numberIn(key)
+	}
+	return epoch, index
 }

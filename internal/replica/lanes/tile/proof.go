@@ -14,29 +14,27 @@ import (
 // and a hashReader finds them in the tiles. A subtree at level L has 2^L records, so a tile is a subtree at level 8 (height).
 
 // A hashReader implements tlog.HashReader for a tree. It reads each tile at most once.
-type hashReader struct {
-	*Tree
-	tiles map[uint64][]byte
-}
+type hashReader struct{ *Tree }
 
-func (t *Tree) hashReader() hashReader { return hashReader{t, map[uint64][]byte{}} }
-
-func (h hashReader) tile(n uint64) (tile []byte, err error) {
-	if h.tiles[n] == nil {
-		h.tiles[n], err = h.read(n)
+func (t *Tree) hashReader() hashReader {
+	if t.cache == nil {
+		t = new(t.Cached(new(Cache)))
 	}
-	return h.tiles[n], err
+	return hashReader{t}
 }
 
 func (h hashReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	out := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
-		level, n := tlog.SplitStoredHashIndex(index)
-		hash, err := h.subtree(level, uint64(n))
-		if err != nil {
-			return nil, err
+		if _, known := h.cache.hashes[index]; !known {
+			level, n := tlog.SplitStoredHashIndex(index)
+			hash, err := h.subtree(level, uint64(n))
+			if err != nil {
+				return nil, err
+			}
+			h.cache.hashes[index] = hash
 		}
-		out[i] = tlog.Hash(hash)
+		out[i] = tlog.Hash(h.cache.hashes[index])
 	}
 	return out, nil
 }
@@ -53,7 +51,7 @@ func (h hashReader) subtree(level int, n uint64) (wire.Hash, error) {
 		return h.compact.Last[level], nil
 	case level < height:
 		// It lies within one tile, so it is computed from that tile's records.
-		tile, err := h.tile(start / Records)
+		tile, err := h.read(start / Records)
 		if err != nil {
 			return wire.Hash{}, err
 		}
@@ -67,7 +65,7 @@ func (h hashReader) subtree(level int, n uint64) (wire.Hash, error) {
 	if at>>level != n+1 {
 		return wire.Hash{}, ErrPruned
 	}
-	tile, err := h.tile(at / Records)
+	tile, err := h.read(at / Records)
 	if err != nil {
 		return wire.Hash{}, err
 	}
@@ -114,7 +112,7 @@ func (t *Tree) Search(size uint64, past func(*wire.Record) bool) (index uint64, 
 		var tile []byte
 		var record wire.Record
 		if err == nil {
-			tile, err = h.tile(at / Records)
+			tile, err = h.read(at / Records)
 		}
 		if err == nil {
 			record, err = wire.ParseRecord(tile[headerBytes:][at%Records*wire.RecordSize:][:wire.RecordSize])

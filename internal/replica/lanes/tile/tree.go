@@ -62,6 +62,25 @@ type Tree struct {
 	compact merkle.CompactRange
 	unsaved [][]byte // the full tiles just before the tail that are not on disk yet
 	tail    []byte   // the last tile, which is never full; nil in an empty tree
+	cache   *Cache   // or nil
+}
+
+// A Cache keeps the tiles and hashes that one goroutine's proofs of nearby records share. The zero value is ready.
+type Cache struct {
+	tiles  map[uint64][]byte
+	hashes map[int64]wire.Hash // by tlog's index
+}
+
+// cachedTiles is the number of tiles at which a cache begins again.
+const cachedTiles = 64
+
+// Cached returns a copy of the tree that reads through c, which must serve no other lane. c may be nil.
+func (t Tree) Cached(c *Cache) Tree {
+	if c != nil && (c.tiles == nil || len(c.tiles) >= cachedTiles) {
+		*c = Cache{map[uint64][]byte{}, map[int64]wire.Hash{}}
+	}
+	t.cache = c
+	return t
 }
 
 // New returns an empty tree.
@@ -180,9 +199,15 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 	case end-n <= uint64(len(t.unsaved)):
 		return t.unsaved[len(t.unsaved)-int(end-n)], nil
 	}
+	if t.cache != nil && t.cache.tiles[n] != nil {
+		return t.cache.tiles[n], nil
+	}
 	content, err := t.load(n)
 	if err != nil {
 		return nil, err
+	}
+	if t.cache != nil {
+		t.cache.tiles[n] = content.Bytes[:fullBytes]
 	}
 	return content.Bytes[:fullBytes], nil
 }
