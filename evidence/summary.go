@@ -216,7 +216,7 @@ func (s *Summary) Body(c *canon.Coder) {
 	if s.Totals.Credit > 0 {
 		codeCount(c, &s.Service.IdleCredit)
 	}
-	wire.CodeRareCounts(c, &s.Service.Shed, &s.Service.Unearned, &s.Service.Choices)
+	wire.CodeRareCounts(c, nil, &s.Service.Shed, &s.Service.Unearned, &s.Service.Choices)
 	if s.Service.Choices != (wire.Choices{}) {
 		c.U64(&s.Service.MostOwnBits)
 	}

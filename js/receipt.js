@@ -122,7 +122,7 @@ export function readEntry(r) {
     const fields = { lane: readLane(r), size: r.u64(), root: r.hash() };
     r.take((readTotals(r).hasCredit ? 25 : 24) * 8); // the other Counters
     const follow = r.u8();
-    r.take((follow & 2 ? 8 : 0) + (follow & 1 ? 7 * 8 : 0)); // Rare
+    r.take((follow & 4 ? 8 : 0) + (follow & 2 ? 8 : 0) + (follow & 1 ? 7 * 8 : 0)); // Rare
     return fields;
   });
   const fromSize = r.u64();

@@ -32,7 +32,6 @@ type conn struct {
 	net.Conn    // the socket, or TLS on top of it
 	socket      *socket
 	server      *server
-	dismissed   context.Context       // ends when the client should move to another connection; see [server.drain]
 	reply       atomic.Pointer[reply] // the response in progress, or nil
 	unread      []byte                // what has arrived, and is not yet parsed
 	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
@@ -45,10 +44,7 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // newConn prepares a connection, which includes the TLS handshake if the server has TLS. If that fails, it closes the
 // connection and returns nil.
 func (s *server) newConn(ctx context.Context, socket *socket) *conn {
-	c := &conn{Conn: socket, socket: socket, server: s, dismissed: s.leaving}
-	if s.leaving.Err() != nil {
-		c.dismissed = context.Background()
-	}
+	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {
 		secure := tls.Server(socket, s.TLS)
 		_ = socket.SetDeadline(time.Now().Add(s.ClientTimeout))
@@ -239,7 +235,7 @@ func (c *conn) serve() bool {
 	} else if !ok {
 		return c.answer(&h, nil, errMalformed)
 	}
-	h.closing = h.closing || c.dismissed.Err() != nil
+	h.closing = h.closing || s.leaving.Err() != nil
 	var uploaded atomic.Bool // or stopped
 	reserved, wanted, json, e := s.admit(&h, c.socket, func() {
 		if !uploaded.Swap(true) {

@@ -73,16 +73,16 @@ type http2Conn struct {
 	closing  bool          // out ends with GOAWAY, and no stream is open
 	flushed  chan struct{} // closed once nothing more will be written
 
-	dismissed context.Context // as in [conn], until the client has been told
-	finalID   uint32          // the highest that is still served
+	dismissed bool   // the client has been told to leave; see [server.drain]
+	python    bool   // its library drops its open streams at a GOAWAY
+	finalID   uint32 // the highest that is still served
 }
 
 // serveHTTP2 serves a connection until it is closed, or ctx ends. Its first bytes have already been read, into unread.
 func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	defer from.socket.Close()
 	c := &http2Conn{
-		server: from.server, conn: from.Conn, socket: from.socket, dismissed: from.dismissed,
-		finalID: math.MaxInt32,
+		server: from.server, conn: from.Conn, socket: from.socket, finalID: math.MaxInt32,
 		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow, flushed: make(chan struct{}),
 	}
 	in := bufio.NewReader(io.MultiReader(unread, c))
@@ -107,6 +107,11 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	})
 	defer c.idle.Stop()
 	defer context.AfterFunc(ctx, func() { c.end(nil) })()
+	defer context.AfterFunc(c.server.leaving, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.dismiss()
+	})()
 	c.end(c.read(framer))
 	<-c.flushed
 }
@@ -365,13 +370,17 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 }
 
 // dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
-// on, up to the given id. It may send any later ones elsewhere. The caller holds c.mu.
-func (c *http2Conn) dismiss(lastID uint32) {
-	if c.dismissed.Err() != nil && !c.closing {
-		c.dismissed, c.finalID = context.Background(), lastID
-		c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(lastID)<<32))
-		c.ringAtTick()
+// on. The caller holds c.mu.
+func (c *http2Conn) dismiss() {
+	if c.dismissed || c.closing || c.server.leaving.Err() == nil || c.lastID == 0 || c.python && len(c.streams) > 0 {
+		return
 	}
+	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.
+		c.finalID = c.lastID
+	}
+	c.dismissed = true
+	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.finalID)<<32))
+	c.ringAtTick()
 }
 
 // end is [http2Conn.goAway] for a caller that does not hold c.mu.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -72,10 +71,8 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[st.id], c.lastID, st.path = st, st.id, target.Path
-	// Python's library drops its open streams at a GOAWAY. So it is dismissed only when its last one ends.
-	if c.dismissed.Err() != nil && !strings.Contains(strings.ToLower(st.agent), "python") {
-		c.dismiss(math.MaxInt32)
-	}
+	c.python = strings.Contains(st.agent, "python") || strings.Contains(st.agent, "Python")
+	c.dismiss()
 	if f.Truncated {
 		st.answer(nil, errHeaders)
 		return nil
@@ -351,6 +348,6 @@ func (st *stream) close(why wire.FinishReason) {
 	delete(c.streams, st.id)
 	if len(c.streams) == 0 {
 		c.idle.Reset(idleTimeout)
-		c.dismiss(c.lastID)
+		c.dismiss()
 	}
 }

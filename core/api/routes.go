@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -32,6 +33,7 @@ func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
 	case path == "/health" && s.draining.Load():
 		return nil, openai.ErrUnavailable
 	case path == "/health":
+		s.lastHealth.Store(new(time.Now()))
 		return []byte(`{"status":"ok"}`), nil
 	case !oneModel:
 		return s.appendModels(nil, s.backend.Models()), nil

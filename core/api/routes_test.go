@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -54,7 +55,7 @@ func TestTheServersOwnResponsesAreAsHTTPDemands(t *testing.T) {
 	}
 }
 
-func TestADrainingServerSendsEachClientAwayOnceAndFinishesItsAnswers(t *testing.T) {
+func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -66,7 +67,7 @@ func TestADrainingServerSendsEachClientAwayOnceAndFinishesItsAnswers(t *testing.
 			ended <- api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
 				calls <- c
 				return func(wire.FinishReason) {}, nil
-			}), api.Options{Drain: time.Minute})
+			}), api.Options{Drain: time.Minute, Linger: time.Second})
 		}()
 		var dials atomic.Int32
 		transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -80,7 +81,7 @@ func TestADrainingServerSendsEachClientAwayOnceAndFinishesItsAnswers(t *testing.
 		health := func() int {
 			response, err := s.client.Get(s.url + "/health")
 			if err != nil {
-				t.Fatal(err)
+				return 0
 			}
 			defer response.Body.Close()
 			io.Copy(io.Discard, response.Body)
@@ -88,15 +89,16 @@ func TestADrainingServerSendsEachClientAwayOnceAndFinishesItsAnswers(t *testing.
 		}
 		answer := s.post(unstreamed)
 		call := await(t, calls)
-		status, before := health(), dials.Load()
+		statuses, before := []int{health()}, dials.Load()
 		stop()
-		for began := time.Now(); dials.Load() == before; health() {
+		for began := time.Now(); statuses[len(statuses)-1] != 0; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 30*time.Second {
-				t.Fatalf("with HTTP/2 %t, the client was never told to connect again", http2)
+				t.Fatalf("with HTTP/2 %t, the client was never sent away", http2)
 			}
+			statuses = slices.Compact(append(statuses, health()))
 		}
-		if status != 200 || health() != 503 || health() != 503 || dials.Load() != before+1 {
-			t.Errorf("/health gave %d and then %d, on %d new connections", status, health(), dials.Load()-before)
+		if !slices.Equal(statuses, []int{200, 503, 0}) || dials.Load() != before+1 {
+			t.Errorf("/health gave %v, and the client dialled %d times", statuses, dials.Load()-before)
 		}
 		call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if await(t, answer).StatusCode != 200 || await(t, ended) != nil {

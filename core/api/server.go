@@ -70,10 +70,11 @@ type Options struct {
 	MaxOpenBytes  int64         // the same for their whole bodies, which a gateway keeps; default 4 GiB
 	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
 
-	Drain  time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
-	Linger time.Duration // how much of Drain it serves even if it is idle
-	Hurry  func() bool   // if it is set, and reports true when the server is told to stop, Linger is 0 and Drain at most a second
-	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
+	// Drain is how long answers may run on once the server is told to stop. It takes new clients for the first Linger
+	// of that: see drain.go. If Hurry is set, it is asked then for a shorter Drain, which has no Linger.
+	Drain, Linger time.Duration
+	Hurry         func() (time.Duration, bool)
+	Cut           func() // called after the drain, to have the backend fail the calls that are still in progress
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -92,6 +93,8 @@ type server struct {
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	openBytes    atomic.Int64 // and MaxOpenBytes
 	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
+
+	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool
@@ -153,7 +156,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop() // l may fail just as ctx ends, and Serve return before the drain has begun
-	defer context.AfterFunc(ctx, func() { s.drain(); stop() })()
+	defer context.AfterFunc(ctx, func() { s.drain(l); stop() })()
 	context.AfterFunc(serving, func() { l.Close() })
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -164,7 +167,8 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 			time.Sleep(10 * time.Millisecond)
 			continue
 		} else if err != nil && ctx.Err() != nil {
-			return nil // this is a requested shutdown, and stop is called when the drain ends
+			<-serving.Done() // at the end of the drain
+			return nil
 		} else if err != nil {
 			stop()
 			return err
@@ -180,41 +184,6 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 				running.Go(func() { c.run(serving) }) // A TLS handshake has left this goroutine with a large stack.
 			}
 		})
-	}
-}
-
-// cutTimeout is how long a server waits for calls that were cut to get their errors.
-const cutTimeout = 250 * time.Millisecond
-
-// drain goes on serving until no call is in progress or Options.Drain has passed, and then cuts what is left.
-//
-// It takes new calls meanwhile. The next process cannot have the address until this one has gone, so to refuse them
-// would stop the link for the whole drain. A load balancer that has another link stops sending them once it has
-// noticed, and Options.Linger gives it time to. Clients with open connections are then told to connect again.
-// Those that come back have no other link, so they are not told twice.
-func (s *server) drain() {
-	s.draining.Store(true)
-	drain, linger := s.Drain, s.Linger
-	if s.Hurry != nil && s.Hurry() {
-		drain, linger = min(drain, time.Second), 0
-	}
-	deadline := time.Now().Add(drain)
-	time.Sleep(min(linger, drain))
-	if drain > linger {
-		s.leave()
-	}
-	s.awaitIdle(deadline)
-	s.stopping.Store(true)
-	if s.Cut != nil {
-		s.Cut()
-	}
-	s.awaitIdle(time.Now().Add(cutTimeout))
-}
-
-// awaitIdle returns once no call is in progress, or at the deadline.
-func (s *server) awaitIdle(deadline time.Time) {
-	for s.calls.Load() > 0 && time.Now().Before(deadline) {
-		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -49,6 +49,11 @@ type Self struct {
 	supersede context.CancelCauseFunc // ends current
 }
 
+// ErrInterrupted is the cause of a role's context that SIGINT has ended. Its drain then lasts at most QuickDrain.
+var ErrInterrupted = fmt.Errorf("interrupted: %w", context.Canceled)
+
+const QuickDrain = 5 * time.Second // see [ErrInterrupted]
+
 // New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
 func New(a *wire.Accord, name string, secrets config.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	return NewOn(System{}, a, name, secrets, dir, log)
@@ -62,7 +67,7 @@ func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir s
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
 	}
 	s := &Self{
-		Name: name, Dir: dir, Machine: m, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
+		Name: name, Dir: dir, Machine: m, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: QuickDrain,
 		Run: rand.Text(), Metrics: new(monitor.Metrics),
 	}
 	s.accord.Store(a)

@@ -310,6 +310,7 @@ func (s *session) append(records []wire.Record) (first, end uint64) {
 	}
 	s.counters.Oldest = min(s.counters.Oldest, s.oldestHeld())
 	s.appended = true
+	s.counters.Draining = s.draining.Load()
 	first = s.writer.Append(records, s.counters)
 	return first, first + uint64(len(records))
 }

@@ -74,6 +74,7 @@ type tap struct {
 	seals   sealCheck
 	memory  memory
 
+	draining  atomic.Bool
 	firstTick time.Time // of a release schedule; see ticks.go
 
 	turnedAway [wire.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
@@ -160,7 +161,8 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer t.endPadding(lanes)
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Hurry: t.superseded, Cut: t.cut,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut,
+			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign,
 		})
 	})
@@ -257,6 +259,15 @@ func (t *tap) remember(s *session) {
 		_, committed := s.writer.Sizes()
 		t.memory.raise(quorum.LaneSize{Lane: s.id.Number, Size: committed})
 	}
+}
+
+// beginDrain has the tap sign that it is draining, and says whether the drain must be short.
+func (t *tap) beginDrain(cause error) (most time.Duration, hurried bool) {
+	t.draining.Store(true)
+	if t.superseded() {
+		return time.Second, true
+	}
+	return node.QuickDrain, errors.Is(cause, node.ErrInterrupted)
 }
 
 // cut ends every open exchange, because the tap is stopping. Each gets its record, with a reason that is the tap's and

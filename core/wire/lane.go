@@ -349,7 +349,13 @@ type Counters struct {
 	Unearned uint64
 
 	Choices Choices // zero unless the accord sets a [Schedule]
+
+	Draining bool // the tap has been told to stop, so its port may be closed
 }
+
+// LongestDrain is the default time for which a stopping node lets answers run on, and the most for which checkers
+// excuse a draining tap's closed port. 32,768 tokens take 11 minutes at 50 a second.
+const LongestDrain = 15 * time.Minute
 
 // DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
 const DeliveredUnit = 1024
@@ -375,7 +381,7 @@ func (t *Counters) code(c *canon.Coder) {
 	if t.Credit > 0 {
 		c.U64(&t.IdleCredit)
 	}
-	CodeRareCounts(c, &t.Shed, &t.Unearned, &t.Choices)
+	CodeRareCounts(c, &t.Draining, &t.Shed, &t.Unearned, &t.Choices)
 }
 
 // A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never

@@ -104,12 +104,23 @@ func (n *Choices) Counts() [7]*uint64 {
 }
 
 // CodeRareCounts describes the encoding of the [Counters] that are often zero. A byte says which of them follow.
-func CodeRareCounts(c *canon.Coder, shed, unearned *uint64, n *Choices) {
+// draining is nil for a sum of lanes.
+func CodeRareCounts(c *canon.Coder, draining *bool, shed, unearned *uint64, n *Choices) {
 	follow := uint8(4*min(*shed, 1) + 2*min(*unearned, 1))
 	if *n != (Choices{}) {
 		follow++
 	}
-	canon.Enum(c, &follow, 7)
+	if draining == nil {
+		canon.Enum(c, &follow, 7)
+	} else {
+		if *draining {
+			follow += 8
+		}
+		canon.Enum(c, &follow, 15)
+		if c.Reading() {
+			*draining = follow&8 != 0
+		}
+	}
 	if follow&4 != 0 {
 		c.U64(shed)
 		c.Require(*shed > 0, "empty count")

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -277,6 +278,9 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	live, tested := wasLive && after.live(link.Tap), found == receipted
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)
+	}
+	if counts && live && errors.Is(x.err, syscall.ECONNREFUSED) && p.isDraining(ctx, link) {
+		counts = false
 	}
 	if counts && found != rerouted && (tested || live || outwaited.Load()) {
 		log := p.counters.count(link.Tap, template.form, tested, policy.Silence.Duration, time.Now())

@@ -53,10 +53,11 @@ type linkHistory struct {
 	logged     time.Time // when a failure was last logged
 
 	answered   time.Time     // when a probe last got a receipt
-	quiet      time.Duration // since the last receipt, not counting the link's gaps
+	quiet      time.Duration // since the last receipt, not counting the link's gaps and drains
 	inVain     []period      // see waitedInVain; oldest first
 	head       wire.Head     // see refusedShare
 	firstFault time.Time     // when the first of those ended
+	drain      drain
 }
 
 // A period is a stretch of time.
@@ -214,10 +215,11 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 	step, tooLong := max(0, now.Sub(c.passed)), false
 	c.passed = c.passed.Add(step)
 	for _, tap := range c.open.taps {
-		if slices.ContainsFunc(links, func(l quorum.Link) bool { return l.Tap == tap && (l.Gap || l.Lane == 0) }) && step < probeTimeout {
+		l := c.link(tap)
+		shut := func(k quorum.Link) bool { return k.Tap == tap && (k.Gap || k.Lane == 0 || l.drain.goesOn(k, now)) }
+		if slices.ContainsFunc(links, shut) && step < probeTimeout {
 			continue
 		}
-		l := c.link(tap)
 		l.quiet += step
 		l.unanswered = maps.Clone(l.unanswered)
 		for form := range l.unanswered {
@@ -325,6 +327,7 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 	defer c.mu.Unlock()
 	l := c.link(tap)
 	l.tried, l.missed, l.form = l.tried+1, !receipted, form
+	l.drain.lane = 0
 	if receipted {
 		if now.Sub(c.passed) >= probeTimeout { // This process was paused.
 			c.countQuiet(nil, now)

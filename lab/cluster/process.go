@@ -63,8 +63,13 @@ func (p *Process) Wait() *os.ProcessState {
 
 // Stop asks the process to end, waking it if it is paused, and kills it if it
 // takes too long. It returns once the process is gone.
-func (p *Process) Stop() {
-	p.cmd.Process.Signal(syscall.SIGTERM)
+func (p *Process) Stop() { p.end(syscall.SIGTERM) }
+
+// Interrupt is Stop with SIGINT, after which a node does not wait for long answers.
+func (p *Process) Interrupt() { p.end(syscall.SIGINT) }
+
+func (p *Process) end(with syscall.Signal) {
+	p.cmd.Process.Signal(with)
 	p.cmd.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-p.done:

@@ -123,7 +123,7 @@ func (s *supervisor) runProcess(ctx context.Context, argv []string, log string, 
 	s.update(func() { *pid = process.PID() })
 	select {
 	case <-ctx.Done():
-		process.Stop()
+		process.Interrupt()
 		return nil
 	case <-process.Done():
 		return process.Wait()

@@ -251,7 +251,7 @@ func (c *Cluster) hostsOf(who []string) (hosts []*host) {
 type nodeFlags struct {
 	cheat.NodeFlags
 	Cheat    []string
-	Drain    time.Duration `default:"5s"`
+	Drain    time.Duration `default:"5s"` // as after SIGINT
 	Linger   time.Duration
 	Listen   string
 	LogLevel slog.Level `default:"info"`

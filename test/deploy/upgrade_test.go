@@ -44,7 +44,7 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 	later := laterRelease(t)
 	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=200", "--epoch=2s", linger)
 	replace := func(name string, command ...string) {
-		c.Stop(name)
+		c.Drain(name)
 		c.StartByHand(name, slices.Concat(command, c.Node(name).Argv[1:]))
 	}
 	earlier := cmp.Or(os.Getenv("TAPSEAL_UPGRADE_FROM"), harness.Binary(t))

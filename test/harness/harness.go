@@ -111,7 +111,7 @@ func (c *Cluster) Down() {
 		wg.Go(c.up.Stop)
 	}
 	for _, process := range c.byHand {
-		wg.Go(process.Stop)
+		wg.Go(process.Interrupt)
 	}
 	wg.Wait()
 	clear(c.byHand)
@@ -183,8 +183,11 @@ func (c *Cluster) Node(name string) cluster.Node {
 // Kill ends nodes with SIGKILL, if they are running, and waits until they are gone.
 func (c *Cluster) Kill(names ...string) { c.t.Helper(); c.end(syscall.SIGKILL, names) }
 
-// Stop ends nodes gracefully, and waits until they are gone.
-func (c *Cluster) Stop(names ...string) { c.t.Helper(); c.end(syscall.SIGTERM, names) }
+// Stop ends nodes cleanly, with SIGINT, and waits until they are gone.
+func (c *Cluster) Stop(names ...string) { c.t.Helper(); c.end(syscall.SIGINT, names) }
+
+// Drain is Stop with SIGTERM, which lets long answers end first.
+func (c *Cluster) Drain(names ...string) { c.t.Helper(); c.end(syscall.SIGTERM, names) }
 
 // Pause freezes nodes with SIGSTOP.
 func (c *Cluster) Pause(names ...string) { c.t.Helper(); c.signal(syscall.SIGSTOP, names) }

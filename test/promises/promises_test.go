@@ -173,6 +173,11 @@ func TestNoStreamFailsWithItsGateway(t *testing.T) {
 	wantPlayed(t, "--seed=13", "--replicas=4", "--scenarios=lost-gateway")
 }
 
+func TestNoStreamFailsInADrain(t *testing.T) {
+	longtest.Only(t)
+	wantPlayed(t, "--seed=14", "--replicas=4", "--scenarios=drains")
+}
+
 func TestPromisesHoldWhenSharedTextIsLostOrOld(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

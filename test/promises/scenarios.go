@@ -24,6 +24,7 @@ var scenarios = []scenario{
 	{"stop-all", (*fault).stopAll},
 	{"dark-link", (*fault).darkLink},
 	{"lost-gateway", (*fault).lostGateway},
+	{"drains", (*fault).drains},
 	{"replace-vaults", (*fault).replaceVaults},
 	{"two-then-two", (*fault).twoVaultsThenTwoMore},
 	{"lost-racks", (*fault).lostRacks},

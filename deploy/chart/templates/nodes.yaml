@@ -27,7 +27,7 @@ spec:
     metadata:
       labels: {{- include "tapseal.labels" $name | nindent 8 }}
     spec:
-      terminationGracePeriodSeconds: 60 # longer than --drain
+      terminationGracePeriodSeconds: 960 # longer than --drain
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: {{ $.Values.zoneLabel }}
@@ -58,7 +58,6 @@ spec:
           args:
             {{- include "tapseal.files" . | nindent 12 }}
             - --monitor=:{{ $role.monitorPort }}
-            - --drain=50s
             {{- if eq $name "tap" }}
             - --linger=10s # longer than the readiness probe takes to fail
             {{- end }}

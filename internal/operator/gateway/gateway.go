@@ -77,6 +77,7 @@ type gateway struct {
 	observeEncoded, observeRetained func(flushed time.Time)
 
 	stopping  atomic.Bool
+	conns     sync.Map     // its keys are each open *conn
 	running   atomic.Int64 // clients' exchanges that have not had their last piece
 	retaining atomic.Int64 // frames that have been flushed, and not yet sent to a tap, and holds
 }
@@ -103,7 +104,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	self.Gauge("gateway_retaining_frames", "Frames and large requests waiting for the vaults.",
 		func() float64 { return float64(g.retaining.Load()) })
 
-	defer context.AfterFunc(ctx, func() { g.drain(); stop() })()
+	defer context.AfterFunc(ctx, func() { g.drain(context.Cause(ctx)); stop() })()
 	srv := self.RPC.Server(rpc.Access{
 		linkpb.Link_Connect_FullMethodName:   {wire.Tap},
 		vaultpb.Gateway_Packs_FullMethodName: {wire.Gateway},
@@ -137,18 +138,6 @@ func (g *gateway) ready() error {
 	return g.retention.Err()
 }
 
-// drain tells the taps that the gateway is stopping, and waits until it is idle or self.Drain has passed.
-func (g *gateway) drain() {
-	g.stopping.Store(true)
-	for end := time.Now().Add(g.self.Drain); time.Now().Before(end); {
-		idle := g.running.Load()+g.retaining.Load() == 0
-		time.Sleep(2 * link.HeartbeatInterval) // Taps need time to hear of the stop, and to receive the last frames.
-		if idle && g.running.Load()+g.retaining.Load() == 0 {
-			return
-		}
-	}
-}
-
 // Connect serves one connection until either end breaks it.
 func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 	hello, err := stream.Recv()
@@ -161,6 +150,8 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 	}
 	c := newConn(g, stream, g.retention.Writer(id))
 	defer c.close()
+	g.conns.Store(c, nil)
+	defer g.conns.Delete(c)
 
 	ctx, fail := context.WithCancelCause(stream.Context())
 	defer fail(nil)

@@ -1,0 +1,51 @@
+package checker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file judges probes that find a link's port closed while its tap runs. A tap that is stopping closes it, and lets
+// its answers end. The probes go on, and would reach whatever else took that address. So one that is refused a
+// connection has tested the link, provided that the tap has signed that it is draining.
+
+// A drain is what a checker has seen of a link's latest one.
+type drain struct {
+	began time.Time // when a probe first found the port closed
+	lane  uint64    // or 0 once a probe has found anything else
+}
+
+func (d drain) goesOn(link quorum.Link, now time.Time) bool {
+	return d.lane == link.Lane && now.Sub(d.began) < wire.LongestDrain
+}
+
+// isDraining reports whether a drain explains a closed port, and if so counts the probe that found it.
+func (p *prober) isDraining(ctx context.Context, link quorum.Link) bool {
+	head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
+	return err == nil && head.Counters.Draining && p.counters.foundDraining(link, time.Now())
+}
+
+// foundDraining counts such a probe, unless the link has been closed for too long. Only a receipt starts that time
+// again, so drains cannot follow each other for ever. Nor does the probe make up for any failure, as a receipt would.
+func (c *probeCounters) foundDraining(link quorum.Link, now time.Time) (excused bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(link.Tap)
+	if l.drain.began.IsZero() || l.answered.After(l.drain.began) {
+		l.drain.began = now
+	}
+	l.drain.lane = link.Lane
+	if !l.drain.goesOn(link, now) || c.open == nil {
+		return false
+	}
+	if i := slices.Index(c.open.taps, link.Tap); i >= 0 {
+		raise(&c.open.Links[i].Sent)
+		raise(&c.open.Links[i].Receipted)
+		c.changed(now)
+	}
+	return true
+}

@@ -1,0 +1,116 @@
+package deploy
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+// startHAProxy runs the guide's balancer in front of two links, with pairs of passages replaced, and returns its URL.
+func startHAProxy(t *testing.T, c *harness.Cluster, changes ...string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	socket, _ := listener.(*net.TCPListener).File()
+	defer socket.Close()
+	guide, _ := os.ReadFile("../../docs/operate/running.md")
+	_, text, _ := strings.Cut(string(guide), "```haproxy\n")
+	text, _, _ = strings.Cut(text, "```")
+	scheme, _, _ := strings.Cut(c.Links[0], "://")
+	for i, link := range c.Links {
+		changes = append(changes, fmt.Sprint("tap-", i, ".example.com:443"), strings.TrimPrefix(link, scheme+"://"))
+	}
+	text = strings.NewReplacer(append(changes, "bind :443", "bind fd@3", "/etc/tapseal", c.Dir)...).Replace(text)
+	file := filepath.Join(t.TempDir(), "haproxy.cfg")
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	haproxy := exec.CommandContext(t.Context(), harness.Tool(t, "haproxy"), "-db", "-n", "1000", "-f", file)
+	haproxy.ExtraFiles, haproxy.Stderr = []*os.File{socket}, t.Output()
+	if err := haproxy.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { haproxy.Wait() })
+	return scheme + "://" + listener.Addr().String()
+}
+
+// ownConnections gives each client a connection of its own to keep, and every other one HTTP/2. None repeats a request.
+// Half of them ask for answers of so many tokens.
+func ownConnections(c *harness.Cluster, url string, tokens int) route {
+	roots := x509.NewCertPool()
+	authority, _ := os.ReadFile(filepath.Join(c.Dir, "ca.pem")) // which only HTTPS has
+	roots.AppendCertsFromPEM(authority)
+	var own [clients]http.Client
+	for i := range own {
+		protocols := new(http.Protocols)
+		protocols.SetHTTP1(i%2 == 0)
+		protocols.SetHTTP2(i%2 == 1)
+		protocols.SetUnencryptedHTTP2(i%2 == 1)
+		own[i].Transport = &http.Transport{Protocols: protocols, TLSClientConfig: &tls.Config{RootCAs: roots}}
+	}
+	return func(client int, body string) harness.Answer {
+		if client < clients/2 {
+			body = harness.Request(body, tokens+10*client, client > 1)
+		}
+		response, err := own[client].Post(url+"/v1/chat/completions", "application/json", strings.NewReader(body))
+		if err != nil {
+			return harness.Answer{Response: []byte(err.Error())}
+		}
+		return harness.ReadAnswer(body, response)
+	}
+}
+
+// No node has any flag for its drain. Answers last over a minute.
+func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
+	longtest.Only(t)
+	const secure = "check-ssl ca-file /etc/tapseal/ca.pem"
+	var all sync.WaitGroup
+	for name, changes := range map[string][]string{
+		"https":            nil,
+		"cleartext":        {secure, ""},
+		"no health checks": {"check " + secure, ""},
+	} {
+		all.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				flags := []string{"--taps=2", "--gateways=2", "--vaults=5", "--pace=20", "--epoch=10s"}
+				if name == "https" {
+					flags = append(flags, "--https")
+				}
+				c := harness.Start(t, flags...)
+				tr := startTraffic(t, ownConnections(c, startHAProxy(t, c, changes...), 1200))
+				for _, n := range c.Nodes() {
+					tr.flow(t)
+					began := time.Now()
+					c.Drain(n.Name)
+					t.Logf("%s stopped in %v", n.Name, time.Since(began).Round(time.Second/10))
+					c.Restart(n.Name)
+					c.WaitReady(n.Name)
+					if n.Role == "tap" {
+						time.Sleep(5 * time.Second) // HAProxy wants two good checks.
+					}
+				}
+				answers := tr.wantAllWhole(t)
+				t.Logf("%d answers, %d challenges", len(answers), c.WantClean().Challenges)
+				c.WantSealed(answers...)
+				if coverage := c.Standing().Claims.Coverage; coverage.State != "holds" {
+					t.Errorf("coverage is %s: %s", coverage.State, coverage.Because)
+				}
+			})
+		})
+	}
+	all.Wait()
+}

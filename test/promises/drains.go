@@ -1,0 +1,44 @@
+//go:build linux
+
+package promises
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// drains stops a gateway and then its tap, with the default drain, during streams that cannot be resumed.
+func (f *fault) drains() {
+	f.hold = 0
+	for _, n := range (nodes{f.rig.Role("gateway")[0], f.rig.Role("tap")[0]}) {
+		hurried := n.Argv
+		n.Argv = slices.DeleteFunc(slices.Clone(hurried), func(s string) bool { return strings.HasPrefix(s, "--drain=") })
+		f.kill(nodes{n}, syscall.SIGTERM, nil)
+		n.Argv = hurried
+		if !f.awaitReady(n) || !f.awaitService(f.ctx) {
+			return
+		}
+		var open sync.WaitGroup
+		for i := range 12 {
+			x := &exchange{path: verify.ChatPath, stream: true, timeout: 40 * time.Second, maxTokens: 950}
+			x.body, _ = json.Marshal(object{
+				"model": "nano", "stream": true, "max_tokens": x.maxTokens, "ignore_eos": true,
+				"messages": []object{randomMessage(f.rng, 100)},
+			})
+			open.Go(func() {
+				if !f.sendTo(f.ctx, f.clients[i%len(f.clients)], f.rig.Links[0], x) && f.ctx.Err() == nil {
+					f.violate("availability", "%v failed while %v drained", x, n)
+				}
+			})
+		}
+		sleep(f.ctx, 2*time.Second)
+		f.kill(nodes{n}, syscall.SIGTERM, nil)
+		open.Wait()
+	}
+}

@@ -1,0 +1,93 @@
+package restarts
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// startPatient starts a cluster whose taps and gateways have the default drain.
+func startPatient(t *testing.T, flags ...string) *bubble.Cluster {
+	drain := "=--drain=" + wire.LongestDrain.String()
+	return bubble.Start(t, append(flags, "--vaults=3", "--pace=10", "--epoch=10s", "--samples=4",
+		"--node-flag=tap"+drain, "--node-flag=gateway"+drain)...)
+}
+
+// stopDuring stops a node a second into an answer of 40 s, which must end whole, and returns how long that took.
+func stopDuring(t *testing.T, c *bubble.Cluster, name string) time.Duration {
+	answered := make(chan bubble.Answer, 1)
+	go func() { answered <- c.Post("tap-0", bubble.Request("A long one", 400, true)) }()
+	time.Sleep(time.Second)
+	began := time.Now()
+	c.Stop(name)
+	took := time.Since(began)
+	c.Restart(name)
+	c.WaitReady(name)
+	a := <-answered
+	if !a.Whole() {
+		t.Fatalf("the stream ended with %q", a.Response[max(0, len(a.Response)-200):])
+	}
+	c.WantClean()
+	c.WantSealed(a)
+	return took
+}
+
+func TestATapThatDrainsClosesItsPortAndCostsNoCoverage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--policy=probe=1s", "--policy=gap_budget=10s")
+		time.AfterFunc(20*time.Second, func() {
+			if a := c.Post("tap-0", short); a.Status != 0 {
+				t.Errorf("a new client got status %d", a.Status)
+			}
+		})
+		if took := stopDuring(t, c, "tap-0"); took > 45*time.Second {
+			t.Errorf("the tap stayed for %v", took)
+		}
+		if got := c.Standing().Claims.Coverage; got.State != standing.Holds || got.UnrecordedSeconds > 3 {
+			t.Errorf("%v s are unrecorded. %s", got.UnrecordedSeconds, got.Because)
+		}
+	})
+}
+
+// The tap listens at another port, so probes find its own closed, and it has signed no drain.
+func TestAClosedPortIsNoDrainWithoutTheTapsWord(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--policy=probe=1s")
+		c.Chat(4)
+		c.WantClean()
+		c.Adjust("tap-0", func(self *node.Self) { self.Machine = elsewhere{self.Machine, self.Node().Public} })
+		c.Restart("tap-0")
+		time.Sleep(25 * time.Second)
+		if got := c.Standing().Claims.Coverage; !strings.Contains(got.Because, "Probes failed") {
+			t.Error(got.Because)
+		}
+	})
+}
+
+type elsewhere struct {
+	node.Machine
+	public string
+}
+
+func (m elsewhere) Listen(address string) (net.Listener, error) {
+	if strings.HasSuffix(m.public, address) {
+		address = address[:len(address)-1]
+	}
+	return m.Machine.Listen(address)
+}
+
+func TestALinksOnlyGatewayWaitsForItsOldAnswersAndNotForNewOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--gateways=1")
+		defer c.StartLoad(bubble.Load{Rate: 1, Body: twoSeconds})()
+		if took := stopDuring(t, c, "gateway-0"); took > 45*time.Second {
+			t.Errorf("the gateway stayed for %v", took)
+		}
+	})
+}
