@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// maxUnread is how many bytes of a stream may wait for the client, beyond what the kernel has buffered. A
-// client that falls further behind is cancelled as a slow reader.
+// maxUnread is how many bytes of a stream may wait for the client, beyond what the kernel has buffered. Further text
+// waits unencoded, which takes far less memory, and goes out in one release.
 //
 // The largest release does not count. When an item of a Responses stream ends, one release repeats all its text
 // several times, and that says nothing about the client.
@@ -65,10 +65,10 @@ type Call struct {
 	encoded      bool // some of a stream's events have been encoded
 	begun        bool // some have been sent
 	keptAlive    bool // a keep-alive has been sent; as with begun, it is then too late for an error status
-	burst        bool // see ExpectBurst
 	outOfRoom    bool // a piece could not be encoded, so no later one may be
 	ended        bool
 	withheld     int    // bytes at the end of output.body that have been encoded, and not yet sent
+	deferred     []byte // text that waits for the client to catch up; see maxUnread
 	output       output // what the connection has not yet taken
 	sent         link.Sent
 	preamble     wire.Hash
@@ -153,6 +153,11 @@ func (c *Call) Encode(part *Part, p *link.Piece, blind *wire.Hash) {
 
 // encode is Encode, without the leaf. The caller holds c.mu.
 func (c *Call) encode(part *Part, p *link.Piece) {
+	waits := c.stream && p.Finish == wire.Open && c.unread() > maxUnread
+	if !waits && c.deferred != nil {
+		p = new(*p)
+		p.Text, c.deferred = append(c.deferred, p.Text...), nil
+	}
 	if c.ended || c.outOfRoom || !c.fitsPiece(p) {
 		*part, c.outOfRoom = Part{noRoom: true}, true
 		return
@@ -169,6 +174,8 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 	}
 	start, afterComment := len(b), len(b)
 	switch {
+	case waits:
+		c.deferred = append(c.deferred, p.Text...)
 	case !c.stream && complete:
 		b, start = c.encoder.Whole(b, *p), 0
 		if m := c.meter; m != nil {
@@ -238,7 +245,7 @@ func (c *Call) send(part *Part, p *link.Piece, receipt []byte) bool {
 	switch {
 	case c.ended:
 		return false
-	case c.unread() > c.mayLeaveUnread():
+	case c.unread() > smallBody && c.server.shortOfMemory():
 		c.cut(openai.ErrSlow, wire.SlowReader)
 		return false
 	case part.noRoom:
@@ -307,7 +314,7 @@ func (c *Call) Backlogged() bool {
 }
 
 // Behind reports whether the client reads more slowly than its answer comes. Unlike Backlogged, it also asks the kernel.
-func (c *Call) Behind() bool { return c.Backlogged() || c.socket != nil && c.socket.isBehind() }
+func (c *Call) Behind() bool { return c.Backlogged() || c.socket != nil && c.socket.isBehind(16<<10) }
 
 // cut ends the call with an error, and cancels it in the backend. The caller holds c.mu.
 func (c *Call) cut(e *openai.Error, why wire.FinishReason) {

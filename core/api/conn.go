@@ -156,7 +156,7 @@ func (c *conn) receive() (buf *buffer) {
 		return buf != nil || err != errWouldBlock
 	}
 	// A client that is waiting for an answer is not idle. So the deadline ends the connection only if no
-	// answer was in progress when the wait began.
+	// answer was in progress when the wait began, and the kernel has sent all of the last.
 	for {
 		awaitingAnswer := c.reply.Load() != nil
 		if raw := c.socket.Raw; raw != nil {
@@ -164,7 +164,7 @@ func (c *conn) receive() (buf *buffer) {
 		} else {
 			read(0) // which waits, and holds the buffer meanwhile
 		}
-		if buf != nil || !awaitingAnswer || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if buf != nil || !errors.Is(err, os.ErrDeadlineExceeded) || !awaitingAnswer && !c.socket.isBehind(0) {
 			return buf
 		}
 		c.extendIdleDeadline()

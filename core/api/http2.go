@@ -101,7 +101,9 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	c.idle = time.AfterFunc(idleTimeout, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if len(c.streams) == 0 {
+		if c.socket.isBehind(0) {
+			c.idle.Reset(idleTimeout)
+		} else if len(c.streams) == 0 {
 			c.goAway(nil)
 		}
 	})

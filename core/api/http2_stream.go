@@ -292,12 +292,13 @@ func (st *stream) awaitWindow() {
 // waitsForTicks reports whether a stream is behind although its client is reading. Under a release schedule, room that a client
 // makes is used only at the next tick. The excuse is limited, so that nobody can tie up calls or memory by trickling.
 func (st *stream) waitsForTicks() bool {
-	const leastRate, longest = 1 << 10, time.Hour // bytes a second, and the stream's age
+	const leastRate = 1 << 10 // bytes a second
 	c, s, sent := st.conn, st.conn.server, st.sent
 	if c.initial+st.credit > 0 { // It is waiting for its turn at the connection's window.
 		sent = c.sent - st.connSent
 	}
-	return s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() && time.Since(st.began) < longest && !s.shortOfMemory()
+	return s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() &&
+		time.Since(st.began) < longestWait && !s.shortOfMemory()
 }
 
 func (st *stream) setDeadline(t time.Time) {
@@ -321,7 +322,7 @@ func (st *stream) expire() {
 	case st.deadline.IsZero() || time.Now().Before(st.deadline):
 	case st.uploading:
 		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
-	case st.waitsForTicks():
+	case st.waitsForTicks() || st.call != nil && st.conn.server.mayWait(st.began):
 		st.awaitWindow()
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))

@@ -174,7 +174,7 @@ func TestAStreamKeepsToItsWindowAndHoldsUpNoOther(t *testing.T) {
 
 func TestAStreamWhoseWindowStaysShutIsASlowReader(t *testing.T) {
 	registry := new(monitor.Metrics)
-	s := newStage(t, api.Options{ClientTimeout: time.Second, Metrics: registry})
+	s := newStage(t, api.Options{MaxCalls: 1, ClientTimeout: time.Second, Metrics: registry})
 	c := s.dialHTTP2(window(0))
 	c.post(1, streamed)
 	await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)

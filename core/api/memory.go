@@ -1,6 +1,10 @@
 package api
 
-import "github.com/tapseal/tapseal/core/link"
+import (
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+)
 
 // This file bounds the memory that answers hold. A gateway decides how long they are, and could make each of thousands 8 MiB.
 //
@@ -48,29 +52,22 @@ func (c *Call) fits(n int) bool {
 // shortOfMemory reports whether half of the memory is used. Slow readers get no more, so that they cannot have other clients' answers cut.
 func (s *server) shortOfMemory() bool { return s.answerBytes.Load() > s.MaxBytes/2 }
 
-// mayLeaveUnread returns how far the call's client may fall behind.
-func (c *Call) mayLeaveUnread() int {
-	if c.server.shortOfMemory() {
-		return smallBody
-	}
-	if c.burst {
-		return 16 * maxUnread
-	}
-	return maxUnread
-}
+// longestWait is how long a client may take to make room for one write.
+const longestWait = time.Hour
 
-// ExpectBurst lets the client fall further behind, since the backend is holding releases that will all come at once.
-func (c *Call) ExpectBurst() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.burst = true
+// mayWait reports whether the server can afford to go on waiting for a client that has been behind since the given
+// time. One that is disconnected gets no error event, so that happens only when others need what it holds.
+func (s *server) mayWait(since time.Time) bool {
+	return time.Since(since) < longestWait && s.calls.Load() < int64(s.MaxCalls) && s.bytes.Load() <= s.MaxBytes/2 &&
+		s.openBytes.Load() <= s.MaxOpenBytes/2 && s.answerBytes.Load() <= s.MaxBytes*3/4
 }
 
 func (c *Call) holds() int {
+	n := c.backendHolds + len(c.output.body) + len(c.deferred)
 	if c.keeper != nil {
-		return c.backendHolds + len(c.output.body) + c.keeper.Kept
+		n += c.keeper.Kept
 	}
-	return c.backendHolds + len(c.output.body)
+	return n
 }
 
 // charge brings the call's charge up to date. The caller holds c.mu.
@@ -88,5 +85,5 @@ func (c *Call) free() {
 	if c.charged > 0 {
 		c.server.answerBytes.Add(-int64(c.charged))
 	}
-	c.charged, c.encoder, c.keeper, c.output = 0, nil, nil, output{}
+	c.charged, c.encoder, c.keeper, c.deferred, c.output = 0, nil, nil, nil, output{}
 }

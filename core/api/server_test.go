@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -24,7 +23,6 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -289,8 +287,8 @@ func TestAClientThatLeavesIsCancelled(t *testing.T) {
 	}
 }
 
-func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
-	overEachProtocol(t, api.Options{ClientTimeout: time.Second}, func(s *stage) {
+func TestASlowReaderOnAFullServerIsCancelledAndBlocksNobody(t *testing.T) {
+	overEachProtocol(t, api.Options{MaxCalls: 1, ClientTimeout: time.Second}, func(s *stage) {
 		s.post(streamed)
 		call, text := await(s.T, s.calls), []byte(strings.Repeat("x", 32<<10))
 		for tick, limit := time.Tick(time.Millisecond), time.After(30*time.Second); len(s.cancels) == 0; {
@@ -325,20 +323,11 @@ func disconnectedForNotReading(s *stage) (body []byte, _ error) {
 }
 
 func TestAClientThatIsDisconnectedCannotTakeItsStreamForWhole(t *testing.T) {
-	overEachProtocol(t, api.Options{ClientTimeout: time.Second}, func(s *stage) {
+	overEachProtocol(t, api.Options{MaxCalls: 1, ClientTimeout: time.Second}, func(s *stage) {
 		if _, err := disconnectedForNotReading(s); err == nil {
 			s.Error("its body ends with no error")
 		}
 	})
-}
-
-func TestAClientThatIsDisconnectedGetsAnErrorEvent(t *testing.T) {
-	body, _ := disconnectedForNotReading(newStage(t, api.Options{ClientTimeout: time.Second}))
-	var broken error
-	if !bytes.Contains(body, []byte(openai.ErrSlow.Code)) {
-		broken = errors.New("the stream ends with no error event")
-	}
-	knownbug.Shows(t, broken, "no error event")
 }
 
 // The kernel takes far more than the server would keep, and only it knows that the client is not reading.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,6 +56,7 @@ var errWouldBlock = os.ErrDeadlineExceeded
 func (s *server) newSocket(accepted net.Conn) *socket {
 	socket := &socket{server: s}
 	socket.Init(accepted, s.ClientTimeout)
+	socket.MayWait = func(since time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since) }
 	socket.place = place{client: client{addressOf(accepted), 1}, socket: socket}
 	var lost *place
 	ok := s.conns.Add(1) <= withLeaving(s.MaxConns) && !socket.wasReset()
@@ -137,12 +139,13 @@ func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil
 }
 
-// isBehind reports whether the kernel holds much that the client has no room for. It would take a megabyte or so before a write had to wait.
-func (s *socket) isBehind() bool {
+// isBehind reports whether the kernel holds over so many bytes that the client has no room for. It would take a
+// megabyte or so before a write had to wait.
+func (s *socket) isBehind(bytes int) bool {
 	const unsentBytes = 0x894B // Linux's SIOCOUTQNSD
 	return s.ask(func(fd int) bool {
 		n, err := unix.IoctlGetInt(fd, unsentBytes)
-		return err == nil && n > 16<<10
+		return err == nil && n > bytes
 	})
 }
 

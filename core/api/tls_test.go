@@ -76,7 +76,7 @@ func TestAClientThatOffersHTTP2GetsIt(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingOneLargeReleaseIsASlowReader(t *testing.T) {
-	withAndWithoutTLS(t, api.Options{ClientTimeout: 3 * time.Second}, func(s *stage) {
+	withAndWithoutTLS(t, api.Options{MaxCalls: 1, ClientTimeout: 3 * time.Second}, func(s *stage) {
 		s.Parallel()
 		s.dial(head(len(streamed)) + streamed)
 		await(s.T, s.calls).Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)

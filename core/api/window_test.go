@@ -29,7 +29,8 @@ func TestUnderAReleaseScheduleAReaderThatOnlyTricklesIsStillCutOff(t *testing.T)
 
 // readUnderSchedule reads size bytes of a stream through a window. It returns how many had come if the stream was reset, or else -1.
 func readUnderSchedule(t *testing.T, windowSize uint32, size int) int {
-	s := newStage(t, api.Options{ClientTimeout: time.Second, UntilTick: func() time.Duration { return 100 * time.Millisecond }})
+	s := newStage(t, api.Options{MaxCalls: 1, ClientTimeout: time.Second,
+		UntilTick: func() time.Duration { return 100 * time.Millisecond }})
 	c := s.dialHTTP2(window(windowSize))
 	c.post(1, streamed)
 	await(t, s.calls).Release(&link.Piece{Text: []byte(strings.Repeat("x", size))}, nil)

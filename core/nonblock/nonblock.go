@@ -4,8 +4,10 @@
 package nonblock
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +27,8 @@ type Conn struct {
 	net.Conn
 	// Raw is nil if the connection is not the kernel's.
 	Raw syscall.RawConn
+	// MayWait, if it is set, is asked at each timeout of a backlog that began at the given time, and may grant another.
+	MayWait func(since time.Time) bool
 
 	mu      sync.Mutex
 	mode    Mode
@@ -136,8 +140,9 @@ func (c *Conn) send(b []byte) {
 
 // sendBacklog writes until the backlog is empty, or the timeout has passed. It does not hold c.mu while it writes.
 func (c *Conn) sendBacklog() {
+	began := time.Now()
 	if c.timeout > 0 {
-		_ = c.SetWriteDeadline(time.Now().Add(c.timeout))
+		_ = c.SetWriteDeadline(began.Add(c.timeout))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -145,7 +150,12 @@ func (c *Conn) sendBacklog() {
 		next := c.backlog
 		c.backlog = nil
 		c.mu.Unlock()
-		_, err := c.out.Write(next)
+		n, err := c.out.Write(next)
+		for errors.Is(err, os.ErrDeadlineExceeded) && c.MayWait != nil && c.MayWait(began) {
+			_ = c.SetWriteDeadline(time.Now().Add(c.timeout))
+			next = next[n:]
+			n, err = c.out.Write(next)
+		}
 		c.mu.Lock()
 		c.err = err
 	}

@@ -33,11 +33,6 @@ func (c *conn) awaitCommit(ctx context.Context, m *commit) error {
 			waiting := c.unreleased()
 			c.session.refuseLatecomers(waiting)
 			attendToStalled(waiting)
-			for _, x := range waiting {
-				if x.hasReceipts() {
-					x.call.ExpectBurst()
-				}
-			}
 		}
 		sleep.Beat(ctx, stalledEvery/steps)
 	}

@@ -56,13 +56,3 @@ class SlowProgramTest(unittest.TestCase):
 
         self.assertRaises(httpx2.RemoteProtocolError, asyncio.run, read())
         self.assertEqual(self.taken, len(PART) * PARTS)
-
-    @unittest.expectedFailure  # See the known issues in the README.
-    def test_a_client_reads_on_while_its_program_has_stopped(self):
-        client = httpx2.Client(timeout=120, trust_env=False)
-        with client, client.stream("GET", self.url) as response:
-            parts = iter(VerifiedBody(response, Unchecked(), None))
-            next(parts)
-            was_sent = self.sent.wait(2)
-            self.assertRaises(httpx2.RemoteProtocolError, list, parts)
-        self.assertTrue(was_sent, "the server was kept waiting")

@@ -112,6 +112,31 @@ func TestReceiptsThatItDidNotAskForDoNotMakeAClientASlowReader(t *testing.T) {
 	})
 }
 
+// Its later tokens come joined into one event.
+func TestAClientThatPausesGetsAllItsTextWithReceipts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const tokens = 2500
+		r := newRig(t)
+		transport := r.http.Transport.(*http.Transport)
+		transport.Protocols, transport.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxReceiveBufferPerStream: 4096}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		c, x := r.askFor(2*tokens, true)
+		for range tokens {
+			x.answer("~", wire.Open)
+			time.Sleep(5 * time.Millisecond)
+		}
+		x.answer("", wire.Stop)
+		time.Sleep(30 * time.Second)
+		resp := <-c.response
+		defer resp.Body.Close()
+		body, _ := io.ReadAll(resp.Body)
+		if text := string(body); strings.Count(text, "~") != tokens || strings.Count(text, "data: ") >= tokens {
+			t.Fatalf("the stream has %d bytes, and ends with %s", len(body), body[max(0, len(body)-300):])
+		}
+		r.wantReceipted("at its end", c, body)
+	})
+}
+
 func TestAStreamThatWaitsForItsFirstTextIsKeptAlive(t *testing.T) {
 	for name, edits := range map[string][]func(*wire.Terms){"at once": nil, "on a schedule": {withSchedule}} {
 		t.Run(name, func(t *testing.T) {
