@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -16,6 +17,8 @@ type queue struct {
 	mu      sync.Mutex
 	waiting map[*watchdog]struct{} // those that have had no event yet
 	patient map[*watchdog]struct{} // those that are allowed longer than the timeout
+
+	slowest time.Duration // the longest that the server has taken over readPerTimeout bytes, or 0 until it has read any
 }
 
 // A watchdog times one request in a [queue].
@@ -24,6 +27,8 @@ type watchdog struct {
 	timeout time.Duration
 	allowed time.Duration // for each of its events
 	reading time.Duration // what it is allowed besides, before the first
+	size    int           // of its request
+	others  func() int    // see target.unread
 	joined  time.Time
 	timer   *time.Timer
 	due     time.Time // guarded by the queue's lock
@@ -61,10 +66,15 @@ const (
 )
 
 // allowToRead gives the server time to read a request of the given size. Later requests may have to wait for that too.
-func (w *watchdog) allowToRead(size int) {
+func (w *watchdog) allowToRead(size int, others func() int) {
+	unread := size
+	if others != nil {
+		unread += others()
+	}
 	w.queue.mu.Lock()
 	defer w.queue.mu.Unlock()
-	w.reading = w.timeout * time.Duration(min(size/readPerTimeout, maxReadTimeouts))
+	w.size, w.others = size, others
+	w.reading = w.timeout * time.Duration(min(unread/readPerTimeout, maxReadTimeouts))
 	w.due = w.due.Add(w.reading)
 	if w.reading > 0 {
 		w.queue.patient[w] = struct{}{}
@@ -83,11 +93,28 @@ func (w *watchdog) expired() bool {
 				left = max(left, min(time.Until(other.due), w.timeout))
 			}
 		}
+	} else if left <= 0 {
+		left = min(left+w.heldUp(), w.timeout)
 	}
 	if left > 0 {
 		w.timer.Reset(left)
 	}
 	return left <= 0
+}
+
+// heldUp returns how long the prompts that are being read may stop a stream that has begun. Some servers read one in a
+// single step. It goes by the server's own speed, so that a quick one that hangs is not given minutes. The caller
+// holds the queue's lock.
+func (w *watchdog) heldUp() time.Duration {
+	q, units := w.queue, 0
+	if w.others != nil {
+		units = w.others() / readPerTimeout
+	}
+	for other := range q.waiting {
+		units += other.size / readPerTimeout
+	}
+	each := min(cmp.Or(4*q.slowest, w.timeout), w.timeout) // A longer prompt takes longer for each byte.
+	return min(each*time.Duration(units), maxReadTimeouts*w.timeout)
 }
 
 // progress notes an event of the request's stream.
@@ -98,6 +125,9 @@ func (w *watchdog) progress() {
 	_, first := q.waiting[w]
 	delete(q.waiting, w)
 	w.due = now.Add(w.allowed)
+	if units := w.size / readPerTimeout; first && units > 0 {
+		q.slowest = max(q.slowest, now.Sub(w.joined)/time.Duration(units))
+	}
 	if w.ofClient {
 		delete(q.patient, w)
 		if !first || w.reading == 0 {

@@ -166,6 +166,45 @@ func TestAShortRequestWaitsWhileALongPromptIsReadButNotForItsAnswer(t *testing.T
 	}
 }
 
+func TestABegunStreamWaitsWhileALongPromptIsReadAtTheServersSpeed(t *testing.T) {
+	const long = 8 * readPerTimeout
+	for name, c := range map[string]struct {
+		own, others int
+		before      time.Duration // what an earlier long prompt took, if there was one
+		cutAfter    time.Duration
+	}{
+		"no long prompt":    {100, 0, 0, time.Minute},
+		"the first":         {long, 0, 0, 9 * time.Minute},
+		"another gateway's": {100, long, 0, 9 * time.Minute},
+		"a slow server":     {long, 0, 5 * time.Minute, 9 * time.Minute},
+		"a quick server":    {long, 0, time.Second, 64 * time.Second},
+		"very many":         {100, 100 * long, 0, 16 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var q queue
+			send := func(size int, expire func()) *watchdog {
+				w := q.join(time.Minute, 1, expire)
+				w.ofClient = true
+				w.allowToRead(size, func() int { return c.others })
+				t.Cleanup(w.leave)
+				return w
+			}
+			if c.before > 0 {
+				earlier := send(long, func() {})
+				time.Sleep(c.before)
+				earlier.progress()
+			}
+			cut, began := make(chan struct{}), time.Now()
+			send(100, func() { close(cut) }).progress()
+			send(c.own, func() {})
+			<-cut
+			if took := time.Since(began); took != c.cutAfter {
+				t.Errorf("%s: the stream was cut after %v", name, took)
+			}
+		})
+	}
+}
+
 // follow has one gateway hear another's placements, until the test ends.
 func follow(t *testing.T, hearer, teller *placement.Table) {
 	news := make(chan *fleetpb.News)

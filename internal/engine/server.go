@@ -259,11 +259,7 @@ func (t *target) complete(ctx context.Context, d *dialect, body []byte, header h
 	watchdog := t.queue.join(t.timeout, inference.Patience(ctx), func() { cancel(errTimeout) })
 	defer watchdog.leave()
 	watchdog.ofClient = !t.replaying
-	unread := len(body)
-	if t.unread != nil {
-		unread += t.unread()
-	}
-	watchdog.allowToRead(unread)
+	watchdog.allowToRead(len(body), t.unread)
 
 	response, err := t.send(ctx, http.MethodPost, cmp.Or(d.path, chatPath), header, body)
 	if err != nil {
