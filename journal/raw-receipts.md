@@ -49,7 +49,7 @@ An unstreamed answer gets none, since its receipt is in a header.
 
 ## Streams that move or wait
 
-The running hash belongs to the call, and not to the exchange. So [a second exchange](resumed-streams.md) can feed the same call once the first has been released. Encoded parts wait in the call, in order, until they are sent. Text that should wait unencoded can get a tick record later.
+The running hash belongs to the call, and not to the exchange. So [a second exchange](resumed-streams.md) can feed the same call once the first has been released. Encoded parts wait in the call, in order, until they are sent. [A slow reader's text](bugs/slow-reader-gets-no-error-event.md) waits unencoded, and joins a later piece.
 
 ## Legacy receipts
 

@@ -33,6 +33,8 @@ Each ended lane still gets its findings, which are kept for good. A tap that res
 
 ## A tap's clean restart
 
+[Drains](drains.md) replaces this section, which now holds only for SIGINT or `--drain 5s`.
+
 After SIGTERM a tap refused requests while its streams finished, and the next process could not have the address until it had gone. So a clean restart cost the link 5.3 s, and a crash 0.3 s. The systemd unit drains for 50 s.
 
 | Option | What goes wrong |

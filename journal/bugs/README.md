@@ -9,8 +9,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [An office or a replayer that knows no current address waits for a person (open)](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
-- [With the Python package, a steady but slow program lost the end of its answer (open for one that stops)](python-cuts-slow-readers.md)
-- [A client that is far behind its stream is disconnected with no error event (open)](slow-reader-gets-no-error-event.md)
 
 ## Not bugs, but limits
 
@@ -261,6 +259,8 @@ These are among [the known issues](../../README.md#known-issues).
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
+- [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
+- [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
 - [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
@@ -465,6 +465,7 @@ These are among [the known issues](../../README.md#known-issues).
 - [A short request that waited behind a long prefill got 429](short-request-behind-a-prefill-gets-429.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
+- [JavaScript could not read a proof from a lane that had shed a request](javascript-missed-a-counter.md)
 - [`--save` could split a line that a program began while it ran](save-split-a-line-begun-meanwhile.md)
 - [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
 - [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)

@@ -6,4 +6,4 @@
 
 **Fix.** Each now follows RFC 9110, 9112 or 9113. [Draining took two tries](../agents.md#draining).
 
-**Test.** `TestTheServersOwnResponsesAreAsHTTPDemands`, `TestADrainingServerSendsEachClientAwayOnceAndFinishesItsAnswers`.
+**Test.** `TestTheServersOwnResponsesAreAsHTTPDemands`, `TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers`.

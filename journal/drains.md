@@ -1,0 +1,31 @@
+# Restarting a tap and failing no request
+
+**The problem.** A clean restart cut 48 streams, and 43 with a drain of 50 s. The tap took new requests until the end, and its default drain of 5 s was shorter than an agent's answer.
+
+These options were weighed on paper, and only the last was built.
+
+| After the balancer has had time to notice | What goes wrong |
+|---|---|
+| Go on serving whoever comes, for longer | Probes need no excuse. But nginx's `stream`, and HAProxy with no HTTP check, never notice, so the tap is never idle |
+| Refuse with 429, for which checkers have a rule | Those balancers pass the refusals on |
+| Hand the port to the next process | Its lane would end the old one's |
+| **Close the port** | Chosen. Any balancer tries its next server. A link with no balancer is closed until its longest answer ends |
+
+## Probes
+
+A closed port at a running tap fails probes, and would leave coverage unconfirmed. To end the lane would make it a gap, but the streams need the lane. So the tap's heads say `draining`, and a probe that is refused a connection then counts as a test.
+
+- Probes go on at their usual rate, and would reach a bypass at that address.
+- The refusal comes before the request, so it cannot depend on the probe's form. To refuse only checkers takes their addresses, with which an operator could send them to the tap anyway.
+- The excuse lasts 15 minutes, until the next receipt. It makes up for no earlier failure.
+
+## Details that matter
+
+- **Lingering.** An idle tap must wait for its balancer, but one with none should go at once. So it waits if `/health` was asked for in the last minute.
+- **The last request.** An HTTP/1.1 answer that began before the drain promised to keep its connection. Its client may send again just as the tap falls idle. So that request is served, and the tap goes only after an idle second. A drain can therefore take two answers' time.
+- **SIGINT** keeps the old drain of 5 s, so Ctrl-C and `tapseal up` stay quick.
+- **A link's only gateway** is sent requests while it drains. It waits only for those of its first 5 s.
+
+## What is left
+
+A Python client whose HTTP/2 connection is [never idle](bugs/httpx-loses-streams-in-a-drain.md) stays until the drain ends, and is then cut. A connection that the kernel has accepted in the instant before the port closes is reset.
