@@ -44,8 +44,8 @@ type Flags struct {
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Threads  int           `help:"The most threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	Drain    time.Duration `default:"5s" help:"How long any answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
-	Linger   time.Duration `help:"Tap: how much of --drain to serve even if idle, so that a load balancer has time to see /readyz fail."`
+	Drain    time.Duration `default:"15m" help:"How long answers may run on after SIGTERM. After SIGINT, at most 5s."`
+	Linger   time.Duration `help:"Tap: how much of --drain to take new clients (10s if /health is being polled)."`
 }
 
 // A Role does one node's work until ctx ends.
@@ -161,8 +161,16 @@ func Exit(name string, err error) {
 // UntilSignal returns a context that ends at the first SIGINT or SIGTERM.
 // A second signal ends the process at once.
 func UntilSignal() context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	ctx, stop := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		defer signal.Stop(signals)
+		if <-signals == os.Interrupt {
+			stop(node.ErrInterrupted)
+		}
+		stop(nil)
+	}()
 	return ctx
 }
 
