@@ -9,8 +9,16 @@ import (
 type Scope struct {
 	// Summaries are of the epochs after Skip, up to Through, or up to the last if that is 0.
 	Skip, Through uint64
-	// Timesheets, watches and probe reports are of all the epochs after Unobserved.
+	// Timesheets, watches and probe reports are of all the epochs after Unobserved, less those that are Omitted.
 	Unobserved uint64
+	Omitted    Omission
+}
+
+// An Omission is a run of epochs between a past period and the present, whose observations that period does not need.
+// The zero value has no epochs.
+type Omission struct {
+	First, Last uint64
+	AfterMicro  int64 // every one's [Timesheet.Earliest] is later than this Unix time
 }
 
 // A Testimony is one replica's signed list of all that it held within a scope. Each fact proves itself, but only a
@@ -30,6 +38,9 @@ func (t *Testimony) Body(c *canon.Coder) {
 	for _, n := range []*uint64{&t.Skip, &t.Through, &t.Unobserved, &t.Sealed, &t.Archived, &t.Amendments} {
 		c.U64(n)
 	}
+	c.U64(&t.Omitted.First)
+	c.U64(&t.Omitted.Last)
+	canon.I64(c, &t.Omitted.AfterMicro)
 	canon.List(c, &t.Facts, (*wire.Hash).Code)
 }
 

@@ -267,3 +267,12 @@ func (f *Certificate) Dated() []Incident {
 	t, _ := ParseTiming(f.Value)
 	return t.Dated
 }
+
+// Earliest returns the first date that the epoch may go by: its Start, or what the clocks showed then, if they had all
+// been set back.
+func (t *Timesheet) Earliest() time.Time {
+	if shown := t.End.Add(-t.Ahead).Add(-t.Length).Truncate(time.Millisecond); t.Ahead > 0 && shown.Before(t.Start) {
+		return shown
+	}
+	return t.Start
+}

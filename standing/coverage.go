@@ -109,9 +109,15 @@ const (
 // Only concealment violates the claim. A wrong clock or an outage of the inspection is not
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
+	waiting := waitingProbes(a, e) // Nothing else needs the time after the period.
+	if e.Period.Ended {
+		e.Timeline = e.Timeline.runOf(e.Period.Last)
+	} else {
+		e.Timeline = e.Timeline.runOf(e.Timeline.last())
+	}
 	c, p := CoverageClaim{Links: []LinkCoverage{}, unread: e.unread(a), doubt: e.periodDoubt(a)}, e.Period
 	sheets := slices.DeleteFunc(slices.Clone(e.Timeline), func(t *evidence.Timesheet) bool { return !p.Includes(t.Epoch) })
-	doubts := slices.Concat([]string{c.doubt}, c.measure(a, sheets, e), waitingProbes(a, e))
+	doubts := slices.Concat([]string{c.doubt}, c.measure(a, sheets, e), waiting)
 	reports := slices.DeleteFunc(slices.Clone(e.Reports), func(r *evidence.ProbeReport) bool { return p.isAfter(r.Epoch) })
 	own := slices.DeleteFunc(slices.Clone(reports), func(r *evidence.ProbeReport) bool { return r.Epoch < p.First })
 	c.countProbes(a, own)

@@ -2,15 +2,16 @@ package standing
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// A Timeline is the timesheets of consecutive epochs, up to the open one. It need not go back to the first. All but the
-// last few are certified, so it only grows at its end. The reader's own clock has no part in it. No method changes a
-// timeline.
+// A Timeline is the timesheets of epochs in order, up to the open one. It need not go back to the first, and may omit
+// one run of them, after a past period. All but the last few are certified, so it only grows at its end. The reader's
+// own clock has no part in it. No method changes a timeline.
 type Timeline []*evidence.Timesheet
 
 // With returns a timeline of certified timesheets, followed by what a majority's latest watches say of the epochs after
@@ -44,16 +45,33 @@ func (t Timeline) Unseen(length time.Duration) Timeline {
 
 // At returns an epoch's timesheet, or nil.
 func (t Timeline) At(epoch uint64) *evidence.Timesheet {
+	t = t.runOf(epoch)
 	if len(t) == 0 || epoch < t[0].Epoch || epoch > t.last() {
 		return nil
 	}
 	return t[epoch-t[0].Epoch]
 }
 
-// Age returns how much real time has passed since an epoch was cut.
+// runOf returns the consecutive timesheets before those that are omitted, if they reach an epoch, and otherwise those
+// after.
+func (t Timeline) runOf(epoch uint64) Timeline {
+	if len(t) == 0 || t.last()-t[0].Epoch < uint64(len(t)) {
+		return t
+	}
+	n := sort.Search(len(t), func(i int) bool { return t[i].Epoch-t[0].Epoch > uint64(i) })
+	if epoch <= t[:n].last() {
+		return t[:n]
+	}
+	return t[n:]
+}
+
+// Age returns how much real time has passed since an epoch was cut. Omitted epochs count by the dates around them.
 func (t Timeline) Age(epoch uint64) (age time.Duration) {
-	for later := t.last(); later > epoch && t.At(later) != nil; later-- {
-		age = evidence.SaturatingAdd(age, t.At(later).Length)
+	for i := len(t) - 1; i >= 0 && t[i].Epoch > epoch; i-- {
+		age = evidence.SaturatingAdd(age, t[i].Length)
+		if i > 0 && t[i-1].Epoch+1 < t[i].Epoch {
+			age = evidence.SaturatingAdd(age, t[i].Start.Sub(t[i-1].End))
+		}
 	}
 	return age
 }

@@ -10,8 +10,27 @@ import (
 
 var errWindows = errors.New("a node's data folder cannot be used on Windows")
 
-func (Folder) Read(string, int64, []byte) error     { return errWindows }
-func (Folder) Write(string, int64, []byte) error    { return errWindows }
+// Read and Write work, since the commands keep a cache.
+
+func (f Folder) Read(name string, offset int64, buf []byte) error {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(buf, offset)
+	return err
+}
+
+func (f Folder) Write(name string, offset int64, data []byte) error {
+	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, offset)
+	return errors.Join(err, file.Close())
+}
+
 func (Folder) Sync(string) error                    { return errWindows }
 func (Folder) SyncNames() error                     { return errWindows }
 func (Folder) Space() (free, total uint64, _ error) { return 0, 0, errWindows }

@@ -78,3 +78,26 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]evidence
 		}
 	}
 }
+
+// FailedEpochs returns those epochs of a range in which a replica counts a failed verdict.
+func (c *Client) FailedEpochs(ctx context.Context, in EpochRange) (failed []uint64, _ error) {
+	for {
+		cursor := &replicapb.Cursor{After: in.Skip, Through: in.Through, Failed: true}
+		some, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]evidence.Summary, error) {
+			reply, err := r.Epochs(ctx, cursor)
+			if err != nil {
+				return nil, err
+			}
+			return quorum.Verified[evidence.Summary](ctx, c.Client, r, reply)
+		})
+		for _, s := range some {
+			if !in.Has(s.Epoch) {
+				return nil, errors.New("the summaries are out of order")
+			}
+			failed, in.Skip = append(failed, s.Epoch), s.Epoch
+		}
+		if err != nil || len(some) < quorum.MaxBatch {
+			return failed, err
+		}
+	}
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -72,4 +73,17 @@ func (c *Client) ProbeReports(ctx context.Context) ([]evidence.ProbeReport, erro
 		}
 		return quorum.Verified[evidence.ProbeReport](ctx, c.Client, r, reply)
 	})
+}
+
+// TimesheetsBy returns the last certified timesheet that starts by a date, and the last whose
+// [evidence.Timesheet.Earliest] is by then, if there are any. A liar may give others.
+func (c *Client) TimesheetsBy(ctx context.Context, date time.Time) (o Observations, _ error) {
+	cursor, wanted := &replicapb.Cursor{Date: new(date.UnixMicro())}, EpochRange{}.hasObservation
+	page, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (quorum.Page[wire.Fact], error) {
+		return c.factsPage(ctx, r, replicapb.ReplicaClient.Observations, cursor, wanted)
+	})
+	for _, f := range page.Facts {
+		o.Add(f)
+	}
+	return o, err
 }

@@ -24,7 +24,10 @@ type Testified struct {
 // Testify returns one replica's testimony. It checks the replica's signature, and not the facts.
 func (c *Client) Testify(ctx context.Context, scope evidence.Scope) (*Testified, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Testified, error) {
-		stream, err := r.Testify(ctx, &replicapb.Cursor{After: scope.Skip, Through: scope.Through, Skip: scope.Unobserved})
+		stream, err := r.Testify(ctx, &replicapb.Cursor{
+			After: scope.Skip, Through: scope.Through, Skip: scope.Unobserved,
+			Omitted: []uint64{scope.Omitted.First, scope.Omitted.Last}, Date: &scope.Omitted.AfterMicro,
+		})
 		var all [][]byte
 		for size := 0; err == nil; {
 			var page *replicapb.Facts

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -81,29 +84,24 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 	if room < 0 {
 		return errors.New("the bundle is too large")
 	}
-	data, err := r.archived(ctx, a)
+	data, err := r.joinBlobs(ctx, a)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errLacksData, err)
 	}
-	return state.CheckBundle(a, data)
+	return state.CheckBundle(a, slices.Concat(data...))
 }
 
 // challengeBytes is more than one challenge takes in a bundle. It bounds the memory that a proposal can take.
 const challengeBytes = 8 << 10
 
 // archived returns the encoded bundle of an archive.
-func (r *replica) archived(ctx context.Context, a *rules.Archive) (data []byte, _ error) {
-	for _, hash := range a.Chunks {
-		chunk, err := r.lanes.PermanentBlob(ctx, hash)
-		if errors.Is(err, lanes.ErrNoBlob) {
-			return nil, fmt.Errorf("the bundle of epoch %d is gone from every replica, so look for it in the office's archive: %w", a.Summary.Epoch, err)
-		}
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, chunk...)
+func (r *replica) archived(ctx context.Context, a *rules.Archive) ([]byte, error) {
+	data, err := r.findBundle(ctx, a, r.others())
+	if errors.Is(err, lanes.ErrNoBlob) {
+		return nil, fmt.Errorf("the bundle of epoch %d is gone from every replica, so look for it in the office's archive: %w",
+			a.Summary.Epoch, err)
 	}
-	return data, nil
+	return slices.Concat(data...), err
 }
 
 func (r *replica) archivedBundle(ctx context.Context, a *rules.Archive) (*evidence.Bundle, error) {
@@ -130,7 +128,9 @@ func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint
 // evidence so far. After that it is the archived bundle, with any votes that came too late for it.
 func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (*evidence.Bundle, error) {
 	archive := state.Archive(epoch)
-	if archive == nil {
+	if archive == nil && 0 < epoch && epoch <= state.LastFiled() {
+		return nil, errChapter
+	} else if archive == nil {
 		return r.bundleSoFar(ctx, state, epoch)
 	}
 	bundle, err := r.archivedBundle(ctx, archive)
@@ -146,7 +146,9 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 // summary returns the signed summary of a published epoch, which counts every vote that this replica has saved.
 func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) (*evidence.Summary, error) {
 	archive := state.Archive(epoch)
-	if archive == nil {
+	if archive == nil && epoch <= state.LastFiled() {
+		return nil, errChapter
+	} else if archive == nil {
 		return state.Summary(epoch, r.counts.Get(state, epoch)), nil
 	}
 	if !state.HasVotes(epoch) {
@@ -181,4 +183,22 @@ func (r *replica) published(ctx context.Context, state rules.State, epoch uint64
 		return nil, nil, err
 	}
 	return &bundle.Published, &bundle.Draw, nil
+}
+
+// failedEpochs returns a page of the summaries that have a failed verdict, among some epochs.
+func (r *replica) failedEpochs(ctx context.Context, state rules.State, in ledger.EpochRange) (*pb.Facts, error) {
+	reply := factsReply(state, 0)
+	for epoch := range state.MayHaveFailed(in.Skip) {
+		if !in.Has(epoch) || len(reply.Facts) == quorum.MaxBatch {
+			break
+		}
+		summary, err := r.summary(ctx, state, epoch)
+		if err != nil {
+			return nil, err
+		}
+		if summary != nil && summary.Failures() > 0 {
+			reply.Facts = append(reply.Facts, wire.Marshal(summary))
+		}
+	}
+	return reply, nil
 }

@@ -56,24 +56,23 @@ func (c *blobCheck) checkBundles(ctx context.Context, state rules.State) {
 		if archive == nil {
 			return nil
 		}
-		return slices.DeleteFunc(archive.Chunks, func(hash wire.Hash) bool { return c.lanes.BlobSize(lanes.Permanent, hash) > 0 })
+		return slices.DeleteFunc(archive.Chunks, c.hasBlob)
 	}
-	bundled := state.LastBundled()
+	bundled, filed := max(state.LastBundled(), state.LastFilled()), state.LastFiled()
 	for state.ArchiveCertificate(bundled+1) != nil && len(lacking(bundled+1)) == 0 {
 		bundled++
 	}
 	if bundled > state.LastBundled() {
 		c.change(func(rules.State) kv.Txn { return rules.NoteBundled(bundled) })
 	}
-	for range min(bundlesPerRound, state.LastArchived()) {
-		c.next = c.next%state.LastArchived() + 1
-		hashes := lacking(c.next)
-		if len(hashes) == 0 {
+	for range min(bundlesPerRound, state.LastArchived()-filed) { // The task scrubHistory looks at the rest.
+		c.next = max(c.next%state.LastArchived(), filed) + 1
+		if len(lacking(c.next)) == 0 {
 			c.lostBlobs.Delete(c.next)
 			continue
 		}
-		absence := c.absence(ctx, lanes.Permanent, hashes[0])
-		if absence == nil {
+		_, absence := c.findBundle(ctx, state.Archive(c.next), c.others())
+		if !isAbsence(absence) {
 			return // It has been fetched, or a replica is silent. Either is too costly to repeat in this round.
 		}
 		c.noteLoss(c.next, "its bundle", absence)
@@ -134,19 +133,19 @@ type lostBlob struct {
 
 // noteLoss has the vaults asked for their copies at once. But read errors may pass, so it reports them only once they
 // have lasted.
-func (c *blobCheck) noteLoss(epoch uint64, what string, absence error) {
-	noted, _ := c.lostBlobs.LoadOrStore(epoch, lostBlob{since: time.Now()})
+func (r *replica) noteLoss(epoch uint64, what string, absence error) {
+	noted, _ := r.lostBlobs.LoadOrStore(epoch, lostBlob{since: time.Now()})
 	switch lost := noted.(lostBlob); {
 	case lost.reported:
 		return
 	case errors.Is(absence, lanes.ErrNoBlob):
-		c.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
+		r.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
 	case time.Since(lost.since) >= unreadableFor:
-		c.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what, "epoch", epoch)
+		r.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what, "epoch", epoch)
 	default:
 		return
 	}
-	c.lostBlobs.Store(epoch, lostBlob{reported: true})
+	r.lostBlobs.Store(epoch, lostBlob{reported: true})
 }
 
 // hasLostBlob reports whether no replica could give one of an epoch's blobs, even if that has not been reported yet.
@@ -211,12 +210,22 @@ func (r *replica) epochsWithLostBlobs() (n int) {
 	return n
 }
 
-// checkOwnBundles returns an error if the folder of a replica that is not running lacks a bundle that it once had.
-func checkOwnBundles(dir string, state rules.State) error {
+// checkOwnHistory returns an error if the folder of a replica that is not running lacks a bundle that it once had, or
+// any of a chapter's facts.
+func checkOwnHistory(dir string, h *history, state rules.State) error {
 	held, err := lanes.PermanentBlobs(dir)
 	var lacking []uint64
-	for epoch := uint64(1); epoch <= state.LastBundled() && err == nil; epoch++ {
-		if slices.ContainsFunc(state.Archive(epoch).Chunks, func(hash wire.Hash) bool { return !held[hash] }) {
+	for epoch := uint64(1); epoch <= max(state.LastBundled(), state.LastFiled()) && err == nil; epoch++ {
+		if ch, filed := state.Chapter(epoch); filed {
+			if _, err := h.facts(ch.ChapterID).Get(epoch); err != nil {
+				return err
+			}
+			if _, err := h.bundles(ch.ChapterID).Get(epoch); err == nil || epoch > state.LastBundled() {
+				continue
+			}
+		}
+		a := state.Archive(epoch)
+		if a == nil || slices.ContainsFunc(a.Chunks, func(hash wire.Hash) bool { return !held[hash] }) {
 			lacking = append(lacking, epoch)
 		}
 	}

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -58,9 +61,19 @@ func (s service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, erro
 
 func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
-		page := s.page(state, req.After, func(state rules.State, after uint64, limit int) ([][]byte, uint64) {
-			return state.ObservationsPage(ledger.EpochRange{Skip: req.Skip, Through: req.Through}.Has, after, limit)
-		})
+		if req.Date != nil {
+			sheets, err := state.TimesheetsBy(time.UnixMicro(*req.Date))
+			return factsReply(state, 0, sheets...), err
+		}
+		after := req.After - s.runID
+		if after>>rules.PlaceBits > s.store.View().Revision() { // It is from another process.
+			after = 0
+		}
+		facts, cursor, err := state.ObservationsPage(req.Skip+1, cmp.Or(req.Through, math.MaxUint64), after, quorum.MaxBatch)
+		if err != nil {
+			return nil, err
+		}
+		page := factsReply(state, s.runID+cursor, facts...)
 		if req.Through > 0 || !ledger.IsLastPage(page.Facts) {
 			return page, nil
 		}

@@ -265,6 +265,9 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	if req.Stored {
+		return s.sendFiledBundle(req.Epoch, out)
+	}
 	read := s.readEvidence
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
@@ -336,6 +339,9 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.readEvidence, func(state rules.State) (*pb.Facts, error) {
+		if req.Failed {
+			return s.failedEpochs(ctx, state, ledger.EpochRange{Skip: req.After, Through: req.Through})
+		}
 		var summaries [][]byte
 		published := state.LastSealed()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), quorum.MaxBatch); last++ {

@@ -36,7 +36,10 @@ func (r *replica) scrub(ctx context.Context, state rules.State) error {
 func (r *replica) local() rules.State {
 	view := r.store.View() // before the accord, which is amended before the store is
 	now, running := r.clock.Running()
-	return rules.State{View: view, Accord: r.self.Accord(), Sign: r.sign, Wall: r.self.Machine.Now(), Time: now, TimeIsOld: !running}
+	return rules.State{
+		View: view, Accord: r.self.Accord(), Sign: r.sign, ReadChapter: r.history.read,
+		Wall: r.self.Machine.Now(), Time: now, TimeIsOld: !running,
+	}
 }
 
 // await returns the first state that satisfies done. If ctx ends first, it returns the last state that it saw, and false.

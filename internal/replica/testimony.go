@@ -24,6 +24,14 @@ func (s service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts
 		Scope:  evidence.Scope{Skip: req.After, Through: req.Through, Unobserved: req.Skip},
 		Sealed: state.LastSealed(), Archived: state.LastArchived(),
 	}
+	observed := []ledger.EpochRange{{Skip: t.Unobserved}}
+	if len(req.Omitted) == 2 && req.Omitted[0] > 0 {
+		t.Omitted = evidence.Omission{First: req.Omitted[0], Last: req.Omitted[1], AfterMicro: req.GetDate()}
+		if err := state.CheckOmission(t.Omitted); err != nil {
+			return toStatus(err)
+		}
+		observed = []ledger.EpochRange{{Skip: t.Unobserved, Through: t.Omitted.First - 1}, {Skip: t.Omitted.Last}}
+	}
 	type listing func(context.Context, *pb.Cursor) (*pb.Facts, error)
 	send := func(list listing, at *pb.Cursor) (*pb.Facts, error) {
 		page, err := list(ctx, at)
@@ -41,13 +49,22 @@ func (s service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts
 			return err
 		}
 	}
-	for _, list := range []listing{s.Incidents, s.Observations} {
+	sendAll := func(list listing, in ledger.EpochRange) error {
 		for after, done := uint64(0), false; !done; {
-			page, err := send(list, &pb.Cursor{After: after, Skip: t.Unobserved})
+			page, err := send(list, &pb.Cursor{After: after, Skip: in.Skip, Through: in.Through})
 			if err != nil {
 				return err
 			}
 			after, done = page.Cursor, ledger.IsLastPage(page.Facts)
+		}
+		return nil
+	}
+	if err := sendAll(s.Incidents, ledger.EpochRange{}); err != nil {
+		return err
+	}
+	for _, in := range observed {
+		if err := sendAll(s.Observations, in); err != nil {
+			return err
 		}
 	}
 	s.self.Sign(t)

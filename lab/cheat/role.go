@@ -25,6 +25,8 @@ type NodeFlags struct {
 	Pace                float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 	StandInAccelerators float64 `placeholder:"N" help:"Gateway: how many accelerators the stand-in has (default: an equal part of those that the accord declares)."`
 	StandInHardware     string  `type:"path" placeholder:"FILE" help:"Gateway: share the stand-in's accelerators with this machine's other gateways that name this file."`
+
+	ChapterEpochs uint64 `hidden:""` // see replica.Options
 }
 
 // Role returns a node's role, with the stand-in model and these cheats.
@@ -41,6 +43,7 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 
 			OpenConsole: true,
 		}
+		hooks.Replica.ChapterEpochs = flags.ChapterEpochs
 		if self.Node().Role == wire.Gateway {
 			pool, err := flags.hardware(self)
 			if err != nil {

@@ -244,6 +244,10 @@ type watcher struct {
 
 // Observations has an epoch for its cursor. It ends a listing with the open epoch's, which are new each time.
 func (h watcher) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	if req.Date != nil {
+		epoch := min(uint64(max(time.UnixMicro(*req.Date).Sub(h.began), 0)/time.Hour)+1, h.last())
+		return &pb.Facts{Facts: [][]byte{h.timesheet(epoch)}}, nil
+	}
 	h.mu.Lock()
 	h.oldest = min(h.oldest, req.Skip+1)
 	h.mu.Unlock()

@@ -2,6 +2,7 @@ package bubble
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -294,6 +295,7 @@ func (c *Cluster) start(h *host) {
 			h.adjust(r.self)
 		}
 	}
+	flags.ChapterEpochs = cmp.Or(flags.ChapterEpochs, 4) // so that every fault meets old epochs on disk
 	work := cheats.Role(flags.NodeFlags)
 	if h.wrap != nil {
 		work = h.wrap(work)

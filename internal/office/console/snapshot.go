@@ -64,7 +64,7 @@ func (c *console) publish(reading *recount.Reading, filed ...wire.Fact) *snapsho
 //
 // It reads the newest epochs first. Between later readings it works back to the first epoch, in place of a pause.
 func (c *console) watch(ctx context.Context) {
-	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v3"))
+	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v4"))
 	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()

@@ -8,19 +8,21 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/chapter"
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // A cache keeps the verdict counts of archived epochs, which change only if a vote comes late. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// Its file has a record for each epoch. One that is lost costs only verifying that epoch again, so it needs no fsync.
+// Its folder has a record for each epoch, which is read only when it is needed. One that is lost costs only verifying that
+// epoch again, so it needs no fsync, and several processes may share it.
 type cache struct {
-	self *node.Self
-	file recordFile // keyed with this node's secret, so that nobody else can plant a count
+	self   *node.Self
+	folder disk.Folder // or "" for none
+	macs   recordFile  // keyed with this node's secret, so that nobody else can plant a count
 
-	mu     sync.Mutex
-	epochs map[uint64]*evidence.Summary
-
+	mu       sync.Mutex
 	late     map[lateVote]bool // all that have been listed
 	reopened map[uint64]bool   // the epochs whose counts may lack one of those
 }
@@ -29,14 +31,27 @@ type cache struct {
 type lateVote struct{ replica, key string }
 
 func newCache(self *node.Self, path string) *cache {
-	c := &cache{self: self, epochs: map[uint64]*evidence.Summary{}, late: map[lateVote]bool{}, reopened: map[uint64]bool{}}
-	c.file = recordFile{path, self.Key.Seed(), self.Accord().Domain("verified-epoch")}
-	for _, encoded := range c.file.read() {
-		if s := new(evidence.Summary); canon.Decode(encoded, codeEntry(s)) == nil {
-			c.epochs[s.Epoch] = s
-		}
+	return &cache{
+		self: self, folder: disk.Folder(path), macs: recordFile{"", self.Key.Seed(), self.Accord().Domain("verified-epoch")},
+		late: map[lateVote]bool{}, reopened: map[uint64]bool{},
 	}
-	return c
+}
+
+func (c *cache) file(epoch uint64) chapter.File {
+	return chapter.Of(c.folder, c.macs.domain, "counts", chapter.Epochs, epoch)
+}
+
+// load returns an epoch's count, or nil.
+func (c *cache) load(epoch uint64) *evidence.Summary {
+	if c.folder == "" {
+		return nil
+	}
+	data, _ := c.file(epoch).Get(epoch)
+	record, sound := c.macs.open(data)
+	if s := new(evidence.Summary); sound && canon.Decode(record, codeEntry(s)) == nil && s.Epoch == epoch {
+		return s
+	}
+	return nil
 }
 
 // codeEntry describes the encoding of what the cache keeps of one epoch. A [Keeper] uses it too, and its records may be
@@ -61,9 +76,7 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 
 // get returns the count of the epoch that has the given root, or nil.
 func (c *cache) get(epoch uint64, root wire.Hash) *evidence.Summary {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if s := c.epochs[epoch]; s != nil && s.Root == root {
+	if s := c.load(epoch); s != nil && s.Root == root {
 		return s
 	}
 	return nil
@@ -78,7 +91,7 @@ func (c *cache) noteLate(l *listing) {
 		if !isVote || c.late[lateVote{l.replica, v.Key()}] {
 			return isVote
 		}
-		s := c.epochs[v.Epoch]
+		s := c.load(v.Epoch)
 		if s == nil || slices.ContainsFunc(s.Participation, func(p evidence.Participation) bool { return p.Checker == v.Signer && p.Votes < s.Reveals }) {
 			c.late[lateVote{l.replica, v.Key()}], c.reopened[v.Epoch] = true, true
 		}
@@ -96,13 +109,12 @@ func (c *cache) isReopened(epoch uint64) bool {
 func (c *cache) put(s *evidence.Summary) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	before := c.epochs[s.Epoch]
-	c.epochs[s.Epoch] = s
+	before := c.load(s.Epoch)
 	delete(c.reopened, s.Epoch)
-	if before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
+	if c.folder == "" || before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
 		return
 	}
-	if err := c.file.add([][]byte{canon.Encode(codeEntry(s))}, false); err != nil {
+	if err := c.file(s.Epoch).Put(s.Epoch, c.macs.seal(canon.Encode(codeEntry(s)))); err != nil {
 		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
 	}
 }

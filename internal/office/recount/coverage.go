@@ -24,6 +24,7 @@ type Observed struct {
 	Reports  []*evidence.ProbeReport // the latest version of each
 	At       time.Time               // when they were listed
 	Skipped  uint64                  // how many of the first epochs' observations are left out
+	Omitted  evidence.Omission       // any later ones that are
 
 	cursors map[string]uint64 // for each replica, where the next listing of observations resumes
 	trouble error             // why the open epoch may be missing or out of date, or nil
@@ -32,7 +33,8 @@ type Observed struct {
 // observe returns the last observations, merged with all that have been written since.
 func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		l.observations, l.cursor, err = r.ledger.Pinned(l.replica).Observations(ctx, ledger.EpochRange{Skip: last.Skipped}, last.cursors[l.replica])
+		in := ledger.EpochRange{Skip: max(last.Skipped, last.Omitted.Last)}
+		l.observations, l.cursor, err = r.ledger.Pinned(l.replica).Observations(ctx, in, last.cursors[l.replica])
 		return err
 	})
 	if err != nil {
@@ -101,10 +103,22 @@ func (o *Observed) merge(listings []*listing) {
 		}
 	}
 	o.Timeline = slices.DeleteFunc(slices.Clone(o.Timeline), func(t *evidence.Timesheet) bool { return !t.Certified })
-	for next := o.Skipped + uint64(len(o.Timeline)) + 1; sheets[next] != nil; next++ {
-		o.Timeline = append(o.Timeline, sheets[next])
+	for sheets[o.next()] != nil {
+		o.Timeline = append(o.Timeline, sheets[o.next()])
 	}
 	o.Reports = latest(o.Reports, fresh)
+}
+
+// next returns the epoch whose timesheet would extend the timeline.
+func (o *Observed) next() uint64 {
+	next := o.Skipped + 1
+	if n := len(o.Timeline); n > 0 {
+		next = o.Timeline[n-1].Epoch + 1
+	}
+	if next == o.Omitted.First {
+		return o.Omitted.Last + 1
+	}
+	return next
 }
 
 // latest returns a new list of the old reports and then the fresh ones, with only the highest version of each.

@@ -61,7 +61,7 @@ func (r *Reader) WriteDossier(ctx context.Context, to io.Writer, span Span) (*Do
 	if err != nil {
 		return nil, err
 	}
-	scope := evidence.Scope{Skip: start.Range.Skip, Through: start.Range.Through}
+	scope := evidence.Scope{Skip: start.Range.Skip, Through: start.Range.Through, Omitted: start.Observed.Omitted}
 	scope.Unobserved = min(start.Observed.Skipped, scope.Skip)
 	testimonies, facts, err := r.hear(ctx, scope)
 	if err != nil {
@@ -266,6 +266,9 @@ func (t *testified) readEpochs(a *wire.Accord, in *dossierReader) ([]*evidence.S
 }
 
 func (t *testified) dossier(a *wire.Accord, span Span, counts []*evidence.Summary, end *dossierEnd) (*Dossier, error) {
+	if t.Omitted.First > 0 && (span.To.IsZero() || span.To.UnixMicro() > t.Omitted.AfterMicro) {
+		return nil, fmt.Errorf("epoch %d is left out, although the period may need it", t.Omitted.First)
+	}
 	reading, err := t.reading(a, counts)
 	if err != nil {
 		return nil, err

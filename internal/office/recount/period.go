@@ -53,8 +53,20 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	start.deriveFindings(new(Reading), listings, r.quorum())
 
 	// Guess from the policy how many epochs the period has, and double that until the timesheets reach back far enough.
-	epochs := uint64(max(time.Since(from), 0)/r.self.Accord().TermsAt(archived).Policy.Epoch.Duration) + 2
-	start.Observed, err = r.observe(ctx, Observed{Skipped: archived - min(archived, epochs)})
+	omitted, err := r.omission(ctx, to, archived)
+	if err != nil {
+		return nil, err
+	}
+	last, length := archived, time.Since(from)
+	if omitted.First > 0 {
+		last, length = omitted.First-1, to.Sub(from)
+	}
+	epochs := uint64(max(length, 0)/r.self.Accord().TermsAt(last).Policy.Epoch.Duration) + 2
+	start.Observed, err = r.observe(ctx, Observed{Skipped: max(last-min(last, epochs), omitted.Last)})
+	if omitted.First > 0 && err == nil {
+		start.Observed.Skipped, start.Observed.Omitted = last, omitted
+		start.Observed, err = r.observeEarlier(ctx, start.Observed, epochs+2)
+	}
 	for ; err == nil; epochs *= 2 {
 		timeline := start.Observed.Timeline
 		period := timeline.Between(from, to)
@@ -73,6 +85,33 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 		return start, nil
 	}
 	return nil, err
+}
+
+// leastOmission is the fewest epochs that are worth omitting.
+const leastOmission = 16
+
+// omission returns the archived epochs that a period which ends at a date does not need. One honest replica's answer is
+// enough, since a liar cannot forge a later timesheet with an early date.
+func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) (evidence.Omission, error) {
+	if to.IsZero() || archived < leastOmission {
+		return evidence.Omission{}, nil
+	}
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.observations, err = r.ledger.Pinned(l.replica).TimesheetsBy(ctx, to)
+		return err
+	})
+	o := evidence.Omission{First: 2, Last: archived - 2, AfterMicro: to.UnixMicro()}
+	for _, l := range listings {
+		for _, t := range l.observations.Timesheets {
+			if !t.Earliest().After(to) {
+				o.First = max(o.First, t.Epoch+1)
+			}
+		}
+	}
+	if len(listings) < r.quorum() || o.First+leastOmission > o.Last {
+		return evidence.Omission{}, err
+	}
+	return o, nil
 }
 
 // Earlier returns a copy of a reading with up to n more of the epochs before it. It adds none unless it can verify them all.
@@ -115,15 +154,16 @@ func (r *Reader) FailedOutside(ctx context.Context, reading *Reading) (failed []
 	}
 	accusers := map[uint64][]string{}
 	for _, in := range ranges {
-		listings, err := r.listMajority(ctx, in)
+		listings, err := r.askMajority(ctx, func(ctx context.Context, l *listing) (err error) {
+			l.failed, err = r.ledger.Pinned(l.replica).FailedEpochs(ctx, in)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
 		for _, l := range listings {
-			for i := range l.epochs {
-				if e := &l.epochs[i]; e.Failures() > 0 {
-					accusers[e.Epoch] = append(accusers[e.Epoch], l.replica)
-				}
+			for _, epoch := range l.failed {
+				accusers[epoch] = append(accusers[epoch], l.replica)
 			}
 		}
 	}

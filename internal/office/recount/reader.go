@@ -110,7 +110,10 @@ func listEpochs(ctx context.Context, replica *ledger.Client, in ledger.EpochRang
 
 // epochsIn is like [Reader.Epochs], for a range.
 func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*evidence.Summary, error) {
-	listings, err := r.listMajority(ctx, in)
+	listings, err := r.askMajority(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.epochs, err = listEpochs(ctx, r.ledger.Pinned(l.replica), in)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -121,12 +124,9 @@ func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*evidenc
 	return epochs, trouble
 }
 
-// listMajority returns the summaries that a majority of the replicas give of some epochs.
-func (r *Reader) listMajority(ctx context.Context, in ledger.EpochRange) ([]*listing, error) {
-	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		l.epochs, err = listEpochs(ctx, r.ledger.Pinned(l.replica), in)
-		return err
-	})
+// askMajority is like survey, but fails unless a majority answers.
+func (r *Reader) askMajority(ctx context.Context, list func(context.Context, *listing) error) ([]*listing, error) {
+	listings, err := r.survey(ctx, list)
 	if err != nil {
 		return nil, err
 	}

@@ -26,12 +26,21 @@ func (f recordFile) mac(record []byte) []byte {
 	return h.Sum(nil)
 }
 
+// seal puts a record's MAC in front of it.
+func (f recordFile) seal(record []byte) []byte { return append(f.mac(record), record...) }
+
+// open reverses seal.
+func (f recordFile) open(data []byte) (record []byte, sound bool) {
+	record = data[min(len(data), sha256.Size):]
+	return record, hmac.Equal(data[:len(data)-len(record)], f.mac(record))
+}
+
 func (f recordFile) read() (records [][]byte) {
 	data, _ := os.ReadFile(f.path)
 	for _, line := range bytes.Fields(data) {
 		b, err := base64.StdEncoding.AppendDecode(nil, line)
-		if err == nil && len(b) >= sha256.Size && hmac.Equal(b[:sha256.Size], f.mac(b[sha256.Size:])) {
-			records = append(records, b[sha256.Size:])
+		if record, sound := f.open(b); err == nil && sound {
+			records = append(records, record)
 		}
 	}
 	return records
@@ -40,7 +49,7 @@ func (f recordFile) read() (records [][]byte) {
 func (f recordFile) add(records [][]byte, durably bool) error {
 	var lines []byte
 	for _, record := range records { // The newline comes first, so that a torn line before this one cannot spoil it.
-		lines = base64.StdEncoding.AppendEncode(append(lines, '\n'), append(f.mac(record), record...))
+		lines = base64.StdEncoding.AppendEncode(append(lines, '\n'), f.seal(record))
 	}
 	if lines == nil {
 		return nil

@@ -241,11 +241,11 @@ func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
 		read("no cache", true)
 		read("a cache", false)
 
-		if err := os.Truncate(file, 100); err != nil {
+		if err := os.Truncate(filepath.Join(file, "0000000001.counts"), 100); err != nil {
 			t.Fatal(err)
 		}
-		read("a torn line", true)
-		read("a whole line after a torn one", false)
+		read("a torn file", true)
+		read("a whole record in a file that was torn", false)
 
 		planted := *fakes[0].summary
 		callThemMatches(&planted)
@@ -306,8 +306,10 @@ func BenchmarkAnEpoch(b *testing.B) {
 	}
 	b.Run("cached-year", func(b *testing.B) {
 		for b.Loop() {
-			if got := len(newCache(self, file).epochs); got != 365*24 {
-				b.Fatalf("%d epochs", got)
+			for epoch := range uint64(365 * 24) {
+				if year.load(epoch+1) == nil {
+					b.Fatalf("epoch %d is missing", epoch+1)
+				}
 			}
 		}
 	})

@@ -28,6 +28,7 @@ type listing struct {
 	links     []quorum.Link
 	cursor    uint64 // where the next listing of incidents or observations resumes
 	archived  uint64
+	failed    []uint64 // epochs
 
 	observations ledger.Observations
 }

@@ -131,7 +131,7 @@ func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Readin
 		}
 	}
 	r := &Reading{Range: ledger.EpochRange{Skip: t.Skip, Through: t.Through}, Epochs: counts, Testified: true}
-	r.Observed.Skipped = t.Unobserved
+	r.Observed.Skipped, r.Observed.Omitted = t.Unobserved, t.Omitted
 	r.Observed.mergeLatest(a, t.listings)
 	if len(r.Observed.Timeline) == 0 {
 		return nil, errors.New("the replicas have not yet reported on any time")

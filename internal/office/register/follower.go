@@ -78,7 +78,7 @@ func (f *follower) open(v *View) error {
 		_, _ = self.Adopt(v.Accord.Amendments()) // If they conflict, the seals say which were enacted.
 	}
 	f.close()
-	f.self, f.reader, v.Accord = self, recount.NewReader(self, f.path("verified.v3")), self.Accord()
+	f.self, f.reader, v.Accord = self, recount.NewReader(self, f.path("verified.v4")), self.Accord()
 	return nil
 }
 

@@ -62,7 +62,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer = f.Signer
 		if f.Epoch > s.LastSealed()+1 {
 			err = fmt.Errorf("%w: epoch %d has not begun", ErrNotYet, f.Epoch)
-		} else if !s.HasSaved(f.Key()) && probeReports.under(signer).under(padded(f.Epoch)).count(s) >= maxProbeReports {
+		} else if !s.HasSaved(f.Key()) && s.rivalReports(f) >= maxProbeReports {
 			err = fmt.Errorf("%s already has %d probe reports for epoch %d", signer, maxProbeReports, f.Epoch)
 		}
 	case *evidence.Note:

@@ -49,8 +49,12 @@ func archiveIn(f *evidence.Certificate) *Archive {
 	return archiveCodec.parse(kv.Entry{Key: f.Key(), Value: f.Value})
 }
 
-// ArchiveCertificate returns the certificate of an archived epoch, or nil.
+// ArchiveCertificate returns the certificate of an archived epoch. It returns nil for any other, and if the epoch's
+// chapter cannot be read.
 func (s State) ArchiveCertificate(epoch uint64) *evidence.Certificate {
+	if c, _ := s.filed(epoch); c.IsWhole() {
+		return certificateIn(c.archive)
+	}
 	return keyOf(&evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Archive, Epoch: epoch}}).get(s)
 }
 

@@ -46,16 +46,48 @@ func (s State) probesFail(tap string) bool {
 	return len(failing) >= 2
 }
 
-// ObservationsPage is like [State.SavedPage], for the timesheets and probe reports of the epochs that are wanted.
-func (s State) ObservationsPage(wanted func(epoch uint64) bool, after uint64, limit int) (page [][]byte,
-	cursor uint64) {
-	return s.page(after, limit, func(e kv.Entry) bool {
-		if rest, isReport := strings.CutPrefix(e.Key, probeReports.name); isReport {
-			checker, _, _ := strings.Cut(rest, "/")
-			return wanted(probeReports.under(checker).numberIn(e.Key))
+// PlaceBits is how many of the low bits of a cursor of observations say how many of a chapter's have been sent. The rest
+// are the revision just before that chapter's.
+const PlaceBits = 20
+
+// ObservationsPage is like [State.SavedPage], for the timesheets and probe reports of the epochs from first to last.
+func (s State) ObservationsPage(first, last, after uint64, limit int) (page [][]byte, cursor uint64, _ error) {
+	p, revision := pager{limit: limit}, after>>PlaceBits
+	for e := range s.View.Since(revision) {
+		p.sent, p.seen = 0, 0
+		if epoch := observedIn(e.Key); epoch >= max(first, 1) && epoch <= last && !p.add(e.Value) {
+			return p.page, e.Revision << PlaceBits, nil
 		}
-		return timesheets.contains(e.Key) && wanted(timesheets.numberIn(e.Key))
-	})
+		if !chapters.contains(e.Key) {
+			continue
+		}
+		if e.Revision == revision+1 {
+			p.sent = after % (1 << PlaceBits)
+		}
+		ch := chapters.parse(e)
+		for epoch := max(first, ch.First); epoch <= min(last, ch.Last); epoch++ {
+			c, err := s.ReadChapter(ch.ChapterID, epoch)
+			if err != nil {
+				return nil, 0, err
+			}
+			if !p.add(append(c.reports, c.timesheet)...) {
+				return p.page, (e.Revision-1)<<PlaceBits + p.seen, nil
+			}
+		}
+	}
+	return p.page, s.View.Revision() << PlaceBits, nil
+}
+
+// observedIn returns the epoch of the timesheet or probe report that a key holds, or 0.
+func observedIn(key string) uint64 {
+	if rest, isReport := strings.CutPrefix(key, probeReports.name); isReport {
+		checker, _, _ := strings.Cut(rest, "/")
+		return probeReports.under(checker).numberIn(key)
+	}
+	if timesheets.contains(key) {
+		return timesheets.numberIn(key)
+	}
+	return 0
 }
 
 // longestLife is more ledger time than can have passed, and leaves room to add any wait to it.

@@ -237,7 +237,11 @@ func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
 	if grace := s.policy(epoch).Grace.Duration; e.own < grace-min(clockCredit, grace/2) || e.droppedOpenings {
 		return
 	}
-	summary := s.Archive(epoch).Summary
+	archive := s.Archive(epoch)
+	if archive == nil {
+		return
+	}
+	summary := archive.Summary
 	for i, p := range e.count.Participation {
 		if i < len(summary.Participation) {
 			p.Votes = max(p.Votes, summary.Participation[i].Votes)

@@ -17,6 +17,7 @@ import (
 // nodes' names, and INDEX is a challenge's number within its epoch.
 
 // These hold facts, which are verified before they go in, and which replicas copy from each other. incidents.go has some more.
+// chapters.go says where those of old epochs go.
 var (
 	// lane/TAP/LANE holds the first claim to a lane, and rival/TAP/LANE a different one, if there is any. After those,
 	// rival/TAP/LANE/HASH holds one claim of each further key. Replicas can have them in different orders.
@@ -140,6 +141,10 @@ var (
 
 	// bundled is the last epoch up to which this replica has had its own copy of every archived bundle.
 	bundledKey = key[uint64]{own + "bundled", expiredKey.codec}
+
+	// chapter/EPOCH notes the chapter that ends with the epoch, and filled how far the chapters have their bundles.
+	chapters  = byEpoch(own+"chapter/", record((*Chapter).code))
+	filledKey = key[uint64]{own + "filled", expiredKey.codec}
 
 	// review/EPOCH says how far a drawn epoch's reveals have come, and reveal/EPOCH/INDEX holds each.
 	reviews        = byEpoch(own+"review/", record((*review).code))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -21,6 +20,9 @@ type State struct {
 	Accord *wire.Accord         // with at least the amendments that View holds
 	Sign   func(wire.Statement) // signs as this replica
 	Wall   time.Time            // goes into facts for people to read; no rule decides by it
+
+	// ReadChapter returns what a chapter's file has of one of its epochs.
+	ReadChapter func(id ChapterID, epoch uint64) (Closing, error)
 
 	Time      time.Duration // ledger time
 	TimeIsOld bool          // as it is for a moment after a start or an outage
@@ -191,18 +193,13 @@ func (s State) Closed(id wire.LaneID) (ClosedLane, bool) { return closedLanes.at
 // page returns the values of the wanted entries that were written after a revision, oldest first. It stops at limit
 // values or at [evidence.MaxPageBytes]. cursor is the revision up to which it has looked, from which the next page starts.
 func (s State) page(after uint64, limit int, wanted func(kv.Entry) bool) (page [][]byte, cursor uint64) {
-	size := 0
+	p := pager{limit: limit}
 	for e := range s.View.Since(after) {
-		if !wanted(e) {
-			continue
-		}
-		page = append(page, e.Value)
-		size += len(e.Value)
-		if len(page) == limit || size >= evidence.MaxPageBytes {
-			return page, e.Revision
+		if wanted(e) && !p.add(e.Value) {
+			return p.page, e.Revision
 		}
 	}
-	return page, s.View.Revision()
+	return p.page, s.View.Revision()
 }
 
 // put returns the change that writes the entries.

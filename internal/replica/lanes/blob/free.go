@@ -1,13 +1,16 @@
 package blob
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Free gives up some blobs early, before Drop deletes the rest of their epoch, to make room on a full disk.
+// Permanent blobs are freed once they are stored elsewhere.
 // It takes them out of the index, and deletes each pack (file of blobs) that has no other blob in the index.
 // It also remembers them, so that Lacks does not ask for them to be copied back.
 //
@@ -19,7 +22,29 @@ func (s *Store) Free(epoch uint64, hashes []wire.Hash) error {
 	for _, file := range s.unlist(epoch, hashes) {
 		errs = append(errs, s.removeUnneeded(file))
 	}
+	if epoch == Permanent {
+		errs = append(errs, s.repack())
+	}
 	return errors.Join(errs...)
+}
+
+// mostFreed is how many permanent blobs are remembered as freed. Another replica frees the same ones soon after.
+const mostFreed = 1 << 13
+
+// repack writes each permanent pack again that has a freed blob beside listed ones, so that Open lists what is listed
+// now. The caller holds changing.
+func (s *Store) repack() (err error) {
+	e := s.epochs[Permanent]
+	if e == nil {
+		return nil
+	}
+	freed := func(it item) bool { _, listed := e.byHash[it.hash]; return e.freed[it.hash] && !listed }
+	for _, file := range slices.Sorted(maps.Keys(e.packs)) {
+		if items := e.packs[file]; slices.ContainsFunc(items, freed) && !e.unreadable[file] {
+			err = cmp.Or(err, s.salvage(e, Pack{Permanent, file}, slices.DeleteFunc(slices.Clone(items), freed)))
+		}
+	}
+	return err
 }
 
 // unlist takes blobs out of the index. It returns the packs that this has emptied, which it also takes out.
@@ -29,6 +54,9 @@ func (s *Store) unlist(epoch uint64, hashes []wire.Hash) (emptied []string) {
 	e := s.epochs[epoch]
 	if e == nil {
 		return nil
+	}
+	if epoch == Permanent && len(e.freed) > mostFreed {
+		clear(e.freed)
 	}
 	for _, hash := range hashes {
 		e.freed[hash], e.sum = true, wire.Hash{}

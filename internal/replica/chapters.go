@@ -1,0 +1,358 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/core/canon"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/chapter"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// This file keeps the closing facts of old epochs in chapters, copies them, and mends them. rules/chapters.go says what
+// a chapter is, and oldbundles.go does the same for the bundles.
+
+// historyFolder is where in its data folder a replica keeps its chapters.
+const historyFolder = "history"
+
+// A history is the files of a replica's chapters. It is safe for concurrent use.
+type history struct {
+	disk   disk.Disk
+	domain []byte
+
+	filing  sleep.Mutex // held while a file of facts is written
+	filling sleep.Mutex // held while a file of bundles is written
+	suspect sync.Map    // the first epoch of each chapter in which a read has failed, since it was last checked
+	copied  sync.Map    // from another replica's name to a *sync.Map, from a chapter's last epoch to a chapterCopy
+
+	misread atomic.Bool   // a read of facts has failed
+	rescued atomic.Uint64 // how far fillScarceChapters has come
+}
+
+func newHistory(d disk.Disk, a *wire.Accord) *history {
+	return &history{disk: d, domain: a.Domain(historyFolder)}
+}
+
+// facts returns the file of a chapter's facts. Its name depends on them, so that no older version passes for it.
+func (h *history) facts(id rules.ChapterID) chapter.File {
+	return chapter.Of(h.disk, h.domain, fmt.Sprintf("%x.facts", id.Reports[:8]), id.Last-id.First+1, id.First)
+}
+
+func (h *history) bundles(id rules.ChapterID) chapter.File {
+	return chapter.Of(h.disk, h.domain, "bundles", id.Last-id.First+1, id.First)
+}
+
+// read is [rules.State.ReadChapter].
+func (h *history) read(id rules.ChapterID, epoch uint64) (c rules.Closing, _ error) {
+	data, err := h.facts(id).Get(epoch)
+	if err == nil {
+		err = canon.Decode(data, c.Code)
+	}
+	if err != nil {
+		h.misread.Store(true)
+		h.suspect.Store(id.First, nil)
+		return rules.Closing{}, fmt.Errorf("%w: %w", errChapter, err)
+	}
+	return c, nil
+}
+
+var errChapter = errors.New("this replica cannot read an old epoch, and will copy it from the others")
+
+// write makes a chapter's file durable, and returns its note.
+func (h *history) write(first uint64, closings []rules.Closing) (rules.Chapter, error) {
+	ch, records := rules.NewChapter(first, closings), make([][]byte, len(closings))
+	for i := range closings {
+		records[i] = canon.Encode(closings[i].Code)
+	}
+	return ch, h.facts(ch.ChapterID).Replace(records)
+}
+
+func (r *replica) chapterEpochs() uint64 { return cmp.Or(r.options.ChapterEpochs, chapter.Epochs) }
+
+// fileChapters is the task that moves closing facts out of the store. It adds late ones to only one chapter in a round,
+// since a lying checker could send some for each.
+func (r *replica) fileChapters(ctx context.Context, _ rules.State) error {
+	if err := r.fileDueChapters(ctx); err != nil {
+		return err
+	}
+	if ch, ok := r.local().Chapter(r.local().Unfiled()); ok {
+		return r.fileChapter(ch.ChapterID, nil)
+	}
+	return nil
+}
+
+func (r *replica) fileDueChapters(ctx context.Context) error {
+	for ctx.Err() == nil {
+		first := r.local().DueChapter(r.chapterEpochs())
+		if first == 0 {
+			return nil
+		}
+		if err := r.fileChapter(rules.ChapterID{First: first, Last: first + r.chapterEpochs() - 1}, nil); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// fileChapter writes the chapter of some epochs, or writes it again. copies has other replicas' verified facts of the
+// epochs that cannot be read here.
+//
+// The commit point is the store's sync of the note. A crash before that leaves the facts where they were.
+func (r *replica) fileChapter(in rules.ChapterID, copies map[uint64][]wire.Fact) error {
+	r.history.filing.Lock()
+	defer r.history.filing.Unlock()
+	from := r.local()
+	var closings []rules.Closing
+	for epoch := in.First; epoch <= in.Last; epoch++ {
+		c, err := from.Closing(epoch)
+		for _, f := range copies[epoch] {
+			c.Add(epoch, f)
+		}
+		if !c.IsWhole() || err != nil && copies[epoch] == nil {
+			return fmt.Errorf("the facts of epoch %d are missing: %v", epoch, err)
+		}
+		closings = append(closings, c)
+	}
+	ch, err := r.history.write(in.First, closings)
+	if err != nil {
+		return err
+	}
+	r.change(func(state rules.State) kv.Txn { return state.File(ch, from) })
+	old, existed := from.Chapter(in.First)
+	if !existed || old.ChapterID == ch.ChapterID {
+		return nil
+	}
+	if err := r.store.Sync(); err != nil {
+		return err
+	}
+	return r.history.disk.Remove(r.history.facts(old.ChapterID).Name)
+}
+
+// A chapterCopy says how far another replica's chapter has been copied, so that a call which runs out of time loses
+// nothing.
+type chapterCopy struct {
+	id     rules.ChapterID
+	cursor uint64
+	done   bool
+}
+
+// copyChapters saves the facts in those of another replica's listed chapters that differ from this one's. Whatever else
+// it lists comes after them.
+func (r *replica) copyChapters(ctx context.Context, name string, listed []byte) error {
+	var list rules.ChapterList
+	if len(listed) > 0 && canon.Decode(listed, list.Code) != nil {
+		return errors.New("its list of chapters is malformed")
+	}
+	for _, id := range list.New {
+		if own, _ := r.local().Chapter(id.First); own.ChapterID == id {
+			continue
+		}
+		if err := r.copyChapter(ctx, name, id); err != nil {
+			return fmt.Errorf("copying epochs %d to %d: %w", id.First, id.Last, err)
+		}
+	}
+	return nil
+}
+
+func (r *replica) copyChapter(ctx context.Context, name string, id rules.ChapterID) error {
+	if id.First > r.local().LastArchived()+1 || id.Last-id.First >= chapter.Epochs {
+		return errors.New("that is not the next chapter")
+	}
+	stored, _ := r.history.copied.LoadOrStore(name, new(sync.Map))
+	progress, at := stored.(*sync.Map), chapterCopy{id: id}
+	if before, ok := progress.Load(id.Last); ok && before.(chapterCopy).id == id {
+		at = before.(chapterCopy)
+	}
+	for !at.done {
+		reply, err := r.askClosing(ctx, name, id.First, id.Last, at.cursor)
+		if err != nil {
+			return err
+		}
+		if state := r.local(); !state.IsWhole() { // It has nothing else to do, and package wire remembers the result.
+			verifyEach(min(len(reply.Facts), quorum.MaxBatch), func(i int) { state.Wanted(reply.Facts[i]) })
+		}
+		if err := r.savePage(ctx, name, reply.Facts); err != nil {
+			return err
+		}
+		at.cursor, at.done = reply.Cursor, ledger.IsLastPage(reply.Facts)
+		if state := r.local(); at.done && min(state.LastArchived(), state.LastTimed()) < id.Last {
+			progress.Delete(id.Last)
+			return errors.New("it left some out")
+		}
+		progress.Store(id.Last, at)
+	}
+	return nil
+}
+
+// askClosing gets a page of [rules.State.ClosingPage] from another replica, unverified.
+func (r *replica) askClosing(ctx context.Context, name string, first, last, cursor uint64) (*pb.Facts, error) {
+	request := &pb.Cursor{Skip: first - 1, Through: last, After: cursor, Limit: uint32(r.local().AmendmentCount())}
+	return pb.NewReplicaClient(r.self.RPC.Dial(name)).Saved(ctx, request)
+}
+
+// closingPage answers askClosing.
+func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	if req.Through-req.Skip > chapter.Epochs {
+		return nil, toStatus(rejected(errors.New("that is more than a chapter")))
+	}
+	reply, err := inQueue(ctx, &s.queue, s.local(), func(state rules.State) (*pb.Facts, error) {
+		page, cursor, err := state.ClosingPage(req.Skip+1, req.Through, uint64(req.Limit), req.After, quorum.MaxBatch)
+		return factsReply(state, cursor, page...), err
+	})
+	if errors.Is(err, errChapter) {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	return reply, toStatus(err)
+}
+
+// mendFacts reads all of a chapter's facts, and replaces those that are damaged.
+//
+// A certificate proves itself, but a liar could leave a report out. So it needs the answers of as many replicas as a
+// lost disk does, unless fewer give it the very reports that the chapter had.
+func (r *replica) mendFacts(ctx context.Context, id rules.ChapterID) error {
+	state, others, answered := r.local(), r.others(), true
+	enough, copies := min(state.Accord.Majority(), len(others)), map[uint64][]wire.Fact{}
+	var closings []rules.Closing
+	for epoch := id.First; epoch <= id.Last; epoch++ {
+		c, damage := r.history.read(id, epoch)
+		if damage != nil {
+			others = slices.DeleteFunc(others, func(name string) bool {
+				facts, err := r.fetchClosing(ctx, name, epoch)
+				copies[epoch] = append(copies[epoch], facts...)
+				return err != nil && status.Code(err) != codes.NotFound
+			})
+			answered = len(others) >= enough
+		}
+		for _, f := range copies[epoch] {
+			c.Add(epoch, f)
+		}
+		if !c.IsWhole() {
+			if len(others) == len(r.others()) {
+				r.noteLoss(epoch, "its certificates", lanes.ErrUnreadable)
+			}
+			return fmt.Errorf("no other replica has given epoch %d: %v", epoch, damage)
+		}
+		closings = append(closings, c)
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	if !answered && rules.NewChapter(id.First, closings).ChapterID != id {
+		return fmt.Errorf("too few other replicas have given epochs %d to %d", id.First, id.Last)
+	}
+	r.repairs.Add(1)
+	r.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", len(copies))
+	return r.fileChapter(id, copies)
+}
+
+// fetchClosing returns another replica's closing facts of an epoch, verified.
+func (r *replica) fetchClosing(ctx context.Context, name string, epoch uint64) (facts []wire.Fact, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	var news rules.Closing
+	for reply := new(pb.Facts); ; {
+		var err error
+		if reply, err = r.askClosing(ctx, name, epoch, epoch, reply.Cursor); err != nil {
+			return nil, err
+		}
+		for _, data := range reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)] {
+			f, err := evidence.ParseFact(data)
+			if err == nil && len(data) <= evidence.MaxPageBytes && f.Verify(r.self.Accord()) == nil && news.Add(epoch, f) {
+				facts = append(facts, f)
+			}
+		}
+		if ledger.IsLastPage(reply.Facts) {
+			return facts, nil
+		}
+	}
+}
+
+// others names the other replicas.
+func (r *replica) others() []string {
+	return slices.DeleteFunc(r.self.Accord().Names(wire.Replica), func(name string) bool { return name == r.self.Name })
+}
+
+// These bound one round of scrubHistory, so that it costs the same however long the history is.
+const (
+	scrubEpochs = 32
+	scrubBytes  = 16 << 20
+)
+
+// scrubHistory returns the task that reads all the chapters in rotation, to find damage while other copies are sound.
+// It begins anywhere, so that a replica which often restarts still gets round.
+func (r *replica) scrubHistory() task {
+	epoch := r.runID
+	return func(_ context.Context, state rules.State) error {
+		filed := state.LastFiled()
+		for n, size := uint64(0), 0; n < min(scrubEpochs, filed) && size < scrubBytes; n++ {
+			epoch = epoch%filed + 1
+			if a := state.Archive(epoch); a != nil { // A read that fails makes its chapter suspect.
+				data, _ := r.filedBundle(state, epoch)
+				size += len(data)
+				if r.hasBlobOf(a) { // It was copied from a replica that had fallen behind.
+					ch, _ := state.Chapter(epoch)
+					r.history.suspect.Store(ch.First, nil)
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// mendHistory is the task that checks and mends the suspect chapters. One that cannot be mended is tried again, and
+// holds up no other.
+func (r *replica) mendHistory(ctx context.Context, _ rules.State) (failure error) {
+	var suspects []uint64
+	for first := range r.history.suspect.Range {
+		suspects = append(suspects, first.(uint64))
+	}
+	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	for _, first := range suspects {
+		if ctx.Err() != nil {
+			break
+		}
+		r.history.suspect.Delete(first)
+		if err := r.mendChapter(ctx, first); err != nil {
+			r.history.suspect.Store(first, nil)
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+func (r *replica) mendChapter(ctx context.Context, first uint64) error {
+	ch, _ := r.local().Chapter(first)
+	defer func(before int64) {
+		if r.repairs.Load() > before { // Damage seldom comes alone, and the scrub is slow.
+			r.history.suspect.Store(ch.Last%r.local().LastFiled()+1, nil)
+		}
+	}(r.repairs.Load())
+	if err := r.mendFacts(ctx, ch.ChapterID); err != nil {
+		return err
+	}
+	if r.history.misread.Swap(false) { // A late vote may have been refused, for want of its epoch's archive.
+		r.cursors.Clear()
+	}
+	if ch.Last > r.local().LastFilled() {
+		return nil
+	}
+	return r.fill(ctx, ch.ChapterID, r.others())
+}

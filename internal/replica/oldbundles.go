@@ -1,0 +1,299 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/core/canon"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/chapter"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// A bundle begins as permanent blobs, which the lane store lists in memory and opens at each start. Once its epoch is in
+// a chapter, the replica moves it to that chapter's file of bundles, which is called filling the chapter. The archive's
+// certificate has the hashes of the bytes, so any replica's copy will do.
+
+// chunks are the blobs of one bundle, in order.
+type chunks [][]byte
+
+func (b *chunks) code(c *canon.Coder) {
+	canon.List(c, (*[][]byte)(b), func(chunk *[]byte, c *canon.Coder) { c.Bytes(chunk) })
+}
+
+// chunksIn decodes a chapter's record of a bundle, if that is the one that an archive names.
+func chunksIn(record []byte, a *rules.Archive) (b chunks, _ error) {
+	named := func(chunk []byte, hash wire.Hash) bool { return sha256.Sum256(chunk) == hash }
+	if canon.Decode(record, b.code) != nil || !slices.EqualFunc(b, a.Chunks, named) {
+		return nil, lanes.ErrNoBlob
+	}
+	return b, nil
+}
+
+// filedBundle returns the record of an epoch's bundle, if its chapter has that.
+func (r *replica) filedBundle(state rules.State, epoch uint64) ([]byte, error) {
+	ch, ok := state.Chapter(epoch)
+	if !ok {
+		return nil, lanes.ErrNoBlob
+	}
+	data, err := r.history.bundles(ch.ChapterID).Get(epoch)
+	if err == nil {
+		return data, nil
+	}
+	if ch.Last <= state.LastFilled() {
+		r.history.suspect.Store(ch.First, nil)
+	}
+	if _, lost := disk.ProvenLoss(err); lost {
+		return nil, lanes.ErrNoBlob
+	}
+	return nil, lanes.ErrUnreadable
+}
+
+func (r *replica) hasBlob(hash wire.Hash) bool     { return r.lanes.BlobSize(lanes.Permanent, hash) > 0 }
+func (r *replica) hasBlobOf(a *rules.Archive) bool { return slices.ContainsFunc(a.Chunks, r.hasBlob) }
+
+// joinBlobs returns an archive's bundle from the blobs of any replicas.
+func (r *replica) joinBlobs(ctx context.Context, a *rules.Archive) (data chunks, _ error) {
+	for _, hash := range a.Chunks {
+		chunk, err := r.lanes.PermanentBlob(ctx, hash)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, chunk)
+	}
+	return data, nil
+}
+
+// findBundle returns an archive's bundle from wherever it is. The error is [lanes.ErrNoBlob] or [lanes.ErrUnreadable]
+// only if each of the named replicas has answered.
+func (r *replica) findBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
+	record, own := r.filedBundle(r.local(), a.Summary.Epoch)
+	if own == nil {
+		return chunksIn(record, a)
+	}
+	if a.Summary.Epoch <= r.local().LastFiled() && !r.hasBlobOf(a) { // The others have probably filed it too.
+		if data, err := r.askFiledBundle(ctx, a, from); err == nil {
+			return data, nil
+		}
+	}
+	data, inBlobs := r.joinBlobs(ctx, a)
+	if inBlobs == nil {
+		return data, nil
+	}
+	data, inChapters := r.askFiledBundle(ctx, a, from) // last, since a bundle only ever moves there
+	switch all := errors.Join(own, inBlobs, inChapters); {
+	case !isAbsence(inChapters):
+		return data, inChapters
+	case !isAbsence(inBlobs) && len(from) == len(r.others()):
+		return nil, inBlobs
+	case errors.Is(all, lanes.ErrUnreadable):
+		return nil, lanes.ErrUnreadable
+	}
+	return nil, lanes.ErrNoBlob
+}
+
+func isAbsence(err error) bool {
+	return errors.Is(err, lanes.ErrNoBlob) || errors.Is(err, lanes.ErrUnreadable)
+}
+
+// askFiledBundle returns an archive's bundle from the chapter of one of the named replicas. It asks one at a time, and
+// another whenever one fails or is slow.
+func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit*time.Duration(1+len(a.Chunks)))
+	defer cancel()
+	type answer struct {
+		data chunks
+		err  error
+	}
+	answers, failure := make(chan answer, len(from)), lanes.ErrNoBlob
+	for asked, heard := 0, 0; heard < len(from); {
+		if asked < len(from) {
+			go func(name string) {
+				data, err := r.askOneFiledBundle(ctx, name, a)
+				answers <- answer{data, err}
+			}(from[(int(a.Summary.Epoch)+asked)%len(from)])
+			asked++
+		}
+		select {
+		case got := <-answers:
+			if got.err == nil {
+				return got.data, nil
+			}
+			heard++
+			if isAbsence(failure) && got.err != lanes.ErrNoBlob {
+				failure = got.err
+			}
+		case <-time.After(rules.TickEvery):
+		}
+	}
+	return nil, failure
+}
+
+func (r *replica) askOneFiledBundle(ctx context.Context, name string, a *rules.Archive) (chunks, error) {
+	open := func(ctx context.Context, req *pb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Data], error) {
+		req.Stored = true
+		return pb.NewReplicaClient(r.self.RPC.Dial(name)).Bundle(ctx, req)
+	}
+	data, err := quorum.New(r.self).ReadEpoch(ctx, open, a.Summary.Epoch)
+	switch {
+	case status.Code(err) == codes.DataLoss:
+		return nil, lanes.ErrUnreadable
+	case status.Code(err) == codes.NotFound:
+		return nil, lanes.ErrNoBlob
+	case err != nil:
+		return nil, fmt.Errorf("asking %s for the bundle of epoch %d: %v", name, a.Summary.Epoch, err)
+	}
+	return chunksIn(data, a)
+}
+
+// sendFiledBundle answers askOneFiledBundle.
+func (s service) sendFiledBundle(epoch uint64, out grpc.ServerStreamingServer[pb.Data]) error {
+	data, err := inQueue(out.Context(), &s.queue, s.local(), func(state rules.State) (*[]byte, error) {
+		data, err := s.filedBundle(state, epoch)
+		return &data, err
+	})
+	switch err {
+	case nil:
+		return sendChunks(out, *data)
+	case lanes.ErrNoBlob:
+		return status.Error(codes.NotFound, err.Error())
+	case lanes.ErrUnreadable:
+		return status.Error(codes.DataLoss, err.Error())
+	}
+	return toStatus(err)
+}
+
+// fill gives a chapter each bundle that it lacks, and deletes the blobs that those came from. It passes over a bundle
+// that none of the named replicas can give.
+//
+// A blob goes only after this very call has written and synced its bundle, since an earlier sync may have failed.
+func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) error {
+	r.history.filling.Lock()
+	defer r.history.filling.Unlock()
+	file, state := r.history.bundles(id), r.local()
+	var moved []wire.Hash
+	var unsynced int
+	var failure error
+	flush := func() error {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		hashes := moved
+		moved, unsynced = nil, 0
+		return r.lanes.FreeBlobs(lanes.Permanent, hashes)
+	}
+	for epoch := id.First; epoch <= id.Last && ctx.Err() == nil; epoch++ {
+		a := state.Archive(epoch)
+		if a == nil {
+			return errChapter
+		}
+		_, damage := file.Get(epoch)
+		if damage == nil && !r.hasBlobOf(a) {
+			r.lostBlobs.Delete(epoch)
+			continue
+		}
+		data, err := r.findBundle(ctx, a, from)
+		switch {
+		case isAbsence(err) && len(from) == len(r.others()):
+			r.noteLoss(epoch, "its bundle", err)
+		case !isAbsence(err):
+			failure = cmp.Or(failure, err)
+		}
+		if err != nil {
+			continue
+		}
+		record := canon.Encode(data.code)
+		if err := r.putBundle(file, epoch, record); err != nil {
+			return err
+		}
+		if damage != nil && id.Last <= state.LastFilled() {
+			r.repairs.Add(1)
+		}
+		r.lostBlobs.Delete(epoch)
+		moved, unsynced = append(moved, a.Chunks...), unsynced+len(record)
+		if unsynced >= chunkSize { // A disk that is nearly full has no room for two copies of a whole chapter.
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	if unsynced > 0 {
+		failure = cmp.Or(flush(), failure)
+	}
+	return cmp.Or(failure, ctx.Err())
+}
+
+// putBundle leaves the last of the disk to the audit.
+func (r *replica) putBundle(file chapter.File, epoch uint64, data []byte) error {
+	if err := r.lanes.Full(); err != nil {
+		return err
+	}
+	return file.Put(epoch, data)
+}
+
+// fillChapters is the task that fills the new chapters in order.
+func (r *replica) fillChapters(ctx context.Context, state rules.State) error {
+	for began := time.Now(); r.lanes.Err() == nil && time.Since(began) < roundLimit/2; state = r.local() {
+		ch, ok := state.Chapter(state.LastFilled() + 1)
+		if !ok {
+			break
+		}
+		if err := r.fill(ctx, ch.ChapterID, r.others()); err != nil {
+			return err
+		}
+		r.change(func(rules.State) kv.Txn { return rules.NoteFilled(ch.Last) })
+	}
+	return nil
+}
+
+// fillScarceChapters is part of catching up. It fills each chapter that fewer than a majority of the replicas are known
+// to have filled. The rest are safe without this replica's copy, and can wait. Otherwise, replacing one disk after
+// another, each as soon as the last was ready, could lose old bundles.
+func (r *replica) fillScarceChapters(ctx context.Context, sources []string) error {
+	if r.local().LastArchived() < 2*r.chapterEpochs() {
+		return nil
+	}
+	lists, err := fromEach(sources, func(name string) (list rules.ChapterList, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, readLimit)
+		defer cancel()
+		reply, err := r.copyPages(ctx, name, 0)
+		_ = canon.Decode(reply.GetChapters(), list.Code) // copyPages has checked it.
+		return list, err
+	})
+	if err != nil {
+		return err
+	}
+	safe := max(r.local().LastFilled(), r.local().LastBundled(), r.history.rescued.Load())
+	slices.SortFunc(lists, func(x, y rules.ChapterList) int { return cmp.Compare(y.Filled, x.Filled) })
+	if majority := r.self.Accord().Majority(); len(lists) >= majority {
+		safe = max(safe, lists[majority-1].Filled)
+	}
+	if !slices.ContainsFunc(lists, func(l rules.ChapterList) bool { return l.Filed > safe }) {
+		return nil
+	}
+	for err = r.fileDueChapters(ctx); err == nil; {
+		ch, ok := r.local().Chapter(safe + 1)
+		if !ok {
+			break
+		}
+		if err = r.fill(ctx, ch.ChapterID, sources); err == nil {
+			safe = ch.Last
+			r.history.rescued.Store(safe)
+		}
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// A Past makes the data of a replica that has closed many epochs, with the product's own writers, in a thousandth of
+// the time. Every statement is signed and verifies. No tap has opened a lane, so there are no samples.
+type Past struct {
+	*nodetest.Cluster
+	Epochs        uint64
+	ChapterEpochs uint64
+	Ended         time.Time
+}
+
+// End returns when an epoch was sealed.
+func (p *Past) End(epoch uint64) time.Time {
+	return p.Ended.Truncate(time.Millisecond).Add(-time.Duration(p.Epochs-epoch) * p.length())
+}
+
+func (p *Past) length() time.Duration { return p.Accord.Latest().Policy.Epoch.Duration }
+
+func (p *Past) state(view *kv.View) rules.State {
+	return rules.State{View: view, Accord: p.Accord, Sign: func(s wire.Statement) { p.Sign(s, "replica-0") }}
+}
+
+// Write adds the past to the folders of replicas that have just been created, and returns the last seal. Only the first
+// replica gets the chapters' files, which the caller must copy.
+func (p *Past) Write(t *testing.T, replicas ...*node.Self) *wire.Published {
+	h := newHistory(nodedisk.Of(replicas[0], historyFolder), p.Accord)
+	filed := max(p.Epochs/p.ChapterEpochs, 1)*p.ChapterEpochs - p.ChapterEpochs
+	var writing errgroup.Group
+	writing.SetLimit(runtime.GOMAXPROCS(0))
+	var noting sync.Mutex
+	facts, seals := kv.Empty(), []*wire.Seal{nil}
+	for first := uint64(1); first <= filed; first += p.ChapterEpochs {
+		seals = p.seals(seals[len(seals)-1], p.ChapterEpochs)
+		own := seals
+		writing.Go(func() error {
+			ch, err := p.writeChapter(t, h, own)
+			noting.Lock()
+			defer noting.Unlock()
+			facts.Apply(p.state(facts).File(ch, p.state(facts)))
+			return err
+		})
+	}
+	must(t, writing.Wait())
+
+	var last *wire.Published
+	var blobs [][]byte
+	seals = p.seals(seals[len(seals)-1], p.Epochs-filed)
+	for i, seal := range seals[1:] {
+		bundle, closing := p.close(t, seals[i], seal)
+		last, blobs = &bundle.Published, append(blobs, bundle.Pack())
+		facts.Apply(p.state(facts).Save(last))
+		for _, f := range closing {
+			facts.Apply(kv.Txn{Put: []kv.Entry{{Key: f.Key(), Value: wire.Marshal(f)}}})
+		}
+	}
+	facts.Apply(rules.Forget(filed))
+	facts.Apply(rules.NoteFilled(filed))
+	for _, self := range replicas {
+		store := newStore(nodedisk.Of(self), p.Accord)
+		must(t, store.Open())
+		store.Update(func(draft *kv.View) { draft.Apply(kv.Txn{Put: slices.Collect(facts.Since(0))}) })
+		must(t, store.Sync())
+		packs, _, err := blob.Open(nodedisk.Of(self, "lanes"))
+		must(t, err)
+		for _, data := range blobs {
+			must(t, packs.Put(blob.Permanent, [][]byte{data}))
+		}
+	}
+	return last
+}
+
+// seals returns a seal, which is nil at first, and the n after it.
+func (p *Past) seals(last *wire.Seal, n uint64) []*wire.Seal {
+	seals := []*wire.Seal{last}
+	for range n {
+		next := &wire.Seal{Epoch: 1, Previous: p.Accord.ID()}
+		if last != nil {
+			next = last.Next()
+		}
+		next.Length, next.UnixMilli = p.length(), uint64(p.End(next.Epoch).UnixMilli())
+		p.Justify(next, last)
+		p.Sign(next, "replica-0")
+		last, seals = next, append(seals, next)
+	}
+	return seals
+}
+
+func (p *Past) writeChapter(t *testing.T, h *history, seals []*wire.Seal) (rules.Chapter, error) {
+	id := rules.ChapterID{First: seals[1].Epoch, Last: seals[len(seals)-1].Epoch}
+	closings, records := make([]rules.Closing, len(seals)-1), [][]byte{}
+	for i, seal := range seals[1:] {
+		bundle, closing := p.close(t, seals[i], seal)
+		for _, f := range closing {
+			closings[i].Add(seal.Epoch, f)
+		}
+		records = append(records, canon.Encode((&chunks{bundle.Pack()}).code))
+	}
+	ch, err := h.write(id.First, closings)
+	return ch, cmp.Or(err, h.bundles(id).Replace(records))
+}
+
+func (p *Past) publish(seal *wire.Seal) *wire.Published {
+	if seal == nil {
+		return nil
+	}
+	published := &wire.Published{Seal: *seal}
+	for _, replica := range p.Accord.Names(wire.Replica)[:p.Accord.Majority()] {
+		cosignature := seal.Cosignature()
+		p.Sign(cosignature, replica)
+		published.Cosignatures = append(published.Cosignatures, *cosignature)
+	}
+	return published
+}
+
+// close returns an epoch's bundle and its closing facts.
+func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle, []wire.Fact) {
+	epoch := seal.Epoch
+	sheet := &evidence.Timesheet{Epoch: epoch, Start: p.End(epoch - 1), End: p.End(epoch)}
+	sheet.Length, sheet.Odometers = p.length(), make([]uint64, len(p.Accord.Names(wire.Replica)))
+	timing := &evidence.Timing{Timesheet: sheet}
+	for _, replica := range p.Accord.Names(wire.Replica) {
+		w := evidence.Watch{Epoch: epoch, Date: sheet.End, Final: true, Gaps: sheet.Gaps}
+		p.Sign(&w, replica)
+		timing.Watches = append(timing.Watches, w)
+	}
+	draw, err := evidence.NewDraw(p.Accord, seal, p.Secrets["office-0"].Draw,
+		accord.CheckersDrawKey(p.Secrets["checker-0"]))
+	if err != nil {
+		t.Error(err)
+	}
+	p.Sign(draw, "replica-0")
+	bundle := &evidence.Bundle{Previous: p.publish(previous), Published: *p.publish(seal), Draw: *draw}
+	bundle.Timing = p.Certified(evidence.Slot{Matter: evidence.Time, Epoch: epoch}, timing.Marshal())
+	p.Sign(bundle, "replica-0")
+
+	archive := p.state(nil).ProposeArchive(bundle, []wire.Hash{sha256.Sum256(bundle.Pack())})
+	closing := []wire.Fact{bundle.Timing, p.Certified(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive)}
+	for _, checker := range p.Accord.Names(wire.Checker) {
+		closing = append(closing, p.Report(checker, epoch, 0))
+	}
+	return bundle, closing
+}
+
+// Report returns a checker's report that all its probes of an epoch got receipts.
+func (p *Past) Report(checker string, epoch, run uint64) *evidence.ProbeReport {
+	probes := uint16(p.length()/p.Accord.Latest().Policy.Probe.Duration) + 1
+	links := slices.Repeat([]evidence.LinkProbes{{Sent: probes, Receipted: probes}}, len(p.Accord.Names(wire.Tap)))
+	r := &evidence.ProbeReport{Epoch: epoch, Run: run, Links: links}
+	p.Sign(r, checker)
+	return r
+}
