@@ -111,7 +111,10 @@ func (q *query) checkpoint() (any, error) {
 // tile serves a tile of hashes or of entries. A tile never changes, so anyone may cache it.
 func (c *console) tile(w http.ResponseWriter, r *http.Request) {
 	data, err := c.log.Tile(strings.TrimPrefix(r.URL.Path, "/"))
-	if err != nil {
+	if err != nil && !errors.Is(err, epochlog.ErrNotFound) {
+		writeJSON(w, http.StatusServiceUnavailable, errUnread)
+		return
+	} else if err != nil {
 		writeJSON(w, http.StatusNotFound, notFound("There is no such tile yet."))
 		return
 	}

@@ -95,7 +95,7 @@ func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err err
 		next, err = reader.Next(ctx, last)
 	}
 	if err == nil && c.log.Size() >= next.Range.Skip {
-		err = c.log.Extend(next.Epochs)
+		err = c.log.Extend(next.Epochs[min(c.log.Size(), next.Last())-next.Range.Skip:])
 		if err == nil {
 			c.logIsWhole.Store(true)
 		}
@@ -111,17 +111,6 @@ func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err err
 // second or two, so that the snapshot does not go stale meanwhile.
 func (c *console) readEarlier(ctx context.Context, reader *recount.Reader, batch uint64) (uint64, error) {
 	last := c.snapshot.Load().Reading
-	// The epoch log needs only the cosigned roots, so witnesses need not wait for all the bundles to be verified.
-	if size := c.log.Size(); size < last.Range.Skip {
-		summaries, err := c.ledger.Epochs(ctx, size+1, quorum.MaxBatch)
-		c.ledger.AskAnother() // One replica could list none.
-		for i := 0; err == nil && i < len(summaries); i++ {
-			err = c.log.Extend([]*evidence.Summary{&summaries[i]})
-		}
-		if err != nil {
-			return batch, err
-		}
-	}
 	started := time.Now()
 	next, err := reader.Earlier(ctx, last, batch)
 	if err != nil {
@@ -135,6 +124,31 @@ func (c *console) readEarlier(ctx context.Context, reader *recount.Reader, batch
 		batch = max(batch/2, 1)
 	}
 	return batch, nil
+}
+
+// fillLog gives the epoch log the epochs that are damaged, or that come before the snapshot's, until ctx ends. It needs
+// only their cosigned roots, so witnesses need not wait for all the bundles to be verified.
+func (c *console) fillLog(ctx context.Context) {
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
+		pause = refresh
+		from := c.log.Damaged()
+		if size := c.log.Size(); from == 0 && size < c.snapshot.Load().Range.Skip {
+			from = size + 1
+		}
+		if from == 0 {
+			continue
+		}
+		summaries, err := c.ledger.Epochs(ctx, from, quorum.MaxBatch)
+		c.ledger.AskAnother() // One replica could list none.
+		for i := 0; err == nil && i < len(summaries); i++ {
+			err = c.log.Extend([]*evidence.Summary{&summaries[i]})
+		}
+		if err == nil && len(summaries) > 0 {
+			pause = 0
+		} else if err != nil && ctx.Err() == nil {
+			c.self.Log.Warn("cannot complete the epoch log", "error", err)
+		}
+	}
 }
 
 // pauseAfter returns how long to wait after a reading that took the given time. Readings are expensive

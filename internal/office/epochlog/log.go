@@ -1,8 +1,8 @@
 // Package epochlog publishes the epoch log, which is the RFC 6962 tree of all epochs' roots. It makes the
 // log's tiles and checkpoints (log.go), and has outside witnesses cosign the checkpoints (witness.go).
 //
-// It stores nothing. The ledger keeps each epoch's cosigned root for ever, and the tree is rebuilt from
-// those at every start, so an office that has lost its disk serves the same bytes as before.
+// Its files (leaves.go) only save time. The ledger keeps each epoch's cosigned root for ever, and whatever is missing
+// is rebuilt from those, so an office that has lost its disk serves the same bytes as before.
 package epochlog
 
 import (
@@ -13,15 +13,17 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // ErrNotFound means that the log has no such tile or checkpoint, or does not have it yet.
@@ -35,66 +37,56 @@ var ErrNotFound = errors.New("the epoch log does not have that")
 type Log struct {
 	self *node.Self
 
-	mu     sync.RWMutex        // guards the slices' lengths; their elements never change
-	epochs []*evidence.Summary // epoch n is at index n-1
-	hashes storedHashes
+	extending sleep.Mutex
+	size      atomic.Uint64
+	leaves    *leaves
 }
 
-// storedHashes holds every complete node of a tree, in the order of [tlog.StoredHashIndex].
-type storedHashes []tlog.Hash
-
-func (s storedHashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		if index >= int64(len(s)) {
-			return nil, ErrNotFound
-		}
-		hashes[i] = s[index]
-	}
-	return hashes, nil
-}
-
-// New returns an empty log, whose checkpoints self signs.
-func New(self *node.Self) *Log { return &Log{self: self} }
-
-func (l *Log) read() ([]*evidence.Summary, storedHashes) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.epochs, l.hashes
+// New returns the log as far as self's data folder has it. self signs its checkpoints.
+func New(self *node.Self) *Log {
+	l := &Log{self: self, leaves: &leaves{disk: nodedisk.Of(self, "log"), domain: self.Accord().Domain("log-leaves")}}
+	l.size.Store(l.leaves.last())
+	return l
 }
 
 // Size returns the number of epochs in the log.
-func (l *Log) Size() uint64 {
-	epochs, _ := l.read()
-	return uint64(len(epochs))
-}
+func (l *Log) Size() uint64 { return l.size.Load() }
+
+// Damaged returns an epoch whose leaf could not be read, or 0. Giving it to [Log.Extend] mends that.
+func (l *Log) Damaged() uint64 { return l.leaves.damaged.Load() }
 
 // Extend adds those of the epochs that the log lacks. They must be consecutive, leave no gap after the log, and have had their cosignatures
 // verified. If what the replicas cosigned for an epoch does not extend the log, Extend
 // stops there and returns an error.
 func (l *Log) Extend(epochs []*evidence.Summary) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.extending.Lock()
+	defer l.extending.Unlock()
 	for _, e := range epochs {
-		n := len(l.epochs)
-		if e.Epoch <= uint64(n) {
+		if e.Epoch <= l.Size() {
+			l.leaves.mend(e)
 			continue
 		}
-		added, err := tlog.StoredHashes(int64(n), e.Root[:], l.hashes)
-		if err != nil {
-			return err
-		}
-		hashes := append(l.hashes, added...)
-		root, err := tlog.TreeHash(int64(n+1), hashes)
-		if err != nil {
-			return err
-		}
-		if wire.Hash(root) != e.LogRoot() {
+		if e.Epoch != l.Size()+1 || !l.isExtendedBy(e.Earlier) {
 			return fmt.Errorf("the replicas cosigned a log at epoch %d that does not extend the epochs before it", e.Epoch)
 		}
-		l.epochs, l.hashes = append(l.epochs, e), hashes
+		l.leaves.put(e)
+		l.size.Store(e.Epoch)
 	}
 	return nil
+}
+
+// isExtendedBy reports whether a compact range is that of the log. It takes the replicas' word if the last leaf is
+// damaged, as it would on an empty disk.
+func (l *Log) isExtendedBy(earlier wire.CompactRange) bool {
+	if len(earlier) == 0 || l.Size() == 0 {
+		return uint64(len(earlier)) == l.Size()
+	}
+	root := earlier[0]
+	for _, subtree := range earlier[1:] {
+		root = wire.NodeHash(subtree, root)
+	}
+	last, err := l.leaves.get(l.Size())
+	return err != nil || last.LogRoot() == root
 }
 
 // Tile returns a hash tile or an entry bundle, by its path in https://c2sp.org/tlog-tiles, such as
@@ -104,16 +96,19 @@ func (l *Log) Tile(path string) (data []byte, _ error) {
 	if err != nil || torchwood.TilePath(tile) != path {
 		return nil, ErrNotFound
 	}
-	epochs, hashes := l.read()
 	// The first two conditions keep the arithmetic of the third from overflowing.
-	size, level := int64(len(epochs)), max(tile.L, 0)
+	size, level := int64(l.Size()), max(tile.L, 0)
 	if level > 7 || uint64(tile.N) > uint64(size) || tile.N*torchwood.TileWidth+int64(tile.W) > size>>(level*torchwood.TileHeight) {
 		return nil, ErrNotFound
 	}
 	if tile.L >= 0 {
-		return tlog.ReadTileData(tile, hashes)
+		return tlog.ReadTileData(tile, l.leaves)
 	}
-	for _, e := range epochs[tile.N*torchwood.TileWidth:][:tile.W] {
+	for i := range int64(tile.W) {
+		e, err := l.leaves.get(uint64(tile.N*torchwood.TileWidth + i + 1))
+		if err != nil {
+			return nil, err
+		}
 		data, err = torchwood.AppendTileEntry(data, e.Root[:])
 		if err != nil {
 			return nil, err
@@ -125,11 +120,14 @@ func (l *Log) Tile(path string) (data []byte, _ error) {
 // Checkpoint returns the log's checkpoint at the given size, signed by a majority of replicas and by the
 // office.
 func (l *Log) Checkpoint(size uint64) ([]byte, error) {
-	epochs, _ := l.read()
-	if size < 1 || size > uint64(len(epochs)) {
+	if size < 1 || size > l.Size() {
 		return nil, ErrNotFound
 	}
-	cosigned, err := epochs[size-1].Checkpoint(l.self.Accord())
+	last, err := l.leaves.get(size)
+	if err != nil {
+		return nil, err
+	}
+	cosigned, err := last.Checkpoint(l.self.Accord())
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +191,5 @@ func (l *Log) consistencyProof(old, size uint64) (tlog.TreeProof, error) {
 	if old == 0 {
 		return nil, nil
 	}
-	_, hashes := l.read()
-	return tlog.ProveTree(int64(size), int64(old), hashes)
+	return tlog.ProveTree(int64(size), int64(old), l.leaves)
 }

@@ -232,3 +232,20 @@ func TestAWitnessGoesOnSigningAfterTheOfficesKeyIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedLogIsWholeAndAsksOnlyForWhatIsDamaged(t *testing.T) {
+	epochs := history(700, 0)
+	before := newLog(t, epochs[:699])
+	want := must(before.Tile("tile/0/001"))
+	file := before.leaves.file(300)
+	must(0, file.Disk.Write(file.Name, must(file.Disk.Size(file.Name))/2, []byte("rot")))
+
+	l := New(before.self)
+	if _, err := l.Tile("tile/0/001"); err == nil || l.Size() != 699 || l.Damaged() == 0 {
+		t.Fatalf("of %d epochs, %d is damaged: %v", l.Size(), l.Damaged(), err)
+	}
+	must(0, l.Extend(epochs[l.Damaged()-1:]))
+	if !bytes.Equal(must(l.Tile("tile/0/001")), want) || l.Damaged() != 0 || l.Size() != 700 {
+		t.Error("it was not mended")
+	}
+}
