@@ -58,8 +58,8 @@ func checkNext(a, next *wire.Accord) error {
 	if t.Name != a.Name || t.Nonce != a.Latest().Nonce {
 		return errors.New("an amendment may not change the accord's name or nonce: start from the file that \"tapseal accord terms\" writes")
 	}
-	if !slices.Equal(a.Names(wire.Office), next.Names(wire.Office)) {
-		return errors.New("an amendment may replace the office's key or host, but not rename it")
+	if err := checkOffices(a, next); err != nil {
+		return err
 	}
 	if (t.OpeningKey == a.Latest().OpeningKey) != (t.CheckersDrawKey == a.Latest().CheckersDrawKey) {
 		return errors.New("opening_key and checkers_draw_key come from one secret, so change both or neither: they are key and draw in opening.pub")
@@ -84,6 +84,28 @@ func checkNext(a, next *wire.Accord) error {
 		if !kept && old.Role == wire.Tap && slices.ContainsFunc(t.Nodes, taken) {
 			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
 		}
+	}
+	return nil
+}
+
+// checkOffices refuses a change after which no office might be able to sign, or one could not draw or listen.
+func checkOffices(a, next *wire.Accord) error {
+	staying, newDrawKey := 0, next.LatestRules().DrawKey != a.LatestRules().DrawKey
+	for _, name := range a.Names(wire.Office) {
+		was, _ := a.Node(name)
+		taken := func(n wire.Node) bool { return n.Public != "" && n.Public == was.Public }
+		switch is, stays := next.Node(name); {
+		case stays && newDrawKey && is.Key == was.Key && len(next.Names(wire.Office)) > 1:
+			return fmt.Errorf(`%s would lack the new draw_key: replace every office's key, with one "tapseal keys new"`, name)
+		case stays:
+			staying++
+		case len(a.Names(wire.Office)) > 1 && slices.ContainsFunc(next.Nodes, taken):
+			return fmt.Errorf("%s serves its console until it is retired, so no other node may take that address yet", name)
+		}
+	}
+	if staying == 0 {
+		return errors.New("an amendment must keep one office, and may replace its key or host, but not rename it: " +
+			"add the new office first, and have that retire the old one")
 	}
 	return nil
 }

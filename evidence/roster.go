@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -34,8 +35,17 @@ type Site struct {
 
 // SiteOf returns the entry of a site that has the given accord.
 func SiteOf(name string, a *wire.Accord, joined time.Time) Site {
-	office, _ := a.Node(a.Names(wire.Office)[0])
-	return Site{Name: name, Accord: a.ID(), Console: office.Public, Joined: joined.UTC().Truncate(time.Second)}
+	return Site{Name: name, Accord: a.ID(), Console: cmp.Or(Consoles(a)...), Joined: joined.UTC().Truncate(time.Second)}
+}
+
+// Consoles returns the addresses of the offices' consoles, in the accord's order.
+func Consoles(a *wire.Accord) (urls []string) {
+	for _, n := range a.Nodes {
+		if n.Role == wire.Office && n.Public != "" {
+			urls = append(urls, n.Public)
+		}
+	}
+	return urls
 }
 
 // HasLeft reports whether the site should no longer serve anybody.

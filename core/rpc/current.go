@@ -96,7 +96,7 @@ func (s *Stream) shareAmendments() {
 	s.peerHas = uint32(a.AmendmentCount())
 	s.queue(amendmentsPacket, func(b []byte) ([]byte, error) {
 		body := bytes.NewBuffer(binary.BigEndian.AppendUint32(b, uint32(len(lacking))))
-		err := writeAmendments(body, lacking)
+		err := WriteAmendments(body, lacking)
 		return body.Bytes(), err
 	})
 }
@@ -107,7 +107,7 @@ func (s *Stream) adopt(body []byte) error {
 	if len(body) < 4 || !e.takesWordOf(s.peer) {
 		return errMalformed
 	}
-	a, err := readAmendments(bytes.NewReader(body[4:]), e.config.Accord(), binary.BigEndian.Uint32(body), MaxMessage)
+	a, err := ReadAmendments(bytes.NewReader(body[4:]), e.config.Accord(), binary.BigEndian.Uint32(body), MaxMessage)
 	if err == nil {
 		err = e.Hear(s.peer, a)
 	}

@@ -51,8 +51,7 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known, role := e.config.Accord(), e.node().Role
 	if role == wire.Replayer {
-		_, fromChecker, err := e.gossipWith(ctx, e.node().Addr, true)
-		return err == nil && fromChecker
+		return e.LearnFrom(ctx, e.node().Addr)
 	}
 	if e.gossipWithReplicas(ctx, known, true) {
 		return true
@@ -65,6 +64,12 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 		hint, _, err := e.gossipWith(ctx, n.Addr, true)
 		return err == nil && hint.AmendmentCount() > known.AmendmentCount() && e.gossipWithReplicas(ctx, hint, true)
 	}) > 0
+}
+
+// LearnFrom asks for amendments at an address, and reports whether a replica, or a replayer's checker, answered.
+func (e *Endpoint) LearnFrom(ctx context.Context, addr string) bool {
+	_, upstream, err := e.gossipWith(ctx, addr, true)
+	return err == nil && upstream
 }
 
 // IsBehind reports whether a node of the given role shows amendments that this one lacks.
@@ -226,13 +231,13 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	peer, err := e.peerIn(a, state)
 	switch known := err == nil; {
 	case theirs < mine && known:
-		err = writeAmendments(conn, a.AmendmentsAfter(uint64(theirs)))
+		err = WriteAmendments(conn, a.AmendmentsAfter(uint64(theirs)))
 	case theirs > mine && learn:
 		limit := uint32(wire.MaxAmendment)
 		if known && e.takesWordOf(peer) { // Ledgers of data format 3 took larger ones.
 			limit = MaxMessage
 		}
-		a, err = readAmendments(conn, a, theirs-mine, limit)
+		a, err = ReadAmendments(conn, a, theirs-mine, limit)
 		if err == io.EOF {
 			err = errWithheld
 		}
@@ -277,8 +282,8 @@ func (e *Endpoint) Hear(peer wire.Node, a *wire.Accord) error {
 	return nil
 }
 
-// writeAmendments sends each amendment as a 4-byte length and its canonical encoding.
-func writeAmendments(w io.Writer, amendments []wire.Amendment) error {
+// WriteAmendments sends each amendment as a 4-byte length and its canonical encoding.
+func WriteAmendments(w io.Writer, amendments []wire.Amendment) error {
 	for i := range amendments {
 		data := wire.Marshal(&amendments[i])
 		if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)); err != nil {
@@ -288,9 +293,9 @@ func writeAmendments(w io.Writer, amendments []wire.Amendment) error {
 	return nil
 }
 
-// readAmendments reads n amendments and returns a with those applied that it lacks. It verifies each before it
+// ReadAmendments reads n amendments and returns a with those applied that it lacks. It verifies each before it
 // reads the next, so a stranger can make this node buffer at most one, of up to limit bytes.
-func readAmendments(r io.Reader, a *wire.Accord, n, limit uint32) (*wire.Accord, error) {
+func ReadAmendments(r io.Reader, a *wire.Accord, n, limit uint32) (*wire.Accord, error) {
 	for range n {
 		var size uint32
 		if err := binary.Read(r, binary.BigEndian, &size); err != nil {

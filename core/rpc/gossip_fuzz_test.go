@@ -31,11 +31,11 @@ func FuzzReadAmendments(f *testing.F) {
 		f.Fatal(err)
 	}
 	var unsigned bytes.Buffer
-	writeAmendments(&unsigned, []wire.Amendment{{Number: 1, From: 2, Terms: terms}})
+	WriteAmendments(&unsigned, []wire.Amendment{{Number: 1, From: 2, Terms: terms}})
 	f.Add(unsigned.Bytes())
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := readAmendments(bytes.NewReader(data), a, 1, wire.MaxAmendment); err == nil {
+		if _, err := ReadAmendments(bytes.NewReader(data), a, 1, wire.MaxAmendment); err == nil {
 			t.Fatal("an amendment that nobody signed was accepted")
 		}
 	})

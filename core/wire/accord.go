@@ -265,7 +265,7 @@ func (a *Accord) check() error {
 	}
 	want(count[Replica] >= 3 && count[Replica] <= 6, "there must be from 3 to 6 replicas, not %d", count[Replica])
 	want(count[Checker] == Checkers, "there must be %d checkers, not %d", Checkers, count[Checker])
-	want(count[Office] == 1, "there must be one office, not %d", count[Office])
+	want(count[Office] >= 1 && count[Office] <= 4, "there must be from 1 to 4 offices, not %d", count[Office])
 	want(count[Tap] <= MaxTaps, "there may be at most %d taps, or their lanes might not fit in a seal", MaxTaps)
 	want(count[Tap] > 0 && count[Vault] > 0, "there must be a tap and a vault")
 	return errors.Join(errs...)

@@ -118,7 +118,7 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 // enact m. So it also refuses one that is too large to pass on, or whose edits hold more than the terms show.
 func (a *Accord) Proposed(m *Amendment) (*Accord, error) {
 	signed := *m
-	signed.Signer = a.Names(Office)[0]
+	signed.Signer = slices.MaxFunc(a.Names(Office), func(x, y string) int { return len(x) - len(y) })
 	if size := len(Marshal(&signed)); size > MaxAmendment {
 		return nil, fmt.Errorf("the amendment has %d bytes, and may have %d: divide its new models among several",
 			size, MaxAmendment)
@@ -253,7 +253,9 @@ func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
 	for i := range amendments {
 		m := &amendments[i]
 		if n := m.Number; n >= 1 && n <= known {
-			if !bytes.Equal(Marshal(m), Marshal(a.UpTo(n).amendment)) {
+			held := a.UpTo(n).amendment // Two offices may each have signed what the operator agreed to.
+			if !bytes.Equal(Marshal(m), Marshal(held)) &&
+				(!bytes.Equal(canon.Encode(m.Body), canon.Encode(held.Body)) || m.Verify(a) != nil) {
 				return nil, fmt.Errorf("there are two different amendments numbered %d", n)
 			}
 			continue

@@ -63,8 +63,10 @@ func (l *Loss) Sign(successor *Accord, key ed25519.PrivateKey) Signature {
 
 // VerifyOffice checks the first of the two signatures, before the operator adds the second.
 func (l *Loss) VerifyOffice(successor *Accord) error {
-	office := successor.byName[successor.Names(Office)[0]]
-	if !ed25519.Verify(office.Key[:], l.message(successor), l.Office[:]) {
+	signed := func(n Node) bool {
+		return n.Role == Office && ed25519.Verify(n.Key[:], l.message(successor), l.Office[:])
+	}
+	if !slices.ContainsFunc(successor.Nodes, signed) {
 		return errors.New("the office has not signed this loss")
 	}
 	return nil

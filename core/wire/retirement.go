@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An amendment retires a tap, a gateway or a vault by leaving it out of the terms. The node is not cut off at once, as a
+// An amendment retires a node by leaving it out of the terms. The node is not cut off at once, as a
 // replaced key is, because it still has work to do: a tap's link must be recorded until the stated epoch, a gateway may be
 // that link's only one, and a vault holds shards that a draw may need. This file says how long that lasts.
 
@@ -53,7 +53,7 @@ func (a *Accord) retire() {
 	for _, r := range all {
 		_, listed := a.byName[r.Name]
 		_, keyTaken := a.byKey[r.Key]
-		if !listed && !keyTaken && r.Role != Office {
+		if !listed && !keyTaken {
 			a.retirements, a.byKey[r.Key] = append(a.retirements, r), r.Node
 		}
 	}

@@ -248,7 +248,7 @@ var whileDown = map[wire.Role]string{
 	wire.Vault:   "the other vaults do its work, and none of them should stop",
 	wire.Replica: "service goes on only if the other replicas are a majority",
 	wire.Checker: "verdicts need both of the other checkers",
-	wire.Office:  "draws and the console wait",
+	wire.Office:  "its console waits, and so do draws unless another office runs",
 }
 
 // onceRetired says, for each role that can be retired, when the node stops.
@@ -256,6 +256,7 @@ var onceRetired = map[wire.Role]string{
 	wire.Tap:     "Its link closes then, so move its clients first.",
 	wire.Gateway: "It exits then, so its links must have another gateway running.",
 	wire.Vault:   "It takes no more writes, and exits once no draw can need its data. Nothing stops.",
+	wire.Office:  "Its console closes then, so send its users to another office's. It can sign no later amendment.",
 }
 
 func describeNodes(was, is []wire.Node, from uint64) (said []string) {

@@ -80,11 +80,7 @@ func KeepEarlierKeys(keyFile, oldFile string) error {
 	if (s.Draw == wire.Key{}) != (old.Draw == wire.Key{}) || old.Draw == old.Opening {
 		return fmt.Errorf("%s and %s must both be the office's, or both a checker's", keyFile, oldFile)
 	}
-	for _, secret := range append(old.Retired, old.Draw, old.Opening) {
-		if secret != s.Draw && secret != s.Opening && !slices.Contains(s.Retired, secret) {
-			retire(&s, secret)
-		}
-	}
+	keep(&s, append(old.Retired, old.Draw, old.Opening))
 	return config.Replace(keyFile, s, 0o600)
 }
 

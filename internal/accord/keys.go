@@ -2,6 +2,7 @@ package accord
 
 import (
 	"crypto/rand"
+	"slices"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -13,6 +14,15 @@ import (
 func retire(s *config.Secrets, secret wire.Key) {
 	if secret != (wire.Key{}) {
 		s.Retired = append(s.Retired, secret)
+	}
+}
+
+// keep adds to s.Retired those of some earlier keys that s lacks.
+func keep(s *config.Secrets, earlier []wire.Key) {
+	for _, secret := range earlier {
+		if secret != s.Draw && secret != s.Opening && !slices.Contains(s.Retired, secret) {
+			retire(s, secret)
+		}
 	}
 }
 

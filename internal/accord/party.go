@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,7 @@ const openingName = "opening"
 // Keygen makes the keys of a node, or of the operator, and writes two files to dir: NAME.key, which
 // must stay secret, and NAME.pub. The name decides the role, as in "vault-3". Gateways and vaults all
 // need the same retention key, which encrypts what the vaults store. Keygen copies it from operator.key
-// in dir.
+// in dir. Likewise, offices whose files are in one folder share their draw key.
 //
 // To replace a node's keys, pass its old ones as previous. The new file then keeps the secrets that are
 // still needed for earlier epochs. Otherwise pass the zero value.
@@ -64,8 +65,10 @@ func Keygen(dir, name string, previous config.Secrets) error {
 		}
 		copyRetention(&s, operator)
 	case wire.Office:
-		retire(&s, s.Draw)
-		s.Draw, public.Draw = NewDrawKey()
+		if err := setDrawKey(&s, dir); err != nil {
+			return err
+		}
+		public.Draw = publicDrawKey(s.Draw)
 	case wire.Tap, wire.Replica, wire.Checker, RegisterName:
 	case wire.Replayer:
 		return errors.New(`a replayer's key is made from its checker's: run "tapseal keys replayer"`)
@@ -77,6 +80,29 @@ func Keygen(dir, name string, previous config.Secrets) error {
 		return err
 	}
 	return config.Create(filepath.Join(dir, name+".pub"), public, 0o644)
+}
+
+// setDrawKey gives an office the draw keys of the other offices in dir, or a new one if there are none.
+func setDrawKey(s *config.Secrets, dir string) error {
+	files, err := fs.Glob(os.DirFS(dir), string(wire.Office)+"-*.key")
+	if err != nil {
+		return err
+	}
+	var newest config.Secrets // A retired office's file may lack the last replacement.
+	for _, file := range files {
+		other, err := config.LoadSecrets(filepath.Join(dir, file))
+		if err != nil {
+			return err
+		}
+		if len(other.Retired) >= len(newest.Retired) && other.Draw != s.Draw && !slices.Contains(s.Retired, other.Draw) {
+			newest = other
+		}
+	}
+	fresh, _ := NewDrawKey()
+	earlier := append(newest.Retired, s.Draw)
+	s.Draw = cmp.Or(newest.Draw, fresh)
+	keep(s, earlier)
+	return nil
 }
 
 // ShareOpeningKey makes the checkers' opening key, and writes two files to dir:
@@ -171,6 +197,10 @@ func Assemble(t *wire.Terms, dir string) error {
 	for i, n := range t.Nodes {
 		public := load(n.Name)
 		t.Nodes[i].Key, t.DrawKey = public.Key, cmp.Or(t.DrawKey, public.Draw)
+		if n.Role == wire.Office && public.Key != (wire.Key{}) && public.Draw != t.DrawKey {
+			errs = append(errs, fmt.Errorf(`%s has another draw key than the first office: run "tapseal keys new" for it `+
+				"in the folder that has the first one's .key file", n.Name))
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -387,7 +387,18 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 		if err != nil {
 			return err
 		}
-		if err := accord.CheckHeld(a, terms, a.Names(wire.Office)[0], filepath.Dir(site.Dir(c.Dir).Key(self.Name)), c.NewKey); err != nil {
+		// Only the signature of an office that stays shows that somebody will be able to sign the next amendment.
+		if _, stays := amended.Node(self.Name); !stays {
+			others := slices.DeleteFunc(officesAtHand(site.Dir(c.Dir), amended), func(name string) bool {
+				return !slices.Contains(a.Names(wire.Office), name)
+			})
+			if c.As != "" || len(others) == 0 {
+				return fmt.Errorf("%s cannot retire itself: enact this with the key of an office that stays", self.Name)
+			}
+			c.As = others[0]
+			return c.enact(ctx, m)
+		}
+		if err := accord.CheckHeld(a, terms, self.Name, filepath.Dir(site.Dir(c.Dir).Key(self.Name)), c.NewKey); err != nil {
 			return err
 		}
 		if err := review(a, &wire.Amendment{Number: m.Number, From: m.From, Terms: *terms}, &status); err != nil {
@@ -404,6 +415,9 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 		}
 		if err := c.submit(ctx, self, m, amended); err != nil {
 			return err
+		}
+		if len(a.Names(wire.Office)) > 1 && self.RPC.LearnAmendments(ctx) && self.Accord().Includes(amended.Version()) {
+			amended = self.Accord() // The ledger's copy may have another office's signature.
 		}
 	}
 	path := site.Dir(c.Dir).Accord()

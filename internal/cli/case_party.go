@@ -95,32 +95,48 @@ func (p *party) readDocket(ctx context.Context) (err error) {
 // maxDocket is the most bytes that are read from the console.
 const maxDocket = 256 << 20
 
-// post signs a statement, sends it to the console as a field of a JSON object, and decodes the answer.
-func (p *party) post(ctx context.Context, path, field string, s wire.Statement, answer any) error {
-	office, _ := p.accord.Node(p.accord.Names(wire.Office)[0])
-	address := strings.TrimSuffix(cmp.Or(p.Console, office.Public), "/")
-	if !strings.HasPrefix(address, "http") {
+// post signs a statement, sends it to a console as a field of a JSON object, and decodes the answer. It tries each
+// office in turn until one takes or refuses it, and stays with that one. Two that both take it file one fact.
+func (p *party) post(ctx context.Context, path, field string, s wire.Statement, answer any) (err error) {
+	consoles := evidence.Consoles(p.accord)
+	if p.Console != "" {
+		consoles = []string{strings.TrimSuffix(p.Console, "/")}
+	}
+	if !strings.HasPrefix(cmp.Or(consoles...), "http") {
 		return errors.New("give the console's address, as in --console https://office.example")
 	}
 	wire.Sign(p.accord, s, p.As, p.secrets.SigningKey())
 	body, _ := json.Marshal(map[string][]byte{field: wire.Marshal(s)}) // That cannot fail.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address+"/api/v1"+path, bytes.NewReader(body))
+	for _, console := range consoles {
+		status, failure := p.postTo(ctx, console+"/api/v1"+path, body, answer)
+		if failure == nil || status == http.StatusBadRequest {
+			p.Console = console
+			return failure
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func (p *party) postTo(ctx context.Context, url string, body []byte, answer any) (status int, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := p.client().Do(request)
 	if err != nil {
-		return fmt.Errorf("cannot reach the office's console, which must be called from outside the site: %w", err)
+		return 0, fmt.Errorf("cannot reach the office's console, which must be called from outside the site: %w", err)
 	}
 	defer response.Body.Close()
 	decoder := json.NewDecoder(io.LimitReader(response.Body, maxDocket))
 	if response.StatusCode == http.StatusOK && decoder.Decode(answer) == nil {
-		return nil
+		return response.StatusCode, nil
 	}
 	refusal := struct{ Error string }{"Is that the address of the office's console?"}
 	_ = decoder.Decode(&refusal)
-	return fmt.Errorf("%s answered %d: %q", request.URL.Redacted(), response.StatusCode, refusal.Error)
+	status = response.StatusCode
+	return status, fmt.Errorf("%s answered %d: %q", request.URL.Redacted(), status, refusal.Error)
 }
 
 // client also trusts the folder's ca.pem, if it has one. It follows no redirect, which would turn a POST into a GET.

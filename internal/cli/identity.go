@@ -117,3 +117,9 @@ func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	}
 	return outside, inside, nil
 }
+
+// officesAtHand returns the accord's offices whose key files are in a folder.
+func officesAtHand(dir site.Dir, a *wire.Accord) []string {
+	held := dir.KeyNames()
+	return slices.DeleteFunc(a.Names(wire.Office), func(name string) bool { return !slices.Contains(held, name) })
+}

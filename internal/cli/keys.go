@@ -27,7 +27,7 @@ type keysCmd struct {
 type keysNewCmd struct {
 	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the keys."`
 	Replacing string   `type:"existingdir" placeholder:"DIR" help:"When rotating keys: the folder of the old ones. The new key files keep their shared and earlier secrets."`
-	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults."`
+	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults, and all offices' keys in one folder."`
 }
 
 func (c keysNewCmd) Run() error {

@@ -69,6 +69,25 @@ func (f lossFlags) identify(a *wire.Accord, name string) (*node.Self, error) {
 	return process.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 
+// newestAccepted returns the newest of what [lastAccepted] gives for the offices on this host.
+func (f lossFlags) newestAccepted(a *wire.Accord) (epoch uint64, root wire.Hash, _ error) {
+	for _, name := range officesAtHand(site.Dir(f.Dir), a) {
+		self, err := f.identify(a, name)
+		if err != nil {
+			return 0, root, err
+		}
+		its, itsRoot, err := lastAccepted(self)
+		self.Close()
+		if err != nil {
+			return 0, root, err
+		}
+		if its > epoch {
+			epoch, root = its, itsRoot
+		}
+	}
+	return epoch, root, nil
+}
+
 // lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros if there is
 // none. The office keeps that seal on its own disk, so it survives the loss of the replicas' disks.
 func lastAccepted(self *node.Self) (epoch uint64, root wire.Hash, err error) {
@@ -166,13 +185,13 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := c.identify(a, a.Names(wire.Office)[0])
+	self, err := c.identify(a, cmp.Or(append(officesAtHand(site.Dir(c.Dir), a), a.Names(wire.Office)...)...))
 	if err != nil {
 		return err
 	}
 	defer self.Close()
 	loss := &wire.Loss{Predecessor: a.ID(), Earlier: a.Loss().Ended()}
-	if loss.Epoch, loss.Root, err = lastAccepted(self); err != nil {
+	if loss.Epoch, loss.Root, err = c.newestAccepted(a); err != nil {
 		return err
 	}
 	if loss.Epoch == 0 && !c.NothingAccepted {
@@ -285,18 +304,10 @@ func (c lossResumeCmd) Run() error {
 // after all, and the office went on to accept later epochs. Only the office's host can tell, so elsewhere
 // it returns nil.
 func (c lossResumeCmd) checkCurrent(a *wire.Accord, loss *wire.Loss) error {
-	name := a.Names(wire.Office)[0]
-	if !slices.Contains(site.Dir(c.Dir).KeyNames(), name) {
-		return nil
-	}
-	self, err := c.identify(a, name)
-	if err != nil {
-		return err
-	}
-	defer self.Close()
-	epoch, _, err := lastAccepted(self)
+	epoch, _, err := c.newestAccepted(a)
 	if epoch > loss.Epoch {
-		return fmt.Errorf("it was signed at epoch %d, and the office has since accepted epoch %d: declare the loss again", loss.Epoch, epoch)
+		return fmt.Errorf("it was signed at epoch %d, and the office has since accepted epoch %d: "+
+			"declare the loss again, on this host", loss.Epoch, epoch)
 	}
 	return err
 }

@@ -85,9 +85,10 @@ var advice = map[wire.Role]map[State]string{
 		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},
 	wire.Office: {
-		Down:     "start it; draws wait for it",
-		NotReady: "its /readyz says why: it may need room on its disk, its earlier draw key, or a majority of the replicas; draws wait for it",
-		Behind:   "check that it reaches the replicas, and look for a refused root in its log",
+		Down: "start it; draws wait unless another office runs",
+		NotReady: "its /readyz says why: it may need room on its disk, its earlier draw key, or a majority of the replicas; " +
+			"draws wait unless another office runs",
+		Behind: "check that it reaches the replicas, and look for a refused root in its log",
 	},
 	wire.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
@@ -128,7 +129,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
 	nodes, reached := slices.Clone(self.Accord().Nodes), progress.Status.Progress()
 	for _, r := range self.Accord().Retirements() {
-		if err == nil && r.Role != wire.Vault && !r.Done(reached) {
+		if err == nil && r.Role != wire.Vault && r.Role != wire.Office && !r.Done(reached) {
 			nodes = append(nodes, r.Node)
 		}
 	}
@@ -328,24 +329,25 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 	return NotChecked // A proxy has answered in its place, perhaps with a page for signing in.
 }
 
-// WitnessInConflict reports whether the office's console answers, and says that a witness has seen another history.
+// WitnessInConflict reports whether any office's console answers, and says that a witness has seen another history.
 func WitnessInConflict(ctx context.Context, self *node.Self) bool {
-	return consoleSays(ctx, self, epochlog.ConflictHeader)
+	return slices.ContainsFunc(self.Accord().Nodes, func(n wire.Node) bool {
+		return n.Role == wire.Office && consoleSays(ctx, self, n, epochlog.ConflictHeader)
+	})
 }
 
 // hasDamage reports whether a node says that one of its state files is damaged.
 func hasDamage(ctx context.Context, outside, inside *node.Self, n wire.Node) bool {
 	if n.Role == wire.Office { // which serves only its console
-		return outside != nil && consoleSays(ctx, outside, "Tapseal-"+node.AskDamaged)
+		return outside != nil && consoleSays(ctx, outside, n, "Tapseal-"+node.AskDamaged)
 	}
 	return askNode(ctx, outside, inside, n, node.AskDamaged) == OK
 }
 
-// consoleSays reports whether the office's console answers /readyz with a header.
-func consoleSays(ctx context.Context, self *node.Self, header string) bool {
+// consoleSays reports whether an office's console answers /readyz with a header.
+func consoleSays(ctx context.Context, self *node.Self, office wire.Node, header string) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	office, _ := self.Accord().Node(self.Accord().Names(wire.Office)[0])
 	response, err := askConsole(ctx, self, office)
 	return err == nil && response.Header.Get(header) != ""
 }

@@ -93,7 +93,8 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, er
 			}
 		}
 	}
-	if caller.Role == wire.Office {
+	unheard := func(name string) bool { _, heard := wait.heard.Load(name); return !heard }
+	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().Names(wire.Office), unheard) {
 		s.allowCosigning()
 	}
 	if req.Nonce == notice.nonce && !s.local().AwaitsVaults() {
@@ -219,7 +220,8 @@ func (r *replica) confirmCurrent(ctx context.Context) error {
 			at, ever := r.remindedAt.Load(name)
 			return ever && !at.(time.Time).Before(began)
 		})
-		if len(inspectors) < 2 || len(inspectors)-len(silent) >= 2 || len(copied) > 0 && <-copied == nil {
+		heard := slices.DeleteFunc(slices.Clone(inspectors), func(name string) bool { return slices.Contains(silent, name) })
+		if state.Parties(inspectors) < 2 || state.Parties(heard) >= 2 || len(copied) > 0 && <-copied == nil {
 			return nil
 		}
 		if !sleep.For(ctx, rules.TickEvery/20) {

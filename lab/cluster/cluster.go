@@ -49,6 +49,9 @@ type Node struct {
 	Argv    []string `json:"argv"`
 	Monitor string   `json:"monitor"` // the URL under which are /metrics, /healthz and /readyz
 
+	// Console is the URL of an office's own console.
+	Console string `json:"console,omitempty"`
+
 	// Rack is the name of its rack, if it has one. A name such as "0" is given as a number.
 	Rack any `json:"rack,omitempty"`
 

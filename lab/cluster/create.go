@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -94,7 +95,8 @@ func ListedAs(name string) string {
 func followAmendments(d site.Dir, a *wire.Accord, placed []site.Assignment) ([]site.Assignment, error) {
 	nodes := slices.Clone(a.Nodes)
 	for _, r := range slices.Backward(a.Retirements()) {
-		if !slices.ContainsFunc(nodes, func(n wire.Node) bool { return n.Addr == r.Addr }) {
+		taken := func(n wire.Node) bool { return cmp.Or(n.Addr, n.Public) == cmp.Or(r.Addr, r.Public) }
+		if !slices.ContainsFunc(nodes, taken) {
 			nodes = append(nodes, r.Node)
 		}
 	}

@@ -33,6 +33,7 @@ type ShapeFlags struct {
 	Vaults    int    `default:"9" help:"Vaults."`
 	Gateways  int    `help:"Gateways (default: one for every four taps, and at least two)."`
 	Racks     uint   `placeholder:"N" help:"Deal the vaults and gateways to this many racks in turn, so that the cluster bears the loss of one. It takes three racks and nine vaults, or more."`
+	Offices   int    `default:"1" help:"Offices: from 1 to 4. Each draws the same samples, and has a console."`
 	Replayers int    `default:"1" help:"Replayers for each checker."`
 	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
 	site.PlanFlags
@@ -101,7 +102,7 @@ func (f ShapeFlags) planHosts() (site.Plan, error) {
 	}
 	return f.PlanFlags.Plan(OneHost(map[string]int{
 		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, (f.Taps+3)/4)), "vault": f.Vaults, "replica": f.Replicas,
-		"office": 1, "checker": wire.Checkers, "replayer": wire.Checkers * f.Replayers,
+		"office": cmp.Or(f.Offices, 1), "checker": wire.Checkers, "replayer": wire.Checkers * f.Replayers,
 	}), models, compute)
 }
 

@@ -118,7 +118,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		if n.Role == wire.Tap {
 			m.Links = append(m.Links, n.Public)
 		} else if n.Role == wire.Office && !opts.Bare {
-			m.Console = n.Public
+			m.Console = cmp.Or(m.Console, n.Public)
 		}
 	}
 	var placed layout
@@ -139,6 +139,9 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
 		_, n.retired = a.Retirement(n.Name)
 		listed, _ := a.Node(n.Name)
+		if listed.Role == wire.Office {
+			n.Console = listed.Public
+		}
 		if number, err := strconv.Atoi(listed.Rack); err == nil {
 			n.Rack = number
 		} else if listed.Rack != "" {

@@ -47,6 +47,11 @@ func (c upCmd) Run(ctx context.Context, line *kong.Context) error {
 		if m.Console != "" {
 			fmt.Printf("  console  %s\n", m.Console)
 		}
+		for _, n := range m.Nodes {
+			if n.Console != "" && n.Console != m.Console {
+				fmt.Printf("           %s\n", n.Console)
+			}
+		}
 	})
 }
 

@@ -1,20 +1,16 @@
 package amendments
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func startSmall(t *testing.T, taps string) *bubble.Cluster {
@@ -65,7 +61,7 @@ func TestAMovedCheckersReplayersHearWhereItWent(t *testing.T) {
 func TestAnOfficeWhosePeersHaveAllMovedFindsThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startSmall(t, "1")
-		first := c.Accord()
+		c.Kill("office-0")
 		for i, replica := range c.Names("replica") {
 			moved := []string{replica}
 			if i == 0 {
@@ -75,20 +71,28 @@ func TestAnOfficeWhosePeersHaveAllMovedFindsThem(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			c.WaitReady("replica")
 		}
-		// The cluster would hand its own office the amended accord.
-		c.Kill("office-0")
-		office, err := node.NewOn(c.Machine("restored"), first, "office-0", c.Secrets("office-0"), t.TempDir(), slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
+		c.Restart("office-0") // with its first accord
+		c.WaitReady("office-0")
+		if c.Self("office-0").Accord().Version() != c.Accord().Version() {
+			t.Fatal("the office lacks the amendments")
 		}
-		defer office.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		quorum.Follow(ctx, office)
-		var broken error
-		if office.Accord().Version() != c.Accord().Version() {
-			broken = errors.New("the office lacks the amendments")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WantClean()
+	})
+}
+
+func TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startSmall(t, "1")
+		c.Kill("replayer-0", "replayer-1")
+		c.Amend(c.Move("checker"))
+		time.Sleep(10 * time.Second)
+		for _, name := range []string{"replayer-0", "replayer-1"} {
+			c.RestartWith(name, "--checker="+c.Node("checker-0").Addr)
 		}
-		knownbug.Shows(t, broken, "lacks the amendments")
+		time.Sleep(10 * time.Second)
+		if own, other := c.Ready("replayer-0"), c.Ready("replayer-1"); own != nil || other == nil {
+			t.Errorf("the checker's own replayer says %v, and another's says %v", own, other)
+		}
 	})
 }

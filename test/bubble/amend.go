@@ -61,7 +61,7 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 		return 0, err
 	}
 	if !force {
-		vault, office := c.As(c.Names("vault")[0]), c.As("office-0")
+		vault, office := c.As(c.Names("vault")[0]), c.As(c.office())
 		if err := errors.Join(health.CheckVaultsToSpare(c.t.Context(), vault, terms), health.CheckReplicasToSpare(c.t.Context(), office, terms)); err != nil {
 			return 0, err
 		}
@@ -106,7 +106,7 @@ func (c *Cluster) Misinform(replica string, from uint64, changes ...Change) erro
 	a := c.Accord()
 	m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: from, Terms: changed(a, changes)}
 	m.Agree(a, c.Secrets(accord.OperatorName).SigningKey())
-	c.As("office-0").Sign(m)
+	c.As(c.office()).Sign(m)
 	c.mu.Lock()
 	c.misinformed = replica
 	c.mu.Unlock()
@@ -119,7 +119,7 @@ func (c *Cluster) Misinform(replica string, from uint64, changes ...Change) erro
 func (c *Cluster) submit(a *wire.Accord, terms wire.Terms, from uint64) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 	defer cancel()
-	operator, office := c.Secrets(accord.OperatorName), c.As("office-0")
+	operator, office := c.Secrets(accord.OperatorName), c.As(c.office())
 	status, err := ledger.New(office).Status(ctx)
 	if err != nil {
 		return err
@@ -148,14 +148,19 @@ func (c *Cluster) withNewSigningKey(s config.Secrets) wire.Key {
 	return s.Public()
 }
 
-// NewKey replaces the keys of nodes, or of the "operator". The office also gets a new draw key.
+// NewKey replaces the keys of nodes, or of the "operator". With any office, all get new keys and a new draw key.
 func (c *Cluster) NewKey(who ...string) Change {
 	return func(t *wire.Terms) {
-		for _, name := range c.Names(who...) {
+		names := c.Names(who...)
+		if slices.ContainsFunc(c.Names("office"), func(name string) bool { return slices.Contains(names, name) }) {
+			names = slices.Compact(slices.Sorted(slices.Values(append(names, c.Names("office")...))))
+		}
+		draw, public := accord.NewDrawKey()
+		for _, name := range names {
 			s := c.Secrets(name)
 			if s.Draw != (wire.Key{}) {
 				s.Retired = append(slices.Clip(s.Retired), s.Draw)
-				s.Draw, t.DrawKey = accord.NewDrawKey()
+				s.Draw, t.DrawKey = draw, public
 			}
 			if name == accord.OperatorName {
 				t.Operator = c.withNewSigningKey(s)
@@ -207,7 +212,7 @@ func (c *Cluster) MovePublic(who ...string) Change {
 	}
 }
 
-// Add adds a vault, a gateway or a tap. A new tap has every gateway behind it, and a new gateway is behind every tap.
+// Add adds a node. A new tap has every gateway behind it, and a new gateway is behind every tap.
 // If there are racks, a vault or a gateway joins the one with fewest vaults.
 func (c *Cluster) Add(name string) Change {
 	return func(t *wire.Terms) {
@@ -215,6 +220,8 @@ func (c *Cluster) Add(name string) Change {
 		added, secrets := wire.Node{Name: name, Role: wire.Role(role), Addr: c.net.FreeAddr()}, c.Secrets(accord.OperatorName)
 		if added.Role == wire.Tap {
 			added.Public, secrets = "http://"+c.net.FreeAddr(), config.Secrets{}
+		} else if added.Role == wire.Office {
+			added.Addr, added.Public, secrets = "", "http://"+added.Addr, c.Secrets(c.office())
 		}
 		for i, n := range t.Nodes {
 			if n.Role == added.Role && (added.Rack == "" || inRack(t, n.Rack) < inRack(t, added.Rack)) {

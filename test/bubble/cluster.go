@@ -261,14 +261,17 @@ type nodeFlags struct {
 // start runs a new process on a host whose last one is dead. The caller holds mu.
 //
 // A host keeps its first accord.toml, so that it must learn of amendments by itself. Only if an amendment has changed
-// its own key or address, or has stranded it, is it given the new file and key, as docs/operate/amend.md tells its administrator to.
+// its own key or address, is it given the new file and key, as docs/operate/amend.md tells its administrator to.
 func (c *Cluster) start(h *host) {
 	if c.stopping {
 		return
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
 	was, _ := lastEntry(h.accord, h.Name)
-	if !samePlace(was, entry) || stranded(quorum.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
+	if slices.ContainsFunc(h.flags, func(flag string) bool { return strings.HasPrefix(flag, "--checker=") }) {
+		was.Addr = entry.Addr // This replayer finds its checker by itself.
+	}
+	if !samePlace(was, entry) {
 		c.Note("give %s the amended accord", h.Name)
 		h.accord = c.latest()
 	}
@@ -352,7 +355,7 @@ func (c *Cluster) replaceStale() {
 			continue
 		}
 		now, _ := lastEntry(c.latest(), h.Name)
-		if samePlace(h.run.entry, now) && (h.run.self == nil || !stranded(h.run.self.Accord(), c.latest(), h.Name)) {
+		if samePlace(h.run.entry, now) {
 			continue
 		}
 		if paused, _ := h.run.State(); paused {
@@ -366,16 +369,6 @@ func (c *Cluster) replaceStale() {
 	if again {
 		time.AfterFunc(administratorDelay, c.replaceStale)
 	}
-}
-
-// stranded reports whether the named node is the office, and every node that it could ask has left the address that it
-// knows. Nobody calls the office, so only its administrator can then tell it of amendments.
-func stranded(known, now *wire.Accord, name string) bool {
-	self, _ := lastEntry(known, name)
-	return self.Role == wire.Office && !slices.ContainsFunc(known.Nodes, func(was wire.Node) bool {
-		is, _ := now.Node(was.Name)
-		return was.Addr != "" && was.Addr == is.Addr && rpc.MayTalk(wire.Office, was.Role)
-	})
 }
 
 // Wrap replaces a node's role from its next start, for a test that needs hooks which no cheat has. The function is

@@ -50,12 +50,15 @@ func (c *Cluster) As(name string) *node.Self {
 	return self
 }
 
+// office returns the name of the accord's first office.
+func (c *Cluster) office() string { return c.Names("office")[0] }
+
 // Ledger returns the office's client of the replicas.
-func (c *Cluster) Ledger() *ledger.Client { return ledger.New(c.As("office-0")) }
+func (c *Cluster) Ledger() *ledger.Client { return ledger.New(c.As(c.office())) }
 
 // Reader returns a new reader of verified evidence, as the command line has.
 func (c *Cluster) Reader() *recount.Reader {
-	return recount.NewReader(c.As("office-0"), filepath.Join(c.desk.Dir, "verified"))
+	return recount.NewReader(c.As(c.office()), filepath.Join(c.desk.Dir, "verified"))
 }
 
 // ask retries a question until it is answered. The ledger may not answer during a fault.
@@ -128,7 +131,7 @@ func (c *Cluster) StandingBetween(from, to time.Time) standing.Standing {
 
 // Status returns the lines of "tapseal status", given both the office's key and a vault's.
 func (c *Cluster) Status() []health.Line {
-	return health.Survey(c.t.Context(), c.As("office-0"), c.As(c.Names("vault")[0]))
+	return health.Survey(c.t.Context(), c.As(c.office()), c.As(c.Names("vault")[0]))
 }
 
 // WaitClosed waits until epochs 1 to n are closed, and returns them.
@@ -290,7 +293,7 @@ func (c *Cluster) WaitRepaired(vault string) {
 
 // Page returns one of the console's pages, or "" if it does not answer.
 func (c *Cluster) Page(path string) string {
-	response, err := c.HTTP.Get(c.Node("office-0").Public + path)
+	response, err := c.HTTP.Get(c.Node(c.office()).Public + path)
 	if err != nil {
 		return ""
 	}

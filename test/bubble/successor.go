@@ -16,7 +16,7 @@ func (c *Cluster) Succeed(changes ...Change) {
 	successor, err := wire.NewAccord(terms)
 	c.check(err)
 	loss := &wire.Loss{Predecessor: a.ID(), Earlier: a.Loss().Ended()}
-	loss.Office = loss.Sign(successor, c.Secrets("office-0").SigningKey())
+	loss.Office = loss.Sign(successor, c.Secrets(c.office()).SigningKey())
 	loss.Operator = loss.Sign(successor, c.Secrets(accord.OperatorName).SigningKey())
 	successor, err = successor.WithLoss(loss)
 	c.check(err)

@@ -135,6 +135,7 @@ func wantTiles(t *testing.T, c *harness.Cluster, tree tlog.Tree) {
 // office and every replica have signed it.
 func forkedLog(t *testing.T, c *harness.Cluster, size int64) *epochlog.Log {
 	office := c.As("office-0")
+	office.Dir = t.TempDir() // where a witness's conflict is saved
 	var epochs []*evidence.Summary
 	for seal := &must(ledger.New(office).Seal(t.Context(), 1)).Seal; int64(len(epochs)) < size; seal = seal.Next() {
 		epochs = append(epochs, evidence.SummaryOf((&wire.Published{Seal: *seal})))

@@ -76,6 +76,9 @@ func (a *action) replaceKeys() {
 		a.amend("replace the operator's key", nil, a.NewKey("operator"))
 	default:
 		names := a.changeable("tap", "gateway", "vault", "replica", "office", "checker")
+		if roleOf(names[0]) == "office" {
+			names = a.Names("office")
+		}
 		a.amend("replace the key of "+list(names), names, a.NewKey(names...))
 	}
 }

@@ -63,13 +63,14 @@ func (r *run) workOnCases(ctx context.Context) (confirmed []evidence.CaseFact) {
 	}
 	for ctx.Err() == nil {
 		q := &evidence.Question{Items: []evidence.CaseItem{{Cause: "tap-silent", Subject: "tap-0"}}, Due: time.Now()}
-		if !file(q, "office-0") {
+		office := r.Names("office")[0]
+		if !file(q, office) {
 			continue
 		}
 		reply := &evidence.Reply{Case: q.CaseID(), Number: 1}
 		if file(reply, evidence.Operator) {
 			file(&evidence.Opinion{Case: reply.Case, Reply: evidence.HashOf(reply)}, "checker-1")
-			file(&evidence.Closure{Case: reply.Case, Reply: evidence.HashOf(reply), Explained: true}, "office-0")
+			file(&evidence.Closure{Case: reply.Case, Reply: evidence.HashOf(reply), Explained: true}, office)
 		}
 	}
 	return confirmed

@@ -144,6 +144,9 @@ func explore(t *testing.T, seed uint64, flags ...string) {
 	if r.holds() {
 		tasks = slices.Concat(tasks, slices.Repeat([]func(*action){(*action).changeHold}, 4))
 	}
+	if len(r.Names("office")) > 1 {
+		tasks = slices.Concat(tasks, slices.Repeat([]func(*action){(*action).loseOffice}, 8))
+	}
 	r.rage(rng, tasks)
 	for _, check := range []func(){r.checkRecovery, stopOrdering, r.checkCalm, stopLoad, stopWatching, r.checkEnding} {
 		if r.healthy.Err() == nil {

@@ -33,18 +33,29 @@ func (r *run) amend(ctx context.Context, turn int) {
 func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, samples int, enactFlags ...string) {
 	keys, folder := filepath.Join(r.Dir, "keys"), r.rig.Scratch("new-key")
 	must(os.RemoveAll(folder))
-	if err := r.command(ctx, "keys", "new", "--dir", folder, "--replacing", keys, n.Name); err != nil {
-		r.violate("commands", "%v", err)
-		return
+	renewed := nodes{n}
+	if n.Role == "office" { // They share the draw key.
+		renewed = r.rig.Role("office")
+	}
+	for _, n := range renewed {
+		if err := r.command(ctx, "keys", "new", "--dir", folder, "--replacing", keys, n.Name); err != nil {
+			r.violate("commands", "%v", err)
+			return
+		}
 	}
 	enacted := r.enact(ctx, rng, as, fmt.Sprint(samples, " samples and a new key for ", n), func(terms table) error {
-		public, err := readTable(filepath.Join(folder, n.Name+".pub"))
 		terms["policy"].(map[string]any)["samples"] = samples
-		terms.node(n.Name)["key"] = public["key"]
-		if n.Role == "office" {
-			terms["draw_key"] = public["draw"]
+		for _, n := range renewed {
+			public, err := readTable(filepath.Join(folder, n.Name+".pub"))
+			if err != nil {
+				return err
+			}
+			terms.node(n.Name)["key"] = public["key"]
+			if n.Role == "office" {
+				terms["draw_key"] = public["draw"]
+			}
 		}
-		return err
+		return nil
 	}, enactFlags...)
 	if !enacted {
 		return
@@ -60,7 +71,7 @@ func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, s
 		}
 	}
 	for _, holder := range r.rig.Nodes {
-		if holder == n || holder.Name == replayer {
+		if slices.Contains(renewed, holder) || holder.Name == replayer {
 			key, err := os.ReadFile(filepath.Join(folder, holder.Name+".key"))
 			must(err)
 			file := filepath.Join(keys, holder.Name+".key")

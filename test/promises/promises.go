@@ -40,6 +40,7 @@ type Config struct {
 	Poll      time.Duration // the mean pause between two questions to a replica; the other commands that watch keep in step
 	Deadline  time.Duration // for reveals: longer than any vault can be kept out of reach
 	Replicas  int
+	Offices   int
 	Rate      float64  // mean requests a second
 	Cheat     bool     // the last link's gateways serve another model, and the last checker lies unless a replica does
 	Withhold  bool     // the vaults withhold some openings, so that deadlines pass among the faults
@@ -185,7 +186,8 @@ func start(c Config, stop func()) (*run, error) {
 	for _, role := range []struct {
 		name  string
 		count int
-	}{{"replica", c.Replicas}, {"vault", vaults}, {"gateway", 2 * taps}, {"tap", taps}, {"office", 1}, {"checker", 3}, {"replayer", 3}} {
+	}{{"replica", c.Replicas}, {"vault", vaults}, {"gateway", 2 * taps}, {"tap", taps},
+		{"office", max(c.Offices, 1)}, {"checker", 3}, {"replayer", 3}} {
 		for i := range role.count {
 			names = append(names, fmt.Sprint(role.name, "-", i))
 		}

@@ -155,6 +155,12 @@ func TestEveryChallengeEndsWhenOpeningsAreLost(t *testing.T) {
 	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-openings,not-replayable", "--up=--policy=give_up=1m")
 }
 
+func TestNoPromiseBreaksWhenOfficesAreLost(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=lost-offices", "--offices=2")
+}
+
 func TestNoPromiseBreaksWhenRacksAreLost(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

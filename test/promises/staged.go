@@ -62,6 +62,16 @@ func (f *fault) lateDraw() {
 	}
 }
 
+// lostOffices takes each office in turn, with its disk. The audit must go on while it is away.
+func (f *fault) lostOffices() {
+	for _, office := range f.rig.Role("office") {
+		start := f.stop(nodes{office}, syscall.SIGKILL)
+		office.Wipe()
+		f.awaitAudit(f.ctx)
+		start()
+	}
+}
+
 // clockLeap puts every wall clock ahead at once, as a bad time server would, and further
 // each time. Whichever node is trusted with the time, every window and deadline has passed for it.
 func (f *fault) clockLeap() {

@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -220,7 +221,9 @@ func (a *archiver) write(ctx context.Context, d document, name string) error {
 	if err == nil {
 		err = a.folder.Link(draft, name)
 	}
-	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); err != nil {
+	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); errors.Is(err, fs.ErrExist) {
+		return a.readBack(ctx, d, name) // Another office shares the folder, and was first.
+	} else if err != nil {
 		return err
 	}
 	a.sound[name], a.hashes[name] = true, sha256.Sum256(data)

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 )
 
 // A Note is one person's private remark on a case or a finding. It is never changed or deleted.
@@ -66,7 +67,8 @@ func padded(n *Note, padding []byte) func(*canon.Coder) {
 // ciphers returns the cipher for new notes, and then those of the office's earlier keys. They derive from the draw keys,
 // because only the office has those, and its key file keeps the old ones when they are replaced.
 func ciphers(self *node.Self) (all []cipher.AEAD) {
-	for _, secret := range append([]wire.Key{self.Secrets.Draw}, self.Secrets.Retired...) {
+	shared := accord.SecretsAt(self.Secrets, self.Accord()).Draw // Every office has the one that the accord names.
+	for _, secret := range append([]wire.Key{shared, self.Secrets.Draw}, self.Secrets.Retired...) {
 		key := must(hkdf.Key(sha256.New, secret[:], nil, string(self.Accord().Domain("note-key")), 32))
 		all = append(all, must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key)))))
 	}

@@ -19,6 +19,9 @@ const (
 	accordCost  = 16 // of sending the accord
 	proofCost   = 16 // of one proof of inclusion, for which the office verifies a seal
 
+	hintCost = callerRate // of taking a hint, which may be large
+	hintRate = 4          // hints a second, from all addresses together
+
 	callerRate = 500  // units a second from one address, with a burst of twice that
 	totalRate  = 2000 // likewise from all addresses together
 
@@ -39,15 +42,16 @@ type publicLimits struct {
 	callers, guessers [1024]*rate.Limiter
 	seed              maphash.Seed
 
-	total, complaints *rate.Limiter
-	calls             chan struct{} // holds one element for each lookup at the replicas
-	now               func() time.Time
+	total, complaints, hints *rate.Limiter
+	calls                    chan struct{} // holds one element for each lookup at the replicas
+	now                      func() time.Time
 }
 
 func newPublicLimits() *publicLimits {
 	l := &publicLimits{
 		seed: maphash.MakeSeed(), now: time.Now, calls: make(chan struct{}, replicaCalls),
 		total: rate.NewLimiter(totalRate, 2*totalRate), complaints: rate.NewLimiter(complaintRate, complaintRate),
+		hints: rate.NewLimiter(hintRate, hintRate),
 	}
 	for i := range l.callers {
 		l.callers[i] = rate.NewLimiter(callerRate, 2*callerRate)

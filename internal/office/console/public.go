@@ -42,6 +42,7 @@ func (c *console) withPublicRoutes(rest http.Handler) http.Handler {
 	handle("GET /js/legacy/", http.StripPrefix("/js/legacy", http.FileServerFS(legacy.Files)))
 	handle("GET /accord.toml", c.api((*query).accordFile))
 	handle("GET "+apiPrefix+"/accord", c.api((*query).publicAccord))
+	mux.Handle("POST "+apiPrefix+"/amendments", c.api((*query).takeHint)) // It must not wait for the replicas.
 	for path, v := range map[string]view{
 		"/receipts": (*query).lookUpReceipts, "/complaints": (*query).complain, "/reminders": (*query).remind,
 		"/docket": (*query).docket, "/statements": (*query).takeStatement, // in cases.go

@@ -19,7 +19,10 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file is the client of https://c2sp.org/tlog-witness. A witness is an outside service that remembers
@@ -174,7 +177,26 @@ func (w *Witness) addCheckpoint(ctx context.Context, size uint64) (cosigned, err
 	if err != nil {
 		return cosigned{}, err
 	}
+	held, _ := heldSize(answer)
+	if status == http.StatusConflict && held > size && w.anotherOfficeMayHaveSent(ctx, held) {
+		return cosigned{}, fmt.Errorf("the witness holds %d epochs, and this office has read only %d so far", held, size)
+	}
 	return w.readAnswer(size, checkpoint, status, answer)
+}
+
+// heldSize reads the body of a witness's 409.
+func heldSize(answer []byte) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSpace(string(answer)), 10, 63)
+}
+
+// anotherOfficeMayHaveSent reports whether a longer log than this office's may be the true one. That is so unless the
+// replicas say that they have not sealed so many epochs. The roots are compared once this office has caught up.
+func (w *Witness) anotherOfficeMayHaveSent(ctx context.Context, size uint64) bool {
+	if len(w.log.self.Accord().NamesSince(wire.Office, 0)) == 1 {
+		return false
+	}
+	sealed, err := ledger.New(w.log.self).LastSealed(ctx)
+	return err == nil && size <= sealed || err != nil && !errors.Is(err, quorum.ErrHistoryLost)
 }
 
 // readAnswer interprets the witness's answer to a checkpoint of the given size.
@@ -193,7 +215,7 @@ func (w *Witness) readAnswer(size uint64, checkpoint []byte, status int, answer 
 		}
 		return cosigned{size, fmt.Sprintf("— %s %s\n", signature.Name, signature.Base64), at.UTC()}, nil
 	case http.StatusConflict:
-		held, err := strconv.ParseUint(strings.TrimSpace(string(answer)), 10, 63)
+		held, err := heldSize(answer)
 		switch {
 		case err == nil && held > size:
 			return cosigned{}, fmt.Errorf("%w: it holds %d epochs, and the log has %d", ErrConflict, held, size)

@@ -177,8 +177,8 @@ type Memory struct {
 //
 // A tap cannot stand in for one of those, since it may have been off since before the disks were copied.
 func (s State) Awaited(waited time.Duration, said func(name string) Memory, size func(wire.LaneID) uint64) []string {
-	var taps, inspectors []string
-	tapsHeard, remembering, current := 0, 0, 0
+	var taps, inspectors, remembering, current []string
+	tapsHeard := 0
 	for _, n := range s.Accord.Nodes {
 		m := said(n.Name)
 		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
@@ -187,10 +187,10 @@ func (s State) Awaited(waited time.Duration, said func(name string) Memory, size
 			inspectors = append(inspectors, n.Name)
 		case n.Role != wire.Tap:
 			if m.Remembers {
-				remembering++
+				remembering = append(remembering, n.Name)
 			}
 			if m.Remembers && m.Epoch+1 >= s.LastSealed() {
-				current++
+				current = append(current, n.Name)
 			}
 		case m.Heard || !s.UnheardSinceColdStart(n.Name, size):
 			tapsHeard++
@@ -198,13 +198,24 @@ func (s State) Awaited(waited time.Duration, said func(name string) Memory, size
 			taps = append(taps, n.Name)
 		}
 	}
-	if waited >= ReminderWait && (current >= 2 || remembering > 2) {
+	if waited >= ReminderWait && (s.Parties(current) >= 2 || s.Parties(remembering) > 2) {
 		inspectors = nil
 	}
 	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
 		taps = nil
 	}
 	return append(inspectors, taps...)
+}
+
+// Parties counts some offices and checkers. The offices count as one, since one party runs them all.
+func (s State) Parties(names []string) int {
+	offices := 0
+	for _, name := range names {
+		if n, _ := s.Accord.Node(name); n.Role == wire.Office {
+			offices++
+		}
+	}
+	return len(names) - offices + min(offices, 1)
 }
 
 // UnheardSinceColdStart reports whether a tap has no lane, or has neither opened one nor added a record since the last cold start. Only
