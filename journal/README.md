@@ -77,6 +77,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [resumed-streams](resumed-streams.md) | How does an answer outlive its gateway or its engine? | The tap begins a second exchange with the same salts; a gateway splices two servers within one |
 | [large-prompts](large-prompts.md) | How do large prompts cross tap and gateway cheaply, and hold up nothing smaller? | Long strings kept from the JSON library, slices on the link, and room for each size |
+| [second-office](second-office.md) | How does the audit outlive its office? | Several run at once, with one draw key, and count as one party |
 | [racks](racks.md) | Which code bears the loss of one rack in three? | 5+4, confirmed at eight. With a rack out the code changes, and never the margin |
 | [agents-load](agents-load.md) | What does a coding agent send? | Conversations fitted to two public traces, with 96% of their text repeated |
 | [runs-on-many-machines](runs-on-many-machines.md) | And on up to 97 machines? | An hour at full load, three times that load, 400,000 streams, power loss and three sites; over HTTPS, 320,000 requests a second, but no gain in latency at 64 links |

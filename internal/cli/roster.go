@@ -37,6 +37,7 @@ type rosterProposeCmd struct {
 	rosterDirFlag
 	Add      []string `placeholder:"SITE" help:"Add the site whose accord is D/SITE/accord.toml."`
 	Leave    []string `sep:"none" placeholder:"SITE=EPOCH" help:"Let a site leave, after the last epoch that it served."`
+	Console  []string `sep:"none" placeholder:"SITE=URL" help:"Name a balancer in front of a site's several offices."`
 	Name     string   `help:"The roster's name."`
 	Register string   `placeholder:"URL" help:"Where the office serves its register, as in https://office.example:443."`
 	Office   string   `type:"existingfile" placeholder:"FILE" help:"The office's register.pub, at first or to replace it."`
@@ -126,8 +127,29 @@ func (c rosterProposeCmd) edit(e *evidence.Edition) error {
 			return err
 		}
 		e.Sites[i] = evidence.SiteOf(s.Name, a, s.Joined)
+		if isBalancer(a, s.Console) {
+			e.Sites[i].Console = s.Console
+		}
+	}
+	for _, setting := range c.Console {
+		name, url, _ := strings.Cut(setting, "=")
+		i := slices.IndexFunc(e.Sites, func(s evidence.Site) bool { return s.Name == name })
+		if i < 0 {
+			return fmt.Errorf("--console %q should be one of the roster's sites and a URL, as in east=https://a:443", setting)
+		}
+		e.Sites[i].Console = strings.TrimSuffix(url, "/")
 	}
 	return nil
+}
+
+// isBalancer reports whether a URL may stand for an accord's several offices, and has never been the address of one.
+func isBalancer(a *wire.Accord, url string) bool {
+	for terms := range a.Since(0) {
+		if slices.Contains(evidence.Consoles(terms), url) {
+			return false
+		}
+	}
+	return url != "" && len(evidence.Consoles(a)) > 1
 }
 
 // review checks an edition against the folder's own copies of the accords, and prints what it changes.
@@ -149,7 +171,8 @@ func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error
 		if err != nil {
 			return err
 		}
-		if own := evidence.SiteOf(s.Name, a, s.Joined); own.Accord != s.Accord || own.Console != s.Console {
+		own := evidence.SiteOf(s.Name, a, s.Joined)
+		if own.Accord != s.Accord || own.Console != s.Console && len(evidence.Consoles(a)) < 2 {
 			return fmt.Errorf(`%s has another identity or console than the edition gives %s: try "tapseal accord fetch"`,
 				path, s.Name)
 		}

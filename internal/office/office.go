@@ -5,7 +5,7 @@
 // The office draws only for a root that a majority of replicas has cosigned and that extends the last
 // root it accepted. An epoch has only one possible draw, so neither a crash nor a lost disk can change
 // the samples. The office handles hashes, counts and verdicts, and has no key that can decrypt users'
-// text.
+// text. An accord may have several offices, which share the draw key and need not know of each other.
 //
 // Start at the step method in office.go. Package recount gathers what the office's standing is judged
 // from, and package console displays it. Package archive keeps a copy of the evidence elsewhere.

@@ -1,16 +1,13 @@
-# An office or a replayer that knows no current address waits for a person (open)
+# An office or a replayer that knew no current address waited for a person
 
 **Found by** the explorer (seeds 587 and 2185).
 
-**How it showed.** The office came back with its first accord, after every replica, checker and tap had moved. It never found them. The same goes for a replayer that was down while its checker moved.
+**How it showed.** The office came back with its first accord, after every replica, checker and tap had moved. It never found them. The same went for a replayer that was down while its checker moved.
 
-**Cause.** Such a node has no address left to call, and none at which other nodes could call it.
+**Cause.** Such a node had no address left to call, and nobody called it.
 
-**Fix.** None is possible without a new connection between parties. The node listens nowhere and every address that it knows is dead, so no message can reach it, whatever rule the others follow. Nor can moves be forbidden until it has caught up, since its copy may be a backup of any age.
+**Fix.** Once a replica has ever moved, replicas post the amendments to the console of an office that has been silent for ten seconds. A signed amendment may have been refused, so the office uses only its addresses, and adopts what enough replicas there hold. A replayer reads samples, so it still listens nowhere and trusts only its checker. `--checker` gives it a name that outlasts a move.
 
-We built no new connection. The replicas could send amendments to the office's console, but that is a new way in for the office, and a new way out for them, through each party's firewall. A replayer would have to listen, or talk to others than its checker, and it is kept from both because it reads the samples.
-`enact` updates the office's own accord.toml, so only a stale copy is stranded. The runbook says to give the node the current one.
+**Cost.** A new public route, and a new way out for the replicas. If a firewall closes that, or a replayer lacks the flag, a person must still bring the accord.
 
-**Cost.** Draws, or that replayer's work, wait until then.
-
-**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` is expected to fail.
+**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` now restarts the real office, since its stand-in had no console. The fake clock's administrator no longer helps a stranded office, in the explorer either. Also `TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName` and `TestAnOfficeAdoptsNoHintThatTheReplicasDoNotHold`.

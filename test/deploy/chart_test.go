@@ -104,7 +104,7 @@ func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 			t.Errorf("%s loses its data folder with its pod", role)
 		}
 		args := objects["StatefulSet/"+role].Spec.Template.Spec.Containers[0].Args
-		if (role == "vault" || role == "gateway") && !slices.Contains(args, "--idle-if-retired") {
+		if (role == "vault" || role == "gateway" || role == "office") && !slices.Contains(args, "--idle-if-retired") {
 			t.Errorf("a retired %s would block its role's upgrades and drains", role)
 		}
 		if got, ok := objects["PodDisruptionBudget/"+role]; !ok || got.Spec.MaxUnavailable != budget {

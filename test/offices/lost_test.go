@@ -155,3 +155,39 @@ func TestAWitnessThatTheOtherOfficeReachedFirstIsInNoConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestARosterKeepsTheBalancerOfASitesOffices(t *testing.T) {
+	longtest.Only(t)
+	c := startProcesses(t, "--sites=2")
+	const balancer = "https://site.example:443"
+	for _, flag := range []string{"--console=site-1=" + balancer, "--name=Renamed"} {
+		proposal := filepath.Join(t.TempDir(), "proposal")
+		c.Must("roster", "propose", flag, "--out", proposal)
+		c.Must("roster", "enact", "--sign", proposal)
+		sites := must(accord.LoadRoster(site.Dir(c.Dir).Roster())).Latest().Sites
+		if sites[0].Console == balancer || sites[1].Console != balancer {
+			t.Errorf("after %s the sites are %+v", flag, sites)
+		}
+	}
+}
+
+func TestTheSecondOfficeAloneCanDeclareALoss(t *testing.T) {
+	longtest.Only(t)
+	c := startProcesses(t)
+	c.WaitClosed(2)
+	replicas := []string{"replica-0", "replica-1", "replica-2", "replica-3"}
+	c.Kill(append(replicas, "office-0")...)
+	c.Wipe(append(replicas, "office-0")...)
+	c.Restart(replicas...)
+	key, successor := site.Dir(c.Dir).Key("office-0"), filepath.Join(t.TempDir(), "successor.toml")
+	must(0, os.Rename(key, key+".offline"))
+	harness.Eventually(t, "the loss to show", func() bool { return c.Run("loss", "declare", "--out", successor).Exit == 0 })
+	must(0, os.Rename(key+".offline", key))
+	c.Must("loss", "accept", "--sign", successor)
+	c.Down()
+	c.Must("loss", "resume", successor)
+	c.Up()
+	answers := c.Chat(2)
+	c.Settle()
+	c.WantSealed(answers...)
+}

@@ -61,7 +61,7 @@ spec:
             {{- if eq $name "tap" }}
             - --linger=10s # longer than the readiness probe takes to fail
             {{- end }}
-            {{- if has $name (list "vault" "gateway") }}
+            {{- if has $name (list "vault" "gateway" "office") }}
             - --idle-if-retired
             {{- end }}
             {{- if eq $name "replayer" }}
