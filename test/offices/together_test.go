@@ -106,7 +106,7 @@ func TestTwoOfficesAreOneWordAfterAColdStart(t *testing.T) {
 		c.WaitSealed(3)
 		c.Kill("checker", "replica")
 		c.Restart("replica")
-		time.Sleep(time.Minute)
+		time.Sleep(15 * time.Second)
 		if err := c.Ready("replica-0"); err == nil || !strings.Contains(err.Error(), "checker") {
 			t.Fatalf("with no checker, a replica says %v", err)
 		}

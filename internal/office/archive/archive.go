@@ -221,9 +221,10 @@ func (a *archiver) write(ctx context.Context, d document, name string) error {
 	if err == nil {
 		err = a.folder.Link(draft, name)
 	}
-	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); errors.Is(err, fs.ErrExist) {
-		return a.readBack(ctx, d, name) // Another office shares the folder, and was first.
-	} else if err != nil {
+	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); err != nil {
+		if errors.Is(err, fs.ErrExist) && a.readBack(ctx, d, name) == nil && a.sound[name] {
+			return nil // Another office shares the folder, and was first.
+		}
 		return err
 	}
 	a.sound[name], a.hashes[name] = true, sha256.Sum256(data)
