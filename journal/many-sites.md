@@ -69,7 +69,7 @@ The office could drop a site by exporting under an older edition. But a reader c
 | No copy of the policy for each link and epoch, and a closed form for a bound with no failures | 1.5 s |
 | Two look-ups moved out of the loops over links | 0.95 to 1.14 s |
 
-`standing` first has the register read every site again, for up to a second. A register that restarts still verifies every timesheet and probe report again.
+`standing` first has the register read every site again. Waiting up to a second for that gave 0.5 to 1.5 s with five sites 70 ms away, so it now waits 0.3 s at most. A register that restarts still verifies every timesheet and probe report again.
 
 For a while `standing` never used the register: a header that the console's code set made every answer look incomplete, and reading the sites gave the same result. The test now hides a site's accord.
 
@@ -77,3 +77,17 @@ For a while `standing` never used the register: a header that the console's code
 
 Sixteen of the smallest sites are 240 processes, and did not fit on four cores. Replicas took 58% of the time, and lost their majorities at 120 requests a second.
 Three sites ran over HTTPS with one llama-server behind all nine replayers, and its 38 samples matched. That needed no new code.
+
+Sixteen sites then ran on machines of two cores each, 70 ms apart, with 406 requests a second and epochs of 10 s. One faked 0.1% of the total. One run:
+
+| | Samples by request that failed | The odds | Bad requests, at most |
+|---|---|---|---|
+| After ten minutes | 23 of 23,665 | 23.7 | 442 |
+| With another site cut off | 28 of 28,171 | 28.2 | 505, and no share |
+| Healed | 30 of 30,241 | 30.2 | 530 |
+| With the cheat destroyed | 30 | | 707, and no share |
+
+It was caught in 37 of 73 epochs, where one draw would in about 41, and the standing stayed a violation. In the half-minute before each look, the other sites answered every request.
+Their median first token was 81 to 91 ms at first, 81 to 97 with a site cut off, 83 to 101 once that was healed, and 88 to 105 with the cheat destroyed. The generators shared four cores with the register, and we did not find what that drift came from.
+
+That build had the bug above, so `standing` read the sites itself, in 2.6 to 4.2 s. This showed another: while it waited 14 s for the silent site, its readings of the others went stale, and it called them silent too. It now keeps reading them.

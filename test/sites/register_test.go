@@ -72,8 +72,11 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 			}
 		}
 		check("once it is cut off")
-		cheat.Wipe(cheat.Names()...)
 		stop()
+		r = p.newRegister()
+		r.Read(t.Context())
+		check("to a command that reads the sites itself")
+		cheat.Wipe(cheat.Names()...)
 		r, _ = p.startRegister()
 		time.Sleep(2 * time.Second)
 		check("once it is destroyed, and the register has restarted")

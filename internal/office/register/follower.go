@@ -117,7 +117,10 @@ func (f *follower) read(ctx context.Context) {
 			v.Reading, err = next, cmp.Or(f.keep(next, v.Accord), next.Trouble)
 		}
 	}
-	if err != nil && failure == nil && ctx.Err() == nil {
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil && failure == nil {
 		f.config.Log.Warn("cannot read or keep all of a site's record", "site", f.site.Name, "error", err)
 	}
 	v.Err = err

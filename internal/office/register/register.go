@@ -104,19 +104,29 @@ func (r *Register) Run(ctx context.Context) {
 	}
 }
 
-// Read reads every site once, for a register that does not run.
+// Read reads every site, for a register that does not run. It keeps the quick ones up to date until it has tried the
+// slowest, or their readings would go stale meanwhile.
 func (r *Register) Read(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
 	l := r.listed.Load()
+	var following sync.WaitGroup
 	each(l.followers, func(i int, f *follower) {
-		if !f.view.Load().isFinished(l.roster.Latest().Sites[i]) {
-			f.read(ctx)
+		if f.view.Load().isFinished(l.roster.Latest().Sites[i]) {
+			f.close()
+			return
 		}
-		f.close()
+		f.read(ctx)
+		following.Go(func() {
+			sleep.For(ctx, refresh)
+			f.run(ctx)
+		})
 	})
+	stop()
+	following.Wait()
 }
 
-// freshWithin is the longest that [Register.Hurry] waits.
-const freshWithin = time.Second
+// freshWithin is the longest that [Register.Hurry] waits. That is enough for sites that are near.
+const freshWithin = 300 * time.Millisecond
 
 // Hurry has a running register read every site now. It waits only briefly, and not for sites that are silent.
 func (r *Register) Hurry(ctx context.Context) {
