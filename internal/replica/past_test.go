@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"runtime"
 	"slices"
@@ -23,13 +24,36 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// A Past makes the data of a replica that has closed many epochs, with the product's own writers, in a thousandth of
-// the time. Every statement is signed and verifies. No tap has opened a lane, so there are no samples.
+// A Past makes the data of a replica that has closed many epochs, with the product's own writers.
+// Every statement is signed and verifies. No tap has opened a lane, so there are no samples.
 type Past struct {
 	*nodetest.Cluster
 	Epochs        uint64
 	ChapterEpochs uint64
 	Ended         time.Time
+
+	keys sync.Map // by name, since deriving one costs more than signing
+}
+
+// Sign signs as the named node.
+func (p *Past) Sign(s wire.Statement, name string) {
+	key, ok := p.keys.Load(name)
+	if !ok {
+		key, _ = p.keys.LoadOrStore(name, p.Secrets[name].SigningKey())
+	}
+	wire.Sign(p.Accord, s, name, key.(ed25519.PrivateKey))
+}
+
+func (p *Past) certify(slot evidence.Slot, value []byte) *evidence.Certificate {
+	f := &evidence.Certificate{Slot: slot, Value: value, Cosigned: true}
+	var signatures []wire.Signed
+	for _, replica := range p.Accord.Names(wire.Replica)[:p.Accord.Majority()] {
+		e := f.Endorsement()
+		p.Sign(e, replica)
+		signatures = append(signatures, e.Signed)
+	}
+	f.SetSignatures(signatures)
+	return f
 }
 
 // End returns when an epoch was sealed.
@@ -101,7 +125,7 @@ func (p *Past) seals(last *wire.Seal, n uint64) []*wire.Seal {
 			next = last.Next()
 		}
 		next.Length, next.UnixMilli = p.length(), uint64(p.End(next.Epoch).UnixMilli())
-		p.Justify(next, last)
+		nodetest.Justify(p.Accord, next, last, p.Sign)
 		p.Sign(next, "replica-0")
 		last, seals = next, append(seals, next)
 	}
@@ -153,11 +177,11 @@ func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle,
 	}
 	p.Sign(draw, "replica-0")
 	bundle := &evidence.Bundle{Previous: p.publish(previous), Published: *p.publish(seal), Draw: *draw}
-	bundle.Timing = p.Certified(evidence.Slot{Matter: evidence.Time, Epoch: epoch}, timing.Marshal())
+	bundle.Timing = p.certify(evidence.Slot{Matter: evidence.Time, Epoch: epoch}, timing.Marshal())
 	p.Sign(bundle, "replica-0")
 
 	archive := p.state(nil).ProposeArchive(bundle, []wire.Hash{sha256.Sum256(bundle.Pack())})
-	closing := []wire.Fact{bundle.Timing, p.Certified(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive)}
+	closing := []wire.Fact{bundle.Timing, p.certify(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive)}
 	for _, checker := range p.Accord.Names(wire.Checker) {
 		closing = append(closing, p.Report(checker, epoch, 0))
 	}
