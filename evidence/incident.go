@@ -268,8 +268,17 @@ func (in Incidents) All() iter.Seq[wire.Fact] { return maps.Values(in.byKey) }
 func Findings(in Incidents, epochs []*Summary) []*Finding {
 	found := in.findings(true)
 	Settle(found)
+	exhibited := map[uint64]bool{}
+	for _, f := range in.byKey {
+		if e, ok := f.(*Exhibit); ok {
+			exhibited[e.Number] = true
+		}
+	}
 	for _, e := range epochs {
-		found = append(append(found, e.Findings...), in.twoVotesIn(e)...)
+		found = append(found, e.Findings...)
+		if exhibited[e.Epoch] {
+			found = append(found, in.twoVotesIn(e)...)
+		}
 	}
 	slices.SortFunc(found, func(x, y *Finding) int {
 		return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Number(), y.Number()), strings.Compare(x.Key(), y.Key()))

@@ -1,6 +1,6 @@
 # A reading costs its period
 
-**Its timeline, which readers counted back from the present, was replaced by [timesheets](timesheets.md).**
+**Its timeline, which readers counted back from the present, was replaced by [timesheets](timesheets.md), and its reading back by [a search](chapters.md).**
 
 **The problem.** Every reader began at epoch 1. With 8,784 small epochs, `tapseal standing --last 1m` took 16 s of CPU with a cache, and 202 s without. A console on an empty disk had no standing after 200 s.
 With real epochs, a year is 28 GB of bundles and three hours of one core.

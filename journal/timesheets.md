@@ -87,4 +87,3 @@ At its first start, a replica turns its own old watches into one for each epoch.
 - A timesheet may leave out a replica's watch, and that replica gets the benefit of the doubt. Counting the missing watch against the link would let a lying proposer invent an outage.
   We feared that, with one replica dead, a tap that reaches only two others would count as recording. It does not, since
   a tap with no majority appends no heartbeats. On real processes, 40.7 s of that showed as 41.3 s unrecorded.
-- A reader finds a period long ago by reading back to it. Since dates never fall, it could search for it instead.

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -117,19 +120,24 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 	if err != nil {
 		return p, err
 	}
-	for _, data := range reply.Facts {
-		f, err := evidence.ParseFact(data)
-		if err != nil {
-			return p, err
-		}
-		if !wanted(f) {
-			return p, fmt.Errorf("%s is not among what was asked for", f.Key())
-		}
-		if err := c.Verify(a, data, f.Verify); err != nil {
-			return p, err
-		}
-		p.Facts = append(p.Facts, f)
+	var verifying errgroup.Group
+	verifying.SetLimit(runtime.GOMAXPROCS(0))
+	facts := make([]wire.Fact, len(reply.Facts))
+	for i, data := range reply.Facts {
+		verifying.Go(func() (err error) {
+			if facts[i], err = evidence.ParseFact(data); err != nil {
+				return err
+			}
+			if !wanted(facts[i]) {
+				return fmt.Errorf("%s is not among what was asked for", facts[i].Key())
+			}
+			return c.Verify(a, data, facts[i].Verify)
+		})
 	}
+	if err := verifying.Wait(); err != nil {
+		return p, err
+	}
+	p.Facts = facts
 	p.Cursor, p.Last = reply.Cursor, IsLastPage(reply.Facts)
 	return p, nil
 }

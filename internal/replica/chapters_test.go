@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -28,12 +29,15 @@ import (
 const shortChapter = 8
 
 // agedCluster returns four replicas that have closed some epochs of an hour, and are ready.
-func agedCluster(t *testing.T, epochs uint64) (*cluster, *Past) {
+func agedCluster(t *testing.T, epochs uint64, edits ...func(*Past)) (*cluster, *Past) {
 	c := uncreated(t, nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 20, time.Minute)
 	}))
 	c.options.ChapterEpochs = shortChapter
 	past := &Past{Cluster: c.Cluster, Epochs: epochs, ChapterEpochs: shortChapter, Ended: time.Now()}
+	for _, edit := range edits {
+		edit(past)
+	}
 	var replicas []*node.Self
 	for _, name := range c.Accord.Names(wire.Replica) {
 		replicas = append(replicas, c.Self(name))
@@ -133,6 +137,16 @@ func TestNothingThatAReplicaHoldsOrAShortPeriodNeedsGrowsWithTheEpochs(t *testin
 		}
 		if counts[0] != counts[1] {
 			t.Errorf("three times the epochs changed the counts: %q", counts)
+		}
+	})
+}
+
+func TestAPeriodWhoseDatesCameAgainMuchLaterIsUnconfirmed(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 80, func(p *Past) { p.Ahead = map[uint64]time.Duration{45: 34 * time.Hour} })
+		s, _, err := recount.NewReader(c.office.Self, "").Judge(c.ctx, past.End(9), past.End(12))
+		if err != nil || !strings.Contains(s.Because, "was set back") {
+			t.Errorf("%s: %v", s.Because, err)
 		}
 	})
 }

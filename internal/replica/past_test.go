@@ -31,6 +31,7 @@ type Past struct {
 	Epochs        uint64
 	ChapterEpochs uint64
 	Ended         time.Time
+	Ahead         map[uint64]time.Duration // of some epochs' timesheets
 
 	keys sync.Map // by name, since deriving one costs more than signing
 }
@@ -162,7 +163,7 @@ func (p *Past) publish(seal *wire.Seal) *wire.Published {
 // close returns an epoch's bundle and its closing facts.
 func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle, []wire.Fact) {
 	epoch := seal.Epoch
-	sheet := &evidence.Timesheet{Epoch: epoch, Start: p.End(epoch - 1), End: p.End(epoch)}
+	sheet := &evidence.Timesheet{Epoch: epoch, Start: p.End(epoch - 1), End: p.End(epoch), Ahead: p.Ahead[epoch]}
 	sheet.Length, sheet.Odometers = p.length(), make([]uint64, len(p.Accord.Names(wire.Replica)))
 	timing := &evidence.Timing{Timesheet: sheet}
 	for _, replica := range p.Accord.Names(wire.Replica) {

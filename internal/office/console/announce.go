@@ -70,10 +70,12 @@ func (h *webhook) saveChanges() error {
 
 // watchStanding looks for a change every second, until ctx ends.
 func (h *webhook) watchStanding(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
+	// Judging years of epochs takes seconds, so it gets a twentieth of a core. Findings are posted without that wait.
+	for began := time.Now(); ctx.Err() == nil; began = time.Now() {
 		if err := errors.Join(h.noticeChange(), h.noticeConflicts()); err != nil {
 			h.self.Log.Warn("a change of the standing was not saved, so the webhook will miss it if the office stops first", "error", err)
 		}
+		sleep.For(ctx, min(max(refresh, 20*time.Since(began)), time.Minute))
 	}
 }
 

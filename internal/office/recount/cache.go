@@ -1,6 +1,7 @@
 package recount
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -104,6 +105,19 @@ func (c *cache) isReopened(epoch uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.reopened[epoch]
+}
+
+// firstReopened returns the first such epoch after the given one, or else the highest number.
+func (c *cache) firstReopened(after uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := uint64(math.MaxUint64)
+	for epoch := range c.reopened {
+		if epoch > after {
+			first = min(first, epoch)
+		}
+	}
+	return first
 }
 
 func (c *cache) put(s *evidence.Summary) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -129,19 +130,27 @@ func latest(old, fresh []*evidence.ProbeReport) []*evidence.ProbeReport {
 	}
 	identify := func(r *evidence.ProbeReport) id { return id{r.Signer, r.Epoch, r.Run} }
 	best := make(map[id]*evidence.ProbeReport, len(fresh))
+	oldest := uint64(math.MaxUint64)
 	for _, r := range fresh {
+		oldest = min(oldest, r.Epoch)
 		if b := best[identify(r)]; b == nil || r.Version > b.Version {
 			best[identify(r)] = r
 		}
 	}
-	for _, r := range old {
+	untouched := 0 // Years of reports are left as they are.
+	for untouched < len(old) && old[untouched].Epoch < oldest {
+		untouched++
+	}
+	for _, r := range old[untouched:] {
 		if b := best[identify(r)]; b != nil && r.Version >= b.Version {
 			best[identify(r)] = r
 		}
 	}
-	return slices.DeleteFunc(slices.Concat(old, fresh), func(r *evidence.ProbeReport) bool {
+	all := slices.Concat(old, fresh)
+	rest := slices.DeleteFunc(all[untouched:], func(r *evidence.ProbeReport) bool {
 		return cmp.Or(best[identify(r)], r) != r
 	})
+	return all[:untouched+len(rest)]
 }
 
 // Timeline returns the timeline up to the present. While the reading is fresh, that is when the observations were

@@ -142,9 +142,9 @@ func (r *Reader) askMajority(ctx context.Context, list func(context.Context, *li
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	r = r.verifyingOnce()
 	started := time.Now()
-	if i := slices.IndexFunc(last.Epochs[:last.Archived], func(e *evidence.Summary) bool { return r.cache.isReopened(e.Epoch) }); i >= 0 {
+	if first := r.cache.firstReopened(last.Range.Skip); first <= last.Range.Skip+uint64(last.Archived) {
 		last = new(*last)
-		last.Archived = i
+		last.Archived = int(first - last.Range.Skip - 1)
 	}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)

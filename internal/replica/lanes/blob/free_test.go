@@ -3,6 +3,7 @@ package blob
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -30,5 +31,18 @@ func TestAPackIsDeletedOnceAllItsBlobsAreFreed(t *testing.T) {
 	}
 	if free(second) != 0 {
 		t.Fatal("the pack was kept")
+	}
+}
+
+// Otherwise a replica's next start would differ from its clean stop, and the others would copy the blob back.
+func TestAFreedPermanentBlobStaysFreedThoughItSharedAPack(t *testing.T) {
+	d, freed, kept := disktest.New(), []byte("freed"), []byte("kept")
+	s, _, err := Open(d)
+	if err == nil {
+		err = errors.Join(s.Put(Permanent, [][]byte{freed, kept}), s.Free(Permanent, []wire.Hash{sha256.Sum256(freed)}))
+	}
+	s, _, reopening := Open(d)
+	if err != nil || reopening != nil || !slices.Equal(s.List(Permanent), []wire.Hash{sha256.Sum256(kept)}) {
+		t.Errorf("it lists %v: %v, %v", s.List(Permanent), err, reopening)
 	}
 }
