@@ -69,7 +69,7 @@ The office could drop a site by exporting under an older edition. But a reader c
 | No copy of the policy for each link and epoch, and a closed form for a bound with no failures | 1.5 s |
 | Two look-ups moved out of the loops over links | 0.95 to 1.14 s |
 
-`standing` first has the register read every site again. Waiting up to a second for that gave 0.5 to 1.5 s with five sites 70 ms away, so it now waits 0.3 s at most. A register that restarts still verifies every timesheet and probe report again.
+`standing` first has the register read every site again. Waiting up to a second for that gave 0.5 to 1.5 s with five sites 70 ms away, so it now waits 0.3 s at most. That gave 0.37 to 0.55 s, also with one site frozen. A register that restarts still verifies every timesheet and probe report again.
 
 For a while `standing` never used the register: a header that the console's code set made every answer look incomplete, and reading the sites gave the same result. The test now hides a site's accord.
 
