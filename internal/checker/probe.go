@@ -64,6 +64,7 @@ type prober struct {
 	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
+	lookUps sharedLookUps
 	missing sync.Map     // from a tap's name to its first missingReceipt
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
@@ -403,6 +404,9 @@ func (p *prober) runs(ctx context.Context) map[string]uint64 {
 // lookUp has the replicas check that a release's record is in its lane, since someone with a copy of the tap's key could sign
 // a receipt too. The state is 0 if they do not say. refused is true if the release itself seems to be the reason for that.
 func (p *prober) lookUp(ctx context.Context, release *wire.Release) (state ledger.State, refused bool) {
+	if state := p.lookUps.state(ctx, p.ledger, release); state != 0 {
+		return state, false
+	}
 	failingSince := time.Now()
 	p.retry(ctx, keptReceipts, func() error {
 		status, err := p.ledger.Complain(ctx, *release)

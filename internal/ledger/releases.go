@@ -61,6 +61,11 @@ func (c *Client) Complain(ctx context.Context, release wire.Release) (ReleaseSta
 	return statuses[0], nil
 }
 
+// ComplainAll is like [Client.Complain], for up to [quorum.MaxBatch] releases.
+func (c *Client) ComplainAll(ctx context.Context, releases []wire.Release) ([]ReleaseStatus, error) {
+	return c.releases(ctx, releases, true)
+}
+
 // releases returns, for each release, a status that two replicas have given, so that it does not rest on one replica's word.
 // A pinned client has only the one to ask.
 //
