@@ -95,8 +95,8 @@ func (s State) contradictsRoot(epoch uint64, root wire.Hash) string {
 		return fmt.Sprintf("epoch %d was published, and the replicas now have only %d", epoch, s.LastSealed())
 	}
 	held := root
-	if seal := s.Seal(epoch); seal != nil {
-		held = seal.Root()
+	if seal := s.decodedSeal(epoch); seal != nil {
+		held = seal.root()
 	} else if archive := s.Archive(epoch); archive != nil {
 		held = archive.Summary.Root
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -403,6 +404,31 @@ func TestRememberedCountsAgreeWithFreshOnes(t *testing.T) {
 	cs.Get(w.State(), next)
 	if cs.Remembers(epoch) {
 		t.Fatal("an archived epoch is still remembered")
+	}
+}
+
+func TestRememberedCountsFollowRevealsAndSplitVotes(t *testing.T) {
+	w, cs := rulestest.New(t, 1), new(rules.VoteCountCache)
+	epoch := w.DrawnEpoch()
+	var states []rules.State
+	after := func(err error) {
+		must(t, err)
+		states = append(states, w.State())
+		for _, state := range slices.Backward(states) {
+			if got, fresh := cs.Get(state, epoch), state.CountVotes(epoch); !reflect.DeepEqual(got, fresh) {
+				t.Fatalf("remembered %+v, counted %+v", got, fresh)
+			}
+		}
+	}
+	for index := range uint32(4) {
+		after(w.Reveal(epoch, index, "an opening"))
+		for checker := range 3 {
+			reason := evidence.Replayed
+			if checker < int(index) {
+				reason = evidence.TextDiffers
+			}
+			after(w.Vote(checker, epoch, index, reason))
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -94,10 +95,27 @@ func (s State) notePublished(seal *wire.Seal) kv.Txn {
 // Published returns an epoch's seal with its cosignatures, or nil if the epoch is not published or is forgotten.
 // The caller must not change it.
 func (s State) Published(epoch uint64) *wire.Published {
-	if e, ok := s.View.Get(publishedSeals.at(epoch).name); ok {
-		return kv.Decoded(e, publishedSeals.parse)
+	if p := s.decodedSeal(epoch); p != nil {
+		return &p.Published
 	}
 	return nil
+}
+
+// A decodedSeal is shared by all who read that seal. Its size grows with the links, and so does their number.
+type decodedSeal struct {
+	wire.Published
+	root func() wire.Hash
+}
+
+func (s State) decodedSeal(epoch uint64) *decodedSeal {
+	e, ok := s.View.Get(publishedSeals.at(epoch).name)
+	if !ok {
+		return nil
+	}
+	return kv.Decoded(e, func(e kv.Entry) *decodedSeal {
+		p := publishedSeals.parse(e)
+		return &decodedSeal{*p, sync.OnceValue(p.Seal.Root)}
+	})
 }
 
 // Seal is like [State.Published], without the cosignatures.
