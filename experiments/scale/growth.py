@@ -2,13 +2,15 @@
 
     growth.py TAPSEAL idle LINKS          cores at rest, with epochs of five minutes
     growth.py TAPSEAL load LINKS RATE     answers, cores, and the times between roots
-    growth.py TAPSEAL samples COUNT       the times from a draw until it is settled, and closed
+    growth.py TAPSEAL samples COUNT       the times from a draw until it is settled, voted on and archived
 
 Further arguments go to "tapseal up". Each role's cores are followed by its threads' wake-ups a second.
 """
 
 import json
+import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -51,9 +53,13 @@ class Cluster:
 
     def stage(self, name: str) -> int:
         """Returns the last epoch that a replica calls published, drawn, settled or archived."""
-        monitor = next(node["monitor"] for node in self.nodes if node["role"] == "replica")
+        return self.metric("replica", f"replica_{name}_epoch")
+
+    def metric(self, role: str, pattern: str) -> int:
+        """Returns the sum of some metrics of the first node with a role."""
+        monitor = next(node["monitor"] for node in self.nodes if node["role"] == role)
         with urllib.request.urlopen(monitor + "/metrics") as page:
-            return int(re.findall(rf"(?m)^tapseal_replica_{name}_epoch (\d+)", page.read().decode())[0])
+            return sum(map(int, re.findall(rf"(?m)^tapseal_{pattern} (\d+)", page.read().decode())))
 
     def wait_for(self, name: str, limit: float) -> float:
         """Returns the time at which the first epoch passed a stage, or infinity."""
@@ -83,7 +89,7 @@ def start(binary: str, *flags: str) -> Iterator[Cluster]:
 
 def idle(binary: str, links: str, *flags: str) -> None:
     with start(binary, "--taps", links, "--epoch=5m", *flags) as cluster:
-        time.sleep(8)
+        time.sleep(15)
         with cluster.measured():
             time.sleep(10)
 
@@ -108,9 +114,16 @@ def samples(binary: str, count: str, *flags: str) -> None:
     terms = "--samples", count, "--epoch=15s", "--deadline=5m", "--policy=overdue=10m"
     with start(binary, *terms, *flags) as cluster, cluster.load("3000", "--duration=14s"):
         drawn = cluster.wait_for("drawn", time.monotonic() + 60)
+        office = next(node["pid"] for node in cluster.nodes if node["role"] == "office")
+        os.kill(office, signal.SIGSTOP)  # so that no other draw adds work
         with cluster.measured():
-            print(*(f"{name} {cluster.wait_for(name, drawn + 90) - drawn:.1f} s" for name in ("settled", "archived")))
-        subprocess.run([binary, "epochs", "--dir", cluster.folder], check=False)
+            settled = cluster.wait_for("settled", drawn + 90)
+            while cluster.metric("checker", "checker_votes_total{.*}") < int(count) and time.monotonic() < drawn + 90:
+                time.sleep(0.1)
+            voted, archived = time.monotonic(), cluster.wait_for("archived", drawn + 90)
+            print(f"settled {settled - drawn:.1f} s, voted {voted - drawn:.1f} s, archived {archived - drawn:.1f} s,",
+                  cluster.metric("checker", 'checker_votes_total{outcome="match"}'), "votes for a match")
+        os.kill(office, signal.SIGCONT)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,185 @@
+package replicas
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// A wiretap has a line for each call and framed message, as in "vault-0 tap-3 Stored" or "gateway-0 tap-0 message".
+type wiretap struct {
+	mu    sync.Mutex
+	lines []string
+}
+
+func startWatched(t *testing.T, flags ...string) (*bubble.Cluster, *wiretap) {
+	c, seen := bubble.New(t, append(flags, "--models=nano")...), new(wiretap)
+	for _, name := range c.Names() {
+		note := func(to, method string) {
+			seen.mu.Lock()
+			defer seen.mu.Unlock()
+			seen.lines = append(seen.lines, name+" "+path.Base(to)+" "+path.Base(method))
+		}
+		unary := func(
+			ctx context.Context, m string, in, out any, c *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
+		) error {
+			note(c.Target(), m)
+			return call(ctx, m, in, out, c, o...)
+		}
+		stream := func(
+			ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, m string, call grpc.Streamer, o ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			note(c.Target(), m)
+			return call(ctx, d, c, m, o...)
+		}
+		c.SetHooks(name, rpc.Hooks{
+			Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(unary), grpc.WithChainStreamInterceptor(stream)},
+			Post: func(peer string, m proto.Message, post func(...proto.Message)) { note(peer, "message"); post(m) },
+		})
+	}
+	c.Restart(c.Names()...)
+	c.WaitReady(c.Names()...)
+	return c, seen
+}
+
+// during returns a function that counts the lines from the time of do which match a pattern.
+func (s *wiretap) during(do func()) func(pattern string) float64 {
+	s.mu.Lock()
+	s.lines = nil
+	s.mu.Unlock()
+	do()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lines := s.lines
+	return func(pattern string) (n float64) {
+		for _, line := range lines {
+			if matches, _ := path.Match(pattern, line); matches {
+				n++
+			}
+		}
+		return n
+	}
+}
+
+func tenSeconds() { time.Sleep(10 * time.Second) }
+
+func TestAnIdleTapsWorkGrowsWithNeitherLinksNorVaults(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		perTap := func(flags ...string) (made, taken float64) {
+			c, seen := startWatched(t, append(flags, "--gateways=2", "--epoch=5m", "--policy=probe=1h")...)
+			time.Sleep(5 * time.Second)
+			count, taps := seen.during(tenSeconds), float64(len(c.Names("tap")))
+			c.Kill(c.Names()...)
+			return count("tap-* * *") / taps / 10, count("vault-* tap-* *") / taps / 10
+		}
+		made, taken := perTap("--taps=6", "--vaults=3")
+		madeLater, takenLater := perTap("--taps=16", "--vaults=8")
+		t.Logf("a second, a tap sends %.1f and %.1f, and takes %.1f and %.1f", made, madeLater, taken, takenLater)
+		if taken == 0 || takenLater > 1.3*taken || madeLater > 1.05*made || made > 27 {
+			t.Error("that is too many")
+		}
+	})
+}
+
+func TestProbesShareTheirLookUps(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		_, seen := startWatched(t, "--vaults=3", "--epoch=5m", "--policy=probe=300ms")
+		if n := seen.during(tenSeconds)("checker-0 * Releases"); n == 0 || n > 22 {
+			t.Errorf("%v calls look up receipts; want two a second", n)
+		}
+	})
+}
+
+func TestOnlyAGatewayInUseSendsFrequentHeartbeats(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, seen := startWatched(t, "--vaults=3", "--epoch=5m", "--policy=probe=1h")
+		first, second := c.Node("tap-0").Gateways[0], c.Node("tap-0").Gateways[1]
+		count := seen.during(tenSeconds)
+		if used, unused := count(first+" tap-0 message"), count(second+" tap-0 message"); used < 99 || unused > 22 {
+			t.Errorf("the gateways sent %v and %v heartbeats", used, unused)
+		}
+		c.Pause(first)
+		time.Sleep(250 * time.Millisecond)
+		began := time.Now()
+		c.Chat(1)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("a request took %v, so the tap has not preferred the unused gateway to the hung one", took)
+		}
+		if n := seen.during(func() { time.Sleep(2 * time.Second) })(second + " tap-0 message"); n < 19 {
+			t.Errorf("once in use, the second sent only %v heartbeats", n)
+		}
+	})
+}
+
+var manyLinks = strings.Fields("--taps=11 --gateways=2 --vaults=3 --epoch=4s --samples=6 --policy=probe=1h")
+
+func TestADrawIsLeftToTheTapsOnDuty(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, seen := startWatched(t, manyLinks...)
+		count := seen.during(func() {
+			c.Chat(11)
+			c.Settle()
+			time.Sleep(time.Second)
+		})
+		if n, draws := count("tap-* * Proofs"), float64(c.Progress().Drawn); n == 0 || n > quorum.FewTaps*draws {
+			t.Errorf("the proofs of %v draws were fetched %v times", draws, n)
+		}
+		c.WantClean()
+	})
+}
+
+func TestATapStepsInIfTheVaultsReachNoneOnDuty(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, manyLinks...)
+		c.Partition(c.Names("vault"), c.Names("tap")[1:]) // The first is off duty for three epochs.
+		answers := c.Chat(11)
+		if c.Progress().Sealed >= 3 {
+			t.Fatal("the start took too long")
+		}
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+func TestAColdStartHearsVaultsWhoseUsualTapsAreCutOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, append(slices.Clone(manyLinks), "--vaults=7")...)
+		time.Sleep(3 * time.Second)
+		c.Partition(c.Names("replica"), c.Names("tap")[1:])
+		sealed := c.Progress().Sealed
+		c.Crash("replica")
+		c.Restart("replica")
+		c.WaitSealed(sealed + 2)
+	})
+}
+
+func TestATapChecksASealByItsRootAlone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=1")
+		c.WaitSealed(2)
+		p, err := quorum.New(c.As("tap-0")).Seal(t.Context(), 2)
+		if err != nil || len(p.Seal.Reports) > 0 || p.VerifyRoot(c.Accord()) != nil {
+			t.Fatalf("got %+v, %v; want a bare seal", p, err)
+		}
+		few := *p
+		few.Cosignatures = p.Cosignatures[:2]
+		if few.VerifyRoot(c.Accord()) == nil {
+			t.Error("two cosignatures were enough")
+		}
+		p.Seal.Cut[0].Head.Signature[0]++
+		if p.VerifyRoot(c.Accord()) == nil {
+			t.Error("a head's signature can be changed")
+		}
+	})
+}
