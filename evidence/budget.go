@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -23,35 +24,12 @@ import (
 //
 // A lane with no records is no restart, because a lying replica can get a tap to claim lanes that it never uses.
 func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published) (found []*Finding) {
-	type usage struct {
-		unserved                       time.Duration
-		restarts                       uint64
-		unanswered                     [wire.Parties]uint64 // bytes of requests, by who ended them
-		refused, aborted, abortedBytes uint64               // by the operator
-	}
-	seals, used := []wire.Published{*p}, map[string]usage{}
+	seals := []wire.Published{*p}
 	var before *wire.Seal
 	if previous != nil {
 		seals, before = []wire.Published{*previous, *p}, &previous.Seal
 	}
-	for _, e := range p.Seal.Cut {
-		u, from, to := used[e.Head.Lane.Tap], new(wire.Counters), &e.Head.Counters
-		if before != nil && before.Entry(e.Head.Lane) != nil {
-			from = &before.Entry(e.Head.Lane).Head.Counters
-		}
-		if e.Closed && e.Head.Size > 0 && !a.RetiredBy(e.Head.Lane.Tap, p.Seal.Epoch) { // A retired tap was meant to stop.
-			u.restarts++
-		}
-		for by := range wire.Parties {
-			u.unanswered[by] += Growth(from.Unanswered[by], to.Unanswered[by])
-		}
-		u.refused += Growth(from.Refused[wire.ByOperator], to.Refused[wire.ByOperator])
-		u.aborted += Growth(from.CutShort[wire.ByOperator], to.CutShort[wire.ByOperator])
-		u.abortedBytes += Growth(from.AbortedBytes, to.AbortedBytes)
-		u.unserved = SaturatingAdd(u.unserved, max(0, to.Unserved-from.Unserved))
-		used[e.Head.Lane.Tap] = u
-	}
-	policy, signalled := a.TermsAt(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before)
+	policy, signalled, used := a.TermsAt(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before), usageOf(a, &p.Seal, before)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
 		find := func(f Finding) { found = append(found, f.inEpoch(tap, seals)) }
@@ -69,6 +47,65 @@ func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published)
 		}
 	}
 	return found
+}
+
+// A usage is how much of its budgets a link used in an epoch.
+type usage struct {
+	unserved                       time.Duration
+	restarts                       uint64
+	unanswered                     [wire.Parties]uint64 // bytes of requests, by who ended them
+	refused, aborted, abortedBytes uint64               // by the operator
+}
+
+// usageOf returns each link's usage between two seals. before is nil for the first epoch.
+func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
+	used := map[string]usage{}
+	for _, e := range s.Cut {
+		u, from, to := used[e.Head.Lane.Tap], new(wire.Counters), &e.Head.Counters
+		if before != nil && before.Entry(e.Head.Lane) != nil {
+			from = &before.Entry(e.Head.Lane).Head.Counters
+		}
+		if e.Closed && e.Head.Size > 0 && !a.RetiredBy(e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
+			u.restarts++
+		}
+		for by := range wire.Parties {
+			u.unanswered[by] += Growth(from.Unanswered[by], to.Unanswered[by])
+		}
+		u.refused += Growth(from.Refused[wire.ByOperator], to.Refused[wire.ByOperator])
+		u.aborted += Growth(from.CutShort[wire.ByOperator], to.CutShort[wire.ByOperator])
+		u.abortedBytes += Growth(from.AbortedBytes, to.AbortedBytes)
+		u.unserved = SaturatingAdd(u.unserved, max(0, to.Unserved-from.Unserved))
+		used[e.Head.Lane.Tap] = u
+	}
+	return used
+}
+
+// An Interruption is what a link used in one epoch of the budgets that must last for [wire.Policy.BudgetWindow].
+type Interruption struct {
+	Tap      string
+	Restarts uint64
+	Unserved time.Duration
+}
+
+// Interruptions lists the links that had any, by name.
+type Interruptions []Interruption
+
+func (l *Interruptions) Code(c *canon.Coder) {
+	canon.List(c, (*[]Interruption)(l), func(i *Interruption, c *canon.Coder) {
+		c.Name(&i.Tap)
+		c.U64(&i.Restarts)
+		canon.I64(c, &i.Unserved)
+	})
+}
+
+func interruptionsOf(a *wire.Accord, s, before *wire.Seal) (l Interruptions) {
+	used := usageOf(a, s, before)
+	for _, tap := range slices.Sorted(maps.Keys(used)) {
+		if u := used[tap]; u.restarts > 0 || u.unserved > 0 {
+			l = append(l, Interruption{tap, u.restarts, u.unserved})
+		}
+	}
+	return l
 }
 
 // Findings returns those of the bundle's seal, and one for each checker that was outvoted or skipped a replay, with the first

@@ -170,6 +170,9 @@ type Summary struct {
 	// Where is neither encoded nor signed. It divides the challenges by link and by model, and lists those that failed.
 	Where Breakdown
 
+	// Interruptions is neither encoded nor signed. A reader knows it only once the epoch is drawn.
+	Interruptions Interruptions
+
 	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
 	Findings []*Finding
 
@@ -292,7 +295,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 		prev = &b.Previous.Seal
 	}
 	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
-	s.Where = b.breakdown(a)
+	s.Where, s.Interruptions = b.breakdown(a), interruptionsOf(a, &b.Published.Seal, prev)
 	s.Timesheet = b.Timing.Timesheet()
 	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})

@@ -126,7 +126,7 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	goingOn, seen := p.sightings(a, own, e.Findings)
 	concealed = append(concealed, goingOn...)
 	doubts = slices.Concat(doubts, c.gapDoubts(), earlySealDoubts(a, p.Of(e.Epochs)), found, p.undatedDoubts(e.Undated),
-		seen,
+		seen, windowDoubts(a, p.Of(e.Epochs)),
 		c.earlierBypassDoubts(p, e.Findings), p.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, p, e.Findings))
 	if len(sheets) > 0 {
 		doubts = slices.Concat(doubts, c.probeDoubts(a, reports, p.First), unprobedStretches(a, own, sheets))

@@ -61,8 +61,8 @@ func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest ti
 }
 
 // overBudget reports whether the link's gaps with the given causes add up to more than the gap budget
-// within any window as long as one epoch. A gap that is partly in the window counts in full, as it does
-// in the replicas' findings.
+// within any window as long as one epoch, or as [wire.Policy.BudgetWindow]. A gap that is partly in the window counts
+// in full, as it does in the replicas' findings.
 //
 // If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
 // So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
@@ -72,7 +72,7 @@ func (l *LinkCoverage) overBudget(gaps []CoverageGap) bool {
 	for _, g := range gaps {
 		counted, budget = append(counted, g), g.policy.GapBudget.Duration
 		recent, total = evidence.SaturatingAdd(recent, g.length()), evidence.SaturatingAdd(total, g.length())
-		for g.at.From-counted[0].at.To > g.policy.Epoch.Duration {
+		for g.at.From-counted[0].at.To > max(g.policy.Epoch.Duration, g.policy.BudgetWindow.Duration) {
 			counted, recent = counted[1:], recent-counted[0].length()
 		}
 		if recent > budget {
@@ -122,6 +122,48 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", evidence.ListNames(over), spell(budget)))
 	}
 	return doubts
+}
+
+// windowDoubts returns a sentence if a link restarted too often, or had no gateway for too long, in some epochs that
+// all ended within one [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply those budgets. An epoch that
+// is over one by itself has a finding instead.
+func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
+	type dated struct {
+		evidence.Interruption
+		at time.Duration
+	}
+	type window struct {
+		parts    []dated
+		restarts uint64
+		unserved time.Duration
+	}
+	windows, over := map[string]window{}, map[string]bool{}
+	var now time.Duration
+	for _, e := range period {
+		now += e.Length
+		for _, in := range e.Interruptions {
+			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
+			exceeds := func(restarts uint64, unserved time.Duration) bool {
+				return restarts > uint64(p.RestartBudget) || unserved > p.GapBudget.Duration
+			}
+			if exceeds(in.Restarts, in.Unserved) {
+				continue
+			}
+			for ; len(w.parts) > 0 && now-w.parts[0].at >= p.BudgetWindow.Duration; w.parts = w.parts[1:] {
+				w.restarts, w.unserved = w.restarts-w.parts[0].Restarts, w.unserved-w.parts[0].Unserved
+			}
+			w = window{append(w.parts, dated{in, now}), w.restarts + in.Restarts, w.unserved + in.Unserved}
+			windows[in.Tap] = w
+			if exceeds(w.restarts, w.unserved) {
+				over[in.Tap] = true
+			}
+		}
+	}
+	if len(over) == 0 {
+		return nil
+	}
+	return []string{"Over several epochs, " + evidence.ListNames(inAccordOrder(a, over)) +
+		" restarted more often, or had no gateway for longer, than the budgets allow."}
 }
 
 // earlySealDoubts returns a sentence if the operator may have had more than its budgets, because they start again with each

@@ -113,6 +113,8 @@ type Policy struct {
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
 	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
 	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
+	// BudgetWindow, if set, is a longer time for which GapBudget and RestartBudget must last, or coverage is unconfirmed.
+	BudgetWindow Duration `toml:"budget_window,omitempty"`
 
 	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
 	Compute Compute `toml:"compute,omitempty"`
@@ -219,6 +221,7 @@ func (a *Accord) check() error {
 		want(d.Duration > 0, "policy.%s is missing, or is not a positive length of time", durationKeys[i])
 	}
 	want(p.GiveUp.Duration >= 0 && p.KeepFailed.Duration >= 0, "give_up and keep_failed must not be negative")
+	want(p.BudgetWindow.Duration >= 0, "budget_window must not be negative")
 	want(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
 	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")

@@ -14,6 +14,7 @@ import (
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
 	keys := map[string]*int64{
+		"budget_window":  (*int64)(&p.BudgetWindow.Duration),
 		"follow_ups":     &p.FollowUps,
 		"give_up":        (*int64)(&p.GiveUp.Duration),
 		"headroom":       &p.Headroom,

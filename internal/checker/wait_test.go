@@ -28,3 +28,15 @@ func TestWaitsInVainAreAddedUpUntilALinkHasLongBeenWithoutOne(t *testing.T) {
 		}
 	}
 }
+
+func TestFrequentProbesDoNotRenewTheBudgetForWaitsSooner(t *testing.T) {
+	var p wire.Policy
+	p.GapBudget.Duration, p.Probe.Duration, p.BudgetWindow.Duration = time.Minute, 5*time.Second, time.Hour
+	for later, want := range map[time.Duration]bool{20 * time.Minute: true, 22 * time.Minute: false} {
+		counters, from, to := newProbeCounters(), time.Unix(0, 0), time.Unix(40, 0)
+		counters.waitedInVain("tap-0", period{from, to}, &p)
+		if got := counters.waitedInVain("tap-0", period{from.Add(later), to.Add(later)}, &p); got != want {
+			t.Errorf("a second wait after %v is too long: %v", later, got)
+		}
+	}
+}

@@ -49,8 +49,8 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 			return plan, err
 		}
 	}
-	if plan.Policy.Hold > 0 { // The parties should see the quota that they agree to.
-		plan.Policy.FollowUps = int64(evidence.FollowUpQuota(plan.Policy))
+	if p := &plan.Policy; p.Hold > 0 && p.FollowUps == 0 { // The parties should see the quota that they agree to.
+		p.FollowUps = int64(max(1, min(evidence.FollowUpQuota(*p), accord.MostFollowUps(p.Epoch.Duration))))
 	}
 	return plan, nil
 }
@@ -60,8 +60,14 @@ func (f PlanFlags) ForDeployment() PlanFlags {
 	const samplesAnHour = 3000
 	f.Samples = cmp.Or(f.Samples, uint32(max(2, math.Round(samplesAnHour*f.Epoch.Hours()))))
 	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute), 10*time.Second))
-	quota := max(1, min(evidence.FollowUpQuota(wire.Policy{}), accord.MostFollowUps(f.Epoch)))
-	f.Policy = append([]string{"hold=12", fmt.Sprint("follow_ups=", quota)}, f.Policy...)
+	defaults := []string{"hold=12"}
+	// Epochs of minutes share an hour's budgets, since a twelfth of those would not allow one honest restart.
+	// Epochs of seconds are for trials, which stop nodes often.
+	if time.Minute <= f.Epoch && f.Epoch < time.Hour {
+		hourly := accord.DefaultPolicy(time.Hour, f.Samples, f.Deadline)
+		defaults = append(defaults, "budget_window=1h", fmt.Sprint("gap_budget=", hourly.GapBudget.Duration))
+	}
+	f.Policy = append(defaults, f.Policy...)
 	return f
 }
 

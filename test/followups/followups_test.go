@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -159,6 +160,57 @@ func TestAFailedFollowUpIsAViolationThatCanBeExplainedAndEntersNoBound(t *testin
 		e, err := explain.Challenge(t.Context(), c.As("vault-0"), 3, 0, replayer)
 		if err != nil || e.Verdict != evidence.Mismatch.String() || e.FirstDifference == nil {
 			t.Errorf("the first follow-up is explained as %+v, %v", e, err)
+		}
+	})
+}
+
+func TestRestartsAddUpOverShortEpochs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--policy=budget_window=1h", "--policy=restart_budget=1")
+		for _, over := range []bool{false, true} {
+			c.WaitAnswer("tap-1", bubble.Request("hello", 4, false))
+			c.Restart("tap-1")
+			c.WaitAnswer("tap-1", bubble.Request("hello", 4, false))
+			c.WaitClosed(c.Progress().Sealed + 3)
+			because := c.Standing().Claims.Coverage.Because
+			if strings.Contains(because, "tap-1 restarted more often") != over {
+				t.Errorf("over the budget: %v, but coverage says %q", over, because)
+			}
+		}
+	})
+}
+
+// Each replica that is up is needed for a seal, and refuses one that lacks an order which it has.
+func TestAnOfficeThatGivesEachReplicaOtherOrdersDelaysNoSeal(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=4", "--volume-requests=1000", "--volume-bytes=100000000")
+		stop := c.StartLoad(bubble.Load{Rate: 20})
+		c.WaitSealed(3)
+		stop()
+		c.Kill("replica-0")
+		office, replicas := c.As("office-0"), c.Names("replica")[1:]
+		epoch := c.Progress().Sealed
+		c.WaitClosed(epoch)
+		b, open := c.Bundle(epoch), c.Progress().Sealed+2
+		c.WaitSealed(open - 1)
+		began := time.Now()
+		time.Sleep(1600 * time.Millisecond)
+		for i, link := range c.Names("tap") {
+			time.Sleep(80 * time.Millisecond)
+			o := evidence.NewOrder(c.Accord(), &b.Published.Seal, &b.Draw, link)
+			office.Sign(o)
+			refusals, err := c.Ledger().Pinned(replicas[i%len(replicas)]).Submit(t.Context(), o)
+			if err != nil || refusals[0] != nil {
+				t.Fatal(refusals, err)
+			}
+		}
+		c.WaitSealed(open)
+		if took := time.Since(began); took > 2500*time.Millisecond {
+			t.Errorf("the epoch took %v", took)
+		}
+		c.WaitClosed(open + 1)
+		if n := len(c.Bundle(open).Published.Seal.Orders) + len(c.Bundle(open+1).Published.Seal.Orders); n != 4 {
+			t.Errorf("the next two seals have %d orders", n)
 		}
 	})
 }

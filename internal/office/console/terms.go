@@ -94,6 +94,7 @@ func rules(p *wire.Policy) []Rule {
 		schedule.Value = count(s.Bytes, "byte") + " every " + exact(s.Tick)
 		schedule.Means = fmt.Sprintf("Taps send each answer at this rate. The operator's own stalls and cuts may come to %s on a link in an epoch.", count(s.Budget, "bit"))
 	}
+	window := exact(wire.Duration{Duration: max(p.Epoch.Duration, p.BudgetWindow.Duration)})
 	return []Rule{
 		{"Epoch", exact(p.Epoch), "Traffic is sealed this often."},
 		samples, volume, capacity, schedule,
@@ -110,8 +111,8 @@ func rules(p *wire.Policy) []Rule {
 		{"Probes", "Every " + exact(p.Probe), "On average, each checker tests each link this often."},
 		{"Largest request", count(p.MaxBody, "byte"), "Taps refuse a larger one."},
 		{"Longest answer", count(p.MaxTokens, "token"), "It must also end within " + exact(p.MaxAge) + "."},
-		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in an epoch."},
-		{"Restart budget", number(p.RestartBudget), "A tap may restart this many times in an epoch."},
+		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in " + window + "."},
+		{"Restart budget", number(p.RestartBudget), "A tap may restart this many times in " + window + "."},
 		{"Refusal budget", count(p.RefusalBudget, "request"), "The operator may refuse this many on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
 		{"Abort budget", count(p.AbortBudget, "answer"), "The operator may cut this many short on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
 	}

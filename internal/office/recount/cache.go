@@ -72,6 +72,7 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 			c.U32(&failed.Missed)
 		}
 		s.Where.Code(c)
+		s.Interruptions.Code(c)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
@@ -206,4 +207,26 @@ func FuzzOrder(f *testing.F) {
 			t.Errorf("%d samples are drawn, and %d counted", len(samples), seal.SampleCount(w.Accord))
 		}
 	})
+}
+
+// Only a seal ends an order's wait, so one that its orders made too large would be the last.
+func TestNoOrdersMakeASealTooLarge(t *testing.T) {
+	w := rulestest.New(t, 64, func(terms *wire.Terms) { terms.Policy.Hold, terms.Policy.FollowUps = 1000, 1000 })
+	for _, tap := range w.Accord.Names(wire.Tap) {
+		w.Kill(w.Open(tap)) // Later seals name these lanes, but have no entries for them.
+	}
+	w.Pass(10 * time.Second)
+	settleNext(w)
+	w.Skip(evidence.LongestPutOff)
+	w.Publish()
+	o := orderFor(w, 1, "tap-0")
+	lanes := slices.Repeat(o.Lanes, 256) // as of a link that restarted so often
+	for i := range 100 {
+		o.Link, o.Lanes = fmt.Sprintf("tap-%02d", i), lanes[:max(1, len(lanes)>>max(0, i-30))]
+		w.SignAs(o, "office-0")
+		w.Commit(kv.Txn{Put: []kv.Entry{{Key: o.Key(), Value: wire.Marshal(o)}}})
+	}
+	if size := len(w.ProposeSeal(time.Minute, 0).Value); size > wire.MaxSeal || size < wire.MaxSeal/4 {
+		t.Errorf("the seal has %d bytes, and may have %d", size, wire.MaxSeal)
+	}
 }

@@ -465,7 +465,9 @@ func TestACheckerThatVotesTwiceTakesAwayNeitherAVerdictNorADissent(t *testing.T)
 			must(t, w.Vote(checker, epoch, 0, evidence.TextDiffers))
 		}
 		for _, reason := range []evidence.Reason{evidence.TextDiffers, evidence.Replayed, evidence.BadOpening} {
-			w.Save(&evidence.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: reason}, "checker-2")
+			blob := w.State().Reveal(epoch, 0).Blob
+			w.Save(&evidence.Vote{Epoch: epoch, Blob: blob, Reason: reason, Provisional: true}, "checker-2")
+			must(t, w.EndChallenges(epoch))
 			bundle := w.State().Bundle(epoch, w.Proofs[epoch])
 			must(t, bundle.VerifySoFar(w.Accord))
 			if verdict := bundle.Challenges[0].Verdict(); verdict != evidence.TextDiffers {

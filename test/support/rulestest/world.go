@@ -290,13 +290,25 @@ func (w *World) RevealAll(epoch uint64) {
 	}
 }
 
-// Vote offers a checker's vote on a challenge's reveal.
+// Vote offers a checker's vote on a challenge's reveal, and has any verdict that it makes certified.
 func (w *World) Vote(checker int, epoch uint64, index uint32, reason evidence.Reason) error {
-	v := &evidence.Vote{Epoch: epoch, Index: index, Reason: reason}
+	v := &evidence.Vote{Epoch: epoch, Index: index, Reason: reason, Provisional: true}
 	if r := w.State().Reveal(epoch, index); r != nil {
 		v.Blob = r.Blob
 	}
-	return w.Offer(v, fmt.Sprint("checker-", checker), nil)
+	if err := w.Offer(v, fmt.Sprint("checker-", checker), nil); err != nil {
+		return err
+	}
+	return w.EndChallenges(epoch)
+}
+
+// EndChallenges has the verdicts certified on which two checkers now agree.
+func (w *World) EndChallenges(epoch uint64) error {
+	s := w.State()
+	if endings := s.CountVotes(epoch).Endings; len(endings) > 0 {
+		return w.Decide(Proposal{s.NextSlot(evidence.Endings, epoch), endings.Marshal()})
+	}
+	return nil
 }
 
 // VoteAll has the checkers cast the same vote on each of an epoch's challenges.
