@@ -68,7 +68,11 @@ type Choices struct{ Begins, Waits, OnTime, Stalls, Errors, SteeringBits, OwnBit
 
 func (r *reader) choices() (c Choices) {
 	follow := r.u8()
-	r.require(follow <= 3 && (follow < 2 || r.u64() > 0), "an empty count is not left out")
+	r.require(follow < 16, "unknown counts follow")
+	const shed, unearned = 4, 2
+	for _, count := range []uint8{shed, unearned} {
+		r.require(follow&count == 0 || r.u64() > 0, "an empty count is not left out")
+	}
 	if follow%2 == 1 {
 		c = Choices{r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64()}
 		r.require(c != Choices{}, "empty choices are not left out")
