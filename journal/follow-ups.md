@@ -37,11 +37,11 @@ Vaults that prune one epoch too soon miss reveals in `TestTheOldestHeldEpochOpen
 
 - **The office can take each old draw from its bundle.** On an overloaded machine with epochs of 3 s, twelve bundles took 1.4 to 5.6 s, and the oldest epochs expired meanwhile. Replicas now send a held epoch's draw with its seal, and the orders go in one call. Under half that load, the command took 0.1 to 0.2 s.
 - **Only pruning must follow the hold.** So must a retired vault's stay, the taps' notes of what is stored, and the advice on when a checker may stop an old engine. Copying and erasing failed samples must not.
-- **Any quota is harmless, since the deadline stretches.** In that run, with 3,000 follow-ups in three epochs, two taps refused requests for a while. A deployment's quota now has the same ceiling as its samples.
+- **Any quota is harmless, since the deadline stretches.** In that run, with 3,000 follow-ups in three epochs, two taps refused requests for a while. A deployment's quota now has the same ceiling as its samples, and so has a rehearsal's default.
 
 ## Five-minute epochs
 
-They are now a deployment's default, with the same samples an hour. Holding twelve takes about the disk that one epoch of an hour did. The budgets for gaps and restarts have floors for each epoch, so an hour now allows 6 minutes and 36 restarts without a finding of their own, in place of 1 and 3. Coverage still counts every second.
+They are now a deployment's default, with the same samples an hour. Holding twelve takes about the disk that one epoch of an hour did. At first that [multiplied the budgets](bugs/short-epochs-multiply-budgets.md) for gaps and restarts.
 
 ## Left open
 

@@ -480,3 +480,5 @@ These are among [the known issues](../../README.md#known-issues).
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
 - [An outage could vanish between two epochs](outage-lost-between-epochs.md)
+- [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
+- [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)

@@ -87,9 +87,10 @@ func (s State) hasHeldSeals() bool {
 	return true
 }
 
-// ordersFit reports whether a seal has room for its orders and some more. They get the bytes that its lanes leave.
+// ordersFit reports whether a seal has room for its orders and some more. They get half of the bytes that its lanes
+// leave, and the rest is for its header and reasons. Their true size must not count, since a liar can pad them.
 func (s State) ordersFit(seal *wire.Seal, more ...wire.Order) bool {
-	all, room := slices.Concat(seal.Orders, more), max(0, mostLanes-len(seal.Cut))*(wire.MaxSeal/mostLanes)
+	all, room := slices.Concat(seal.Orders, more), max(0, mostLanes-len(seal.Cut))*(wire.MaxSeal/mostLanes/2)
 	for i := range all {
 		room -= len(wire.Marshal(&all[i]))
 	}

@@ -222,7 +222,7 @@ func TestNoOrdersMakeASealTooLarge(t *testing.T) {
 	o := orderFor(w, 1, "tap-0")
 	lanes := slices.Repeat(o.Lanes, 256) // as of a link that restarted so often
 	for i := range 100 {
-		o.Link, o.Lanes = fmt.Sprintf("tap-%02d", i), lanes[:max(1, len(lanes)>>max(0, i-30))]
+		o.Link, o.Lanes = fmt.Sprintf("tap-%02d", i), lanes[:max(1, len(lanes)>>max(0, i-60))]
 		w.SignAs(o, "office-0")
 		w.Commit(kv.Txn{Put: []kv.Entry{{Key: o.Key(), Value: wire.Marshal(o)}}})
 	}
