@@ -985,8 +985,8 @@ type InventoryRequest struct {
 	From  *Cursor                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The lanes whose GC watermarks the caller wants. Their field "oldest" is not set.
 	Lanes []*Watermark `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	// If it is set, the caller wants only the segments that have a shard on this vault, by that ring. A vault whose latest
-	// ring is another lists them all.
+	// If it is set, the caller wants only the segments that have a shard on this vault, by that ring. A vault whose
+	// latest ring is another lists them all.
 	Home          string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	Ring          uint32 `protobuf:"varint,4,opt,name=ring,proto3" json:"ring,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -369,7 +369,7 @@ func TestTheLossOfAnOldSourceRaisesTheAlarmAfterAWipe(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { check(t, rotAnOldSource(t, vault(0))) })
 }
 
-// Vaults on busy hosts often stand still for a few tens of milliseconds. Storing each late call whole would add to that.
+// Vaults on busy hosts often stand still for tens of milliseconds. Storing each late call whole would add to that.
 func TestVaultsThatAreOftenLateAreNotGivenMoreToStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--gateways=1", "--vaults=12", "--epoch=1h")

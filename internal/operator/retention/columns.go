@@ -42,8 +42,8 @@ const (
 const workedFlags = 15
 
 // An origin says where the earlier part of an exchange is. It is stored with the exchange's first piece in each
-// segment, and its first after a renewal. A reader follows these back-pointers from a drawn frame to the request, so the
-// vaults need no index of exchanges.
+// segment, and its first after a renewal. A reader follows these back-pointers from a drawn frame to the request, so
+// the vaults need no index of exchanges.
 type origin struct {
 	// Kind and Block locate the exchange's request or, if Kind is Frames, the frame with its previous piece.
 	Kind  shard.Kind
