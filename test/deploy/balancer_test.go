@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -78,6 +79,7 @@ func ownConnections(c *harness.Cluster, url string, tokens int) route {
 func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 	longtest.Only(t)
 	const secure = "check-ssl ca-file /etc/tapseal/ca.pem"
+	const longestStop = 150 * time.Second // An HTTP/1.1 connection may bring one more answer after its last.
 	var all sync.WaitGroup
 	for name, changes := range map[string][]string{
 		"https":            nil,
@@ -95,7 +97,14 @@ func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 				for _, n := range c.Nodes() {
 					tr.flow(t)
 					began := time.Now()
-					c.Drain(n.Name)
+					if err := syscall.Kill(n.PID, syscall.SIGTERM); err != nil {
+						t.Fatal(err)
+					}
+					for ; harness.Running(n.PID); time.Sleep(50 * time.Millisecond) {
+						if time.Since(began) > longestStop {
+							t.Fatalf("%s has not stopped", n.Name)
+						}
+					}
 					t.Logf("%s stopped in %v", n.Name, time.Since(began).Round(time.Second/10))
 					c.Restart(n.Name)
 					c.WaitReady(n.Name)
