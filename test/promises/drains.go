@@ -4,6 +4,7 @@ package promises
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -38,7 +39,19 @@ func (f *fault) drains() {
 			})
 		}
 		sleep(f.ctx, 2*time.Second)
-		f.kill(nodes{n}, syscall.SIGTERM, nil)
+		over := f.strike(n, n)
+		n.Signal(syscall.SIGTERM) // f.kill would not wait for so long
 		open.Wait()
+		stopped := f.await(f.ctx, "a node that has drained exits", func() error {
+			if n.Running() {
+				return errors.New("it is still running")
+			}
+			return nil
+		})
+		if !stopped {
+			return
+		}
+		n.Start()
+		over()
 	}
 }
