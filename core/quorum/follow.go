@@ -63,7 +63,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 	defer stop()
 	defer context.AfterFunc(self.Current(), stop)()
 
-	var saving sync.Mutex
+	var saving sleep.Mutex
 	saved := self.Accord()
 	var savedProgress *wire.Progress
 	save := func() {

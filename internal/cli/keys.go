@@ -25,9 +25,9 @@ type keysCmd struct {
 }
 
 type keysNewCmd struct {
-	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the keys."`
+	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the keys. Use one for all offices."`
 	Replacing string   `type:"existingdir" placeholder:"DIR" help:"When rotating keys: the folder of the old ones. The new key files keep their shared and earlier secrets."`
-	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults, and all offices' keys in one folder."`
+	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults."`
 }
 
 func (c keysNewCmd) Run() error {

@@ -86,8 +86,8 @@ var advice = map[wire.Role]map[State]string{
 	},
 	wire.Office: {
 		Down: "start it; draws wait unless another office runs",
-		NotReady: "its /readyz says why: it may need room on its disk, its earlier draw key, or a majority of the replicas; " +
-			"draws wait unless another office runs",
+		NotReady: "its /readyz says why: it may need room on its disk, its earlier draw key, " +
+			"or a majority of the replicas; draws wait unless another office runs",
 		Behind: "check that it reaches the replicas, and look for a refused root in its log",
 	},
 	wire.Tap: {

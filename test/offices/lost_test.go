@@ -181,7 +181,7 @@ func TestTheSecondOfficeAloneCanDeclareALoss(t *testing.T) {
 	c.Restart(replicas...)
 	key, successor := site.Dir(c.Dir).Key("office-0"), filepath.Join(t.TempDir(), "successor.toml")
 	must(0, os.Rename(key, key+".offline"))
-	harness.Eventually(t, "the loss to show", func() bool { return c.Run("loss", "declare", "--out", successor).Exit == 0 })
+	harness.Eventually(t, "the loss", func() bool { return c.Run("loss", "declare", "--out", successor).Exit == 0 })
 	must(0, os.Rename(key+".offline", key))
 	c.Must("loss", "accept", "--sign", successor)
 	c.Down()
