@@ -102,6 +102,7 @@ func workedExample() *epoch {
 	e.records = records
 	e.seal(records)
 	e.judge(records)
+	e.order(records)
 	e.observe()
 	e.find()
 	e.open()
@@ -183,6 +184,35 @@ func (e *epoch) judge(records []wire.Record) {
 	e.sign(b, "replica-1")
 	e.vectors["draw"], e.vectors["seed"] = hex.EncodeToString(wire.Marshal(&b.Draw)), hex.EncodeToString(must(b.Draw.Seed(e.accord)))
 	e.vectors["samples"], e.vectors["bundle"] = samples, hex.EncodeToString(wire.Marshal(b))
+}
+
+// order opens the link's reserve, and proves the first and the last of its samples. The example is far below its
+// volume, and has no reserve, so this takes the same cut under an accord that declares none.
+func (e *epoch) order(records []wire.Record) {
+	terms := *e.accord.Latest()
+	terms.Policy.VolumeRequests, terms.Policy.VolumeBytes, terms.Policy.Hold = 0, 0, 12
+	a := must(wire.NewAccord(terms))
+	draw := func(s *wire.Seal) *wire.Draw {
+		return must(evidence.NewDraw(a, s, drawSecret("draw"), drawSecret("checkers-draw")))
+	}
+	seal := &wire.Seal{Epoch: 1, Previous: a.ID(), Version: a.Version(), Cut: e.bundle.Published.Seal.Cut}
+	o := evidence.NewOrder(a, seal, draw(seal), "tap-0")
+	wire.Sign(a, o, "office-0", secrets("office-0").SigningKey())
+	next := seal.Next()
+	next.Version, next.Orders = seal.Version, []wire.Order{*o}
+	all := must(draw(next).Samples(a, next))
+	var samples []object
+	for _, s := range []wire.Sample{all[0], all[len(all)-1]} {
+		index := slices.IndexFunc(records, func(r wire.Record) bool { return s.Holds(&r) })
+		proof := wire.Proof{Index: uint64(index), Record: records[index], Path: laneTree(records).AppendPath(nil, index)}
+		samples = append(samples, object{
+			"i": s.Index, "by": s.By.String(), "position": s.Position, "proof": hex.EncodeToString(canon.Encode(proof.Code)),
+		})
+	}
+	e.vectors["order"] = object{
+		"accord_toml": "version = 3\n" + string(must(toml.Marshal(terms))),
+		"order":       hex.EncodeToString(wire.Marshal(o)), "samples": samples,
+	}
 }
 
 // open makes one opening of each exchange that was drawn, for all its samples.

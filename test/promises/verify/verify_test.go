@@ -33,6 +33,15 @@ type vectors struct {
 	answerVectors
 	Samples  []sample
 	Schedule scheduleVector
+
+	Order struct {
+		AccordTOML string `json:"accord_toml"`
+		Order      string
+		Samples    []struct {
+			I, Position uint64
+			By, Proof   string
+		}
+	}
 }
 
 type sample struct {
@@ -124,4 +133,29 @@ func FuzzOnlyTheSignedBundleIsAccepted(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestTheDocumentIsEnoughToDrawAnOrdersSamples(t *testing.T) {
+	v, a := load(t)
+	b, err := a.Bundle(unhex(v.Bundle))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a, err = ParseAccord([]byte(v.Order.AccordTOML)); err != nil {
+		t.Fatal(err)
+	}
+	r := &reader{data: unhex(v.Order.Order)}
+	r.require(r.name() == "order", "not an order")
+	o := a.order(r)
+	lanes, counts := a.reserve(b.Seal, o.Link)
+	if r.end() != nil || !slices.Equal(lanes, o.lanes) || !slices.Equal(counts, o.counts) || len(v.Order.Samples) != 2 {
+		t.Fatalf("the order is %+v, and the reserve has %v samples: %v", o, counts, r.err)
+	}
+	picks := Seal{Orders: []Order{o}}.followUps()
+	for _, want := range v.Order.Samples {
+		r := &reader{data: unhex(want.Proof)}
+		if c := picks[want.I].prove(r); r.end() != nil || c.Position != want.Position || c.ByByte != (want.By == "byte") {
+			t.Errorf("sample %d is %+v: %v", want.I, c, r.err)
+		}
+	}
 }
