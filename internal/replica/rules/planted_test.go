@@ -15,7 +15,8 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"close a lane that is not fenced", "seal.go", "		from := edge.Previous\n", "from := edge.Previous\nedge.Fence = from.Lane.Number < s.LatestLane(from.Lane.Tap) || edge.Fence\n"},
+		{"close a lane that is not fenced", "seal.go", "Closed: closed,",
+			"Closed: closed || from.Lane.Number < s.LatestLane(from.Lane.Tap),"},
 		{"never close a lane", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
 		{"leave a closed lane open", "state.go", "if !e.Closed {", "if true {"},
 		{"fence too soon", "gaps.go", "s.Now()-silences[i])", "s.Now()-2*silences[i])"},
@@ -61,7 +62,8 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"endorse any reveal", "reveals.go", "err := r.Verify(s.Accord)", "err := error(nil)"},
 		{"count time while an opening waits", "lapse.go", "\tcase s.waiting:\n", ""},
 		{"miss on one lapse", wire + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
-		{"take another challenge's votes", "../../../evidence/verdict.go", "v.Index != sample.Index || ", ""},
+		{"take another challenge's votes", "../../../evidence/verdict.go",
+			"v.Index != ch.Reveal.Index || ", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()

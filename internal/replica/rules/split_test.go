@@ -112,6 +112,9 @@ func TestEveryMomentIsInOneTimesheetHoweverTheReplicasSplit(t *testing.T) {
 				if liar := &timing.Watches[0]; seed%2 == 1 {
 					*liar = timing.Watches[random.IntN(replicas)]
 					liar.Gaps, liar.Odometer = evidence.Gaps{Length: seconds(80)}, random.Uint64()
+					if seed%4 == 3 {
+						liar.Doubt, liar.Slept = evidence.LongestEpoch, evidence.LongestEpoch
+					}
 					v.SignAs(liar, "replica-0")
 				}
 				for range random.IntN(replicas - v.Accord.Majority() + 1) {

@@ -299,6 +299,8 @@ func TestOneLiarChangesNoTimesheet(t *testing.T) {
 	}
 	for name, lie := range map[string]func(*evidence.Watch){
 		"it bridges the outage": func(w *evidence.Watch) { w.Down = nil },
+		"it doubts the cut":     func(w *evidence.Watch) { w.Doubt = evidence.LongestEpoch },
+		"it starts earlier":     func(w *evidence.Watch) { w.Odometer -= uint64(time.Minute) },
 		"it leaves that out":    func(w *evidence.Watch) { w.Gaps = evidence.Gaps{Length: w.Length - time.Minute} },
 		"it hides the gap":      func(w *evidence.Watch) { w.Links = nil },
 		"it saw nothing":        func(w *evidence.Watch) { w.Down = whole },
