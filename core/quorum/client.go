@@ -130,6 +130,14 @@ func (c *Client) Servers() []string {
 // AskAnother makes the next call start with another server than the one that answered last.
 func (c *Client) AskAnother() { c.Preferred.Add(1) }
 
+// askNeighbour is like AskAnother, but of many taps it goes round only a few, whose connections thus stay open.
+func (c *Client) askNeighbour() {
+	const few = FewTaps / 2
+	if next := c.Preferred.Add(1); next%few == 0 && len(c.Servers()) > FewTaps {
+		c.Preferred.Store(next - few)
+	}
+}
+
 // Pinned returns a client that asks only the named replica, and only once for each call.
 func (c *Client) Pinned(replica string) *Client {
 	return &Client{Self: c.Self, Replicas: []string{replica}, Uploads: c.Uploads, Checked: c.Checked}

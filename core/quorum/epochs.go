@@ -53,7 +53,7 @@ func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, err
 			return statusOf(p), err
 		}
 		if c.Replicas == nil && known != nil && statusOf(p).Drawn == known.Drawn {
-			c.AskAnother() // Unlike a replica's, a tap's answer can be out of date.
+			c.askNeighbour() // Unlike a replica's, a tap's answer can be out of date.
 		}
 		known = p
 	}

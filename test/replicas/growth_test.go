@@ -80,6 +80,10 @@ func TestAnIdleTapsWorkGrowsWithNeitherLinksNorVaults(t *testing.T) {
 			c, seen := startWatched(t, append(flags, "--gateways=2", "--epoch=5m", "--policy=probe=1h")...)
 			time.Sleep(5 * time.Second)
 			count, taps := seen.during(tenSeconds), float64(len(c.Names("tap")))
+			unasked := func(tap string) bool { return count("gateway-0 "+tap+" Status") == 0 }
+			if asked := slices.DeleteFunc(c.Names("tap"), unasked); len(asked) > quorum.FewTaps {
+				t.Errorf("a gateway keeps dialling further taps: %v", asked)
+			}
 			c.Kill(c.Names()...)
 			return count("tap-* * *") / taps / 10, count("vault-* tap-* *") / taps / 10
 		}
