@@ -53,6 +53,7 @@ Once an accord had any amendment, each replica made new TLS connections to its p
 
 ## What is left
 
+**[growth](growth.md) has since changed most of this.**
 Each link still costs 0.035 cores: 16 signed and synced heartbeats a second with their answers, 30 from gateways, 20 timers, and about 17 calls. The first two set how soon silence is noticed.
 Under load every vault still asks every tap once a second, so that still grows with links times vaults. The replicas' tasks still run at every tick, on one shared wake-up.
 About 530 calls a second remain. Carrying them on framed streams might save a tenth of a core, but those lack the quotas of calls.

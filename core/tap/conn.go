@@ -25,6 +25,7 @@ const (
 	// batchInterval is the least time between messages to a gateway. Without it, a busy link would wake
 	// the gateway for every request. On a quiet link, requests are further apart and are not delayed.
 	batchInterval = time.Millisecond
+	maxGather     = 64 * time.Millisecond // the most to which a gateway may raise that
 
 	// patience is the predicted wait for a gateway at which overload begins. It is more than a pause of 300 ms can
 	// leave behind.
@@ -54,6 +55,7 @@ type conn struct {
 
 	heard    atomic.Int64           // when the gateway last spoke, as time since the session started
 	awaited  atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
+	gather   atomic.Int64           // the time that the gateway would like between batches, or 0
 	refusing atomic.Bool            // the gateway says that it cannot take requests now
 	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 
@@ -142,6 +144,9 @@ func (c *conn) send(ctx context.Context) error {
 			case <-ctx.Done():
 				return nil
 			}
+			if gather := time.Duration(c.gather.Load()); gather > 0 {
+				sleep.Beat(ctx, min(gather, maxGather))
+			}
 			sleep.Precisely(batchInterval - time.Since(sent))
 		} else {
 			runtime.Gosched() // The tap may have only one thread.
@@ -182,6 +187,7 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)
+		c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))
 		c.setLacks(c.session.self.Accord(), msg.Lacks)
 		if first {
 			c.capacity = int(min(msg.Capacity, maxOpen))

@@ -96,11 +96,11 @@ def idle(binary: str, links: str, *flags: str) -> None:
 
 def load(binary: str, links: str, rate: str, *flags: str) -> None:
     with start(binary, "--taps", links, *flags) as cluster:
-        generator = cluster.load(rate, "--warmup=4s", "--duration=22s")
+        generator = cluster.load(rate, "--warmup=4s", "--duration=32s")
         time.sleep(4)
         roots = {cluster.stage("published"): 0.0}
         with cluster.measured():
-            end = time.monotonic() + 22
+            end = time.monotonic() + 32
             while time.monotonic() < end:
                 roots.setdefault(cluster.stage("published"), time.monotonic())
                 time.sleep(0.1)

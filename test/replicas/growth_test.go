@@ -2,16 +2,19 @@ package replicas
 
 import (
 	"context"
+	"math"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -184,6 +187,35 @@ func TestATapChecksASealByItsRootAlone(t *testing.T) {
 		p.Seal.Cut[0].Head.Signature[0]++
 		if p.VerifyRoot(c.Accord()) == nil {
 			t.Error("a head's signature can be changed")
+		}
+	})
+}
+
+func TestATapGathersRequestsAsItsGatewayAsksButNotForLong(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--vaults=1", "--epoch=5m", "--policy=probe=1h")
+		for _, name := range c.Names("gateway") {
+			c.SetHooks(name, rpc.Hooks{Post: func(_ string, m proto.Message, post func(...proto.Message)) {
+				if m, ok := m.(*linkpb.Message); ok {
+					m.GatherMs = math.MaxUint32
+				}
+				post(m)
+			}})
+		}
+		var batches atomic.Int32
+		c.SetHooks("tap-0", rpc.Hooks{Post: func(_ string, m proto.Message, post func(...proto.Message)) {
+			if _, ok := m.(*linkpb.Message); ok {
+				batches.Add(1)
+			}
+			post(m)
+		}})
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		batches.Store(0)
+		stop := c.StartLoad(bubble.Load{Rate: 100, Timeout: 150 * time.Millisecond})
+		time.Sleep(time.Second)
+		if answers := stop(); len(answers) < 50 || len(answers.Failed()) > 0 || batches.Load() > 17 {
+			t.Errorf("%d requests went in %d batches, and %d failed", len(answers), batches.Load(), len(answers.Failed()))
 		}
 	})
 }

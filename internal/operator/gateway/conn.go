@@ -61,6 +61,7 @@ type conn struct {
 	slots      chan struct{}     // a semaphore for maxRetaining; flushFrames acquires it and send releases it
 	renew      atomic.Uint64     // the renewal that the tap has asked for and flushFrames has yet to finish, or 0
 	begun      atomic.Uint64     // calls of start, from which the tap predicts how long a request would wait
+	round      atomic.Int64      // the length of the latest
 
 	// Owned by receive.
 	last     uint64 // the highest exchange number so far
@@ -321,7 +322,9 @@ func (c *conn) flushFrames(ctx context.Context) {
 				return
 			}
 		}
-		sleep.Precisely(time.Until(nextRound(start, rounds.next(c.running.Load()))))
+		round := c.congestion.stretch(rounds.next(c.running.Load()), rounds.links)
+		c.round.Store(int64(round))
+		sleep.Precisely(time.Until(nextRound(start, round)))
 	}
 }
 
@@ -383,7 +386,8 @@ func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 // already hold the frame, all earlier frames and their requests.
 func (c *conn) send(ctx context.Context) error {
 	heartbeat, skip := sleep.NextBeat(link.HeartbeatInterval), 0 // skip counts the looks that need send nothing
-	var used time.Time
+	var used, gatherUntil time.Time
+	var gather time.Duration
 	var unused bool
 	var refusing bool // as last sent
 	var lacks []byte
@@ -396,6 +400,13 @@ func (c *conn) send(ctx context.Context) error {
 				skip += int(link.UnusedPause / link.HeartbeatInterval)
 			}
 			m.Refusing, m.Capacity, m.Lacks, m.Begun = refusing, c.capacity, lacks, c.begun.Load()
+			if round := time.Duration(c.round.Load()); round > longRound && len(m.Data) > 0 {
+				gather, gatherUntil = round/2, time.Now().Add(time.Second)
+				c.retention.SpareProcessor()
+			}
+			if time.Now().Before(gatherUntil) { // Requests cost much less in a bunch than one by one.
+				m.GatherMs = uint32(gather.Milliseconds())
+			}
 			if err := c.stream.Send(m); err != nil {
 				return err
 			}
@@ -419,6 +430,7 @@ func (c *conn) send(ctx context.Context) error {
 				continue
 			}
 			c.observeRetained(f.flushed)
+			c.congestion.note(time.Since(f.flushed))
 			if f.endsRound {
 				<-c.slots
 			}

@@ -76,6 +76,8 @@ type gateway struct {
 	// encoded, and the second when the vaults have confirmed it.
 	observeEncoded, observeRetained func(flushed time.Time)
 
+	congestion congestion
+
 	stopping  atomic.Bool
 	conns     sync.Map     // its keys are each open *conn
 	running   atomic.Int64 // clients' exchanges that have not had their last piece

@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // Time is divided into rounds, and each connection flushes at most once in a round. A connection that has not yet done
 // so flushes at once. So busy connections all flush as a round begins, and their shards share messages and fsyncs at the vaults.
@@ -10,13 +13,15 @@ import "time"
 // than manyLinks. In between they are short until the gateway has manyOpen exchanges. It then has either a backlog, or
 // slow streams whose clients would not notice, and whose smaller frames would take more space in the vaults.
 //
-// How quickly the vaults answer plays no part, since distant vaults are no reason to wait longer. Slow ones are left to
-// maxRetaining. See journal/rounds.md and journal/intake.md.
+// Distant vaults are no reason to wait longer, and slow ones are left to maxRetaining. But beyond mostLinks links, frames
+// alone can swamp the vaults and replicas. Rounds then grow with the time that frames spend in queues. See
+// journal/growth.md, journal/rounds.md and journal/intake.md.
 const (
 	shortRound = 4 * time.Millisecond
 	longRound  = 2 * shortRound
 	fewLinks   = 4
 	manyLinks  = 12
+	mostLinks  = 64
 	manyOpen   = 256
 
 	// crowdedRounds is how many rounds stay long after that. A gateway near its limit has a backlog only in bursts.
@@ -39,6 +44,33 @@ func (r *rounds) next(open int64) time.Duration {
 		return longRound
 	}
 	return shortRound
+}
+
+// congestion follows how long a gateway's frames wait for the vaults. It is safe for concurrent use.
+type congestion struct {
+	mu       sync.Mutex
+	quickest time.Duration // of the recent waits
+	excess   time.Duration // a moving average of how much longer they are
+}
+
+func (c *congestion) note(wait time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.quickest += c.quickest >> 14 // so that it follows vaults which have moved further off
+	if c.quickest == 0 || wait < c.quickest {
+		c.quickest = wait
+	}
+	c.excess += (wait - c.quickest - c.excess) / 16
+}
+
+// stretch doubles a round until it is four times the excess, or as long as an accord with so many links may need.
+func (c *congestion) stretch(round time.Duration, links int) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for round < 4*c.excess && round*mostLinks*mostLinks < longRound*time.Duration(links*links) && links > mostLinks {
+		round *= 2
+	}
+	return round
 }
 
 // nextRound returns the start of the first round after t. Rounds are aligned to the wall clock, so that the frames of
