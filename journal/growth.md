@@ -15,7 +15,7 @@ The figures are counts, or shares of a profile. Cores were measured only for gro
 | A call that stalls turns to 8 further taps, not all. So does the search for amendments | After two slow seconds, each gateway and vault began 256 handshakes a second, or 512 | It still reaches them all, within seconds |
 | Connections to taps close when unused, and polls go round four taps | Each gateway had kept, and pinged, a connection to every tap | One with an open call is still pinged |
 | A tap reminds a replica every 5 s, unless a standby has failed or brought news | 0.8 calls a second for each link, from 4 | A cold start fails a standby, and an old copy changes its answer |
-| **A checker's probes share one look-up a second** | A look-up is 22 calls. At 64 links that is 66 a second, from 840 | If it fails, each receipt is looked up alone |
+| **A checker's probes share one look-up a second** | A look-up is about 20 calls. At 64 links that is 60 a second, from about 700 | If it fails, each receipt is looked up alone |
 | A gateway that its tap does not use sends a heartbeat every 500 ms | 12 messages a second for each link, from 20 | The gateway in use is watched as before |
 | Taps beat in groups of 16, and their timers rest | Heartbeats share the replicas' syncs; 4 timers a second, not 20 | |
 | **Votes are counted as they come** | Each new fact had made two caches read all of its epoch again | It is tested against the plain count |
