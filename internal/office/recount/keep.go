@@ -22,6 +22,9 @@ type Keeper struct {
 	file   recordFile
 	kept   map[any]bool                 // the timesheets, reports and incidents that are in the file, by their pointers
 	epochs map[uint64]*evidence.Summary // the latest count of each that is in the file
+
+	// done has the lists that news last dealt with in full. To look years of them up again would take a tenth of a core.
+	done Reading
 }
 
 // A record has one of these.
@@ -53,7 +56,8 @@ func (r *record) code(c *canon.Coder) {
 // NewKeeper returns the keeper of a file, and a reading of the inspection's whole life with all that the file holds.
 // That reading is stale, so no claim holds until [Reader.Next] has brought it up to date.
 func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
-	k := &Keeper{recordFile{path, nil, a.Domain("kept-reading")}, map[any]bool{}, map[uint64]*evidence.Summary{}}
+	k := &Keeper{kept: map[any]bool{}, epochs: map[uint64]*evidence.Summary{}}
+	k.file = recordFile{path, nil, a.Domain("kept-reading")}
 	epochs, l := map[uint64]*evidence.Summary{}, new(listing)
 	for _, encoded := range k.file.read() {
 		var r record
@@ -104,13 +108,14 @@ func (k *Keeper) Keep(r *Reading) error {
 	if err != nil { // Nobody knows how much was written.
 		clear(k.kept)
 		clear(k.epochs)
+		k.done = Reading{}
 	}
 	return err
 }
 
 // news returns the records of a reading that it has not returned before.
 func (k *Keeper) news(r *Reading) (records [][]byte) {
-	for _, e := range r.Epochs {
+	for _, e := range beyond(k.done.Epochs, r.Epochs) {
 		was := k.epochs[e.Epoch]
 		if e.Unverified || was == e {
 			continue
@@ -125,16 +130,21 @@ func (k *Keeper) news(r *Reading) (records [][]byte) {
 			k.kept[pointer], records = true, append(records, canon.Encode(r.code))
 		}
 	}
-	for _, t := range r.Observed.Timeline {
+	for _, t := range beyond(k.done.Observed.Timeline, r.Observed.Timeline) {
 		if t.Certified {
 			add(t, record{timing: &evidence.Timing{Timesheet: t}})
 		}
 	}
-	for _, report := range r.Observed.Reports {
+	reports, left := beyond(k.done.Observed.Reports, r.Observed.Reports), 0
+	for i, report := range reports {
 		if report.Epoch <= r.Last() { // Those of the open epoch are rewritten all the time.
 			add(report, record{fact: report})
+		} else {
+			left = max(left, len(reports)-i)
 		}
 	}
+	k.done = *r
+	k.done.Observed.Reports = r.Observed.Reports[:len(r.Observed.Reports)-left]
 	for fact := range r.incidents.All() {
 		add(fact, record{fact: fact})
 	}
@@ -144,4 +154,13 @@ func (k *Keeper) news(r *Reading) (records [][]byte) {
 		}
 	}
 	return records
+}
+
+// beyond returns a list, less the beginning that it shares with an earlier one.
+func beyond[T comparable](earlier, list []T) []T {
+	n := 0
+	for n < min(len(earlier), len(list)) && earlier[n] == list[n] {
+		n++
+	}
+	return list[n:]
 }
