@@ -19,6 +19,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -95,6 +96,9 @@ func (p *party) readDocket(ctx context.Context) (err error) {
 // maxDocket is the most bytes that are read from the console.
 const maxDocket = 256 << 20
 
+// busyRetries is how often a console is asked again while it rations its public routes.
+const busyRetries = 10
+
 // post signs a statement, sends it to a console as a field of a JSON object, and decodes the answer. It tries each
 // office in turn until one takes or refuses it, and stays with that one. Two that both take it file one fact.
 func (p *party) post(ctx context.Context, path, field string, s wire.Statement, answer any) (err error) {
@@ -109,6 +113,9 @@ func (p *party) post(ctx context.Context, path, field string, s wire.Statement, 
 	body, _ := json.Marshal(map[string][]byte{field: wire.Marshal(s)}) // That cannot fail.
 	for _, console := range consoles {
 		status, failure := p.postTo(ctx, console+"/api/v1"+path, body, answer)
+		for n := 0; status == http.StatusTooManyRequests && n < busyRetries && sleep.For(ctx, time.Second); n++ {
+			status, failure = p.postTo(ctx, console+"/api/v1"+path, body, answer)
+		}
 		if failure == nil || status == http.StatusBadRequest {
 			p.Console = console
 			return failure
