@@ -47,11 +47,13 @@ func (s Span) Start(now time.Time) time.Time {
 }
 
 // Standing judges the dossier's period. The result does not depend on when or where that is done.
-func (d *Dossier) Standing() standing.Standing {
+func (d *Dossier) Standing() standing.Standing { return d.Reading.Assess(d.Accord, d.period(), "") }
+
+func (d *Dossier) period() standing.Period {
 	if d.Last > 0 {
-		return d.Reading.Standing(d.Accord, d.Start(d.Reading.Read), "")
+		return d.Reading.Timeline().Latest(d.Last)
 	}
-	return d.Reading.StandingBetween(d.Accord, d.From, d.To, "")
+	return d.Reading.Timeline().Between(d.From, d.To)
 }
 
 // WriteDossier writes the dossier of a span, and returns what [ReadDossier] will make of it. After an error, what was
@@ -114,12 +116,19 @@ func (r *Reader) hear(ctx context.Context, scope evidence.Scope) (testimonies []
 		witnessed
 		encoded [][]byte
 	}
+	sealed, err := r.ledger.LastSealed(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	var pool factPool
 	var byReplica sync.Map
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
 		t, err := r.ledger.Pinned(l.replica).Testify(ctx, scope)
 		if err != nil {
 			return err
+		}
+		if t.Sealed < sealed { // It would cut the dossier short.
+			return fmt.Errorf("%w: %s has not reached epoch %d", quorum.ErrUnavailable, l.replica, sealed)
 		}
 		w, err := pool.witness(r.self.Accord(), &t.Testimony, t.Encoded)
 		byReplica.Store(l.replica, heard{w, t.Encoded})
@@ -266,9 +275,6 @@ func (t *testified) readEpochs(a *wire.Accord, in *dossierReader) ([]*evidence.S
 }
 
 func (t *testified) dossier(a *wire.Accord, span Span, counts []*evidence.Summary, end *dossierEnd) (*Dossier, error) {
-	if t.Omitted.First > 0 && (span.To.IsZero() || span.To.UnixMicro() > t.Omitted.AfterMicro) {
-		return nil, fmt.Errorf("epoch %d is left out, although the period may need it", t.Omitted.First)
-	}
 	reading, err := t.reading(a, counts)
 	if err != nil {
 		return nil, err
@@ -276,6 +282,9 @@ func (t *testified) dossier(a *wire.Accord, span Span, counts []*evidence.Summar
 	d := &Dossier{Span: span, Accord: a, Reading: reading, Signer: end.Signer, Sum: end.Sum}
 	for _, l := range t.listings {
 		d.Replicas = append(d.Replicas, l.replica)
+	}
+	if err := t.checkScope(d); err != nil {
+		return nil, err
 	}
 	return d, nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var update = flag.Bool("update", false, "record testdata/dossier again")
@@ -178,6 +179,115 @@ func TestOldTestimoniesDoNotVouchForALiarsNewOne(t *testing.T) {
 				d.Reading.Last(), d.Reading.Read, then.Reading.Last(), then.Reading.Read)
 		}
 	})
+}
+
+// With one old testimony, only one honest replica speaks of the later epochs, and a liar can count less than it does.
+func TestADossierReachesOnlyAsFarAsAMajorityOfItsTestimonies(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--samples=4", "--vaults=3", "--cheat=other-model=1")
+		c.Kill("replica-3")
+		c.WaitClosed(2)
+		early, then := export(t, c, recount.Span{Last: time.Hour})
+		c.WaitSealed(then.Reading.Last() + 2)
+		c.Chat(5)
+		c.Settle()
+		late, _ := export(t, c, recount.Span{Last: time.Hour})
+
+		var old recount.DossierParts
+		recount.Doctor(t, c.As("office-0"), early, func(p *recount.DossierParts) { old = *p })
+		doctored := recount.Doctor(t, c.As("office-0"), late, func(p *recount.DossierParts) {
+			(*p.Testimonies)[0], *p.Facts = (*old.Testimonies)[0], append(*p.Facts, *old.Facts...)
+		})
+		if d, err := recount.ReadDossier(c.Accord(), bytes.NewReader(doctored)); err == nil {
+			t.Errorf("it reaches epoch %d, and a majority only %d", d.Reading.Last(), then.Reading.Last())
+		}
+	})
+}
+
+// The exporter has the replicas testify to a clean stretch, and names a period that also has a violation.
+func TestADossierMustHaveEveryEpochOfThePeriodThatItNames(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--samples=4", "--vaults=3")
+		began := time.Now()
+		c.Chat(60)
+		c.Settle()
+		before := recount.Span{From: began, To: time.Now()}
+		c.Settle()
+		c.RestartWith("gateway", "--cheat=other-model=1")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 8, false))
+		c.Chat(20)
+		c.Settle()
+		named := recount.Span{From: began, To: time.Now()}
+		refused := func(testified, named recount.Span) {
+			t.Helper()
+			file, _ := export(t, c, testified)
+			file = recount.Doctor(t, c.As("office-0"), file, func(p *recount.DossierParts) { *p.Span = named })
+			if d, err := recount.ReadDossier(c.Accord(), bytes.NewReader(file)); err == nil {
+				t.Errorf("the epochs %+v pass for %+v, as %s", d.Reading.Range, named, d.Standing().Overall)
+			} else if !strings.Contains(err.Error(), "is left out") {
+				t.Error(err)
+			}
+		}
+		c.Kill("gateway")
+		time.Sleep(3 * time.Second)
+		refused(before, named)
+		refused(before, recount.Span{Last: time.Hour})
+		c.Amend(c.SetPolicy("epoch=20s"))
+		time.Sleep(90 * time.Second) // A period needs the minute before it too.
+		refused(recount.Span{Last: time.Second}, named)
+	})
+}
+
+func TestAnHonestExportGivesTheLedgersStandingWhateverHasHappened(t *testing.T) {
+	longtest.Only(t)
+	for name, test := range map[string]struct {
+		flag  string
+		event func(*bubble.Cluster)
+	}{
+		"three replicas": {"--replicas=3", func(c *bubble.Cluster) { c.Kill("replica-0") }},
+		"six replicas":   {"--replicas=6", func(c *bubble.Cluster) { c.Kill("replica-0"); c.Pause("replica-4") }},
+		"a wiped disk":   {"--cheat=other-model=0.1", func(c *bubble.Cluster) { c.Wipe("replica-1"); c.Restart("replica-1") }},
+		"a partition":    {"--cheat=withhold=0.1", func(c *bubble.Cluster) { c.Isolate("replica-2") }},
+		"replaced keys": {"--cheat=other-model=0.1", func(c *bubble.Cluster) {
+			c.Amend(c.NewKey("replica-0", "checker-0", "tap-0", "office-0"))
+		}},
+		"a successor":      {"--replicas=4", func(c *bubble.Cluster) { c.Succeed(); c.Switch(c.Names()...) }},
+		"compute":          {"--accelerators=1", func(*bubble.Cluster) {}},
+		"a hiding replica": {"--cheat=hiding-replica", func(c *bubble.Cluster) { c.Kill("tap-1") }},
+		"a miscounting one": {"--cheat=miscounting-replica", func(c *bubble.Cluster) {
+			c.RestartWith("gateway", "--cheat=other-model")
+		}},
+		"a framing one": {"--cheat=framing-replica", func(*bubble.Cluster) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--samples=4", "--vaults=3", "--taps=2", test.flag)
+				c.Chat(10)
+				c.Settle()
+				test.event(c)
+				time.Sleep(3 * time.Second)
+				from, stop := time.Now(), c.StartLoad(bubble.Load{Rate: 20})
+				for range 40 { // at every stage of an epoch
+					if _, d := export(t, c, recount.Span{Last: time.Second}); time.Since(d.Reading.Read) > 5*time.Second {
+						t.Errorf("a new dossier is from %v ago", time.Since(d.Reading.Read))
+					}
+					time.Sleep(77 * time.Millisecond)
+				}
+				stop()
+				to := time.Now()
+				time.Sleep(30 * time.Second)
+				for _, span := range []recount.Span{{From: from, To: to}, {To: to}, {To: from.Add(-time.Hour)}} {
+					_, d := export(t, c, span)
+					if got, want := d.Standing(), c.StandingBetween(span.From, span.To); !reflect.DeepEqual(got, want) {
+						t.Errorf("for %+v the dossier gives\n%+v, and the ledger\n%+v", span, got, want)
+					}
+				}
+				if _, d := export(t, c, recount.Span{From: to.Add(time.Hour)}); d.Standing().Overall == standing.Compliant {
+					t.Error("a period that has not begun is compliant")
+				}
+			})
+		})
+	}
 }
 
 func recorded(t testing.TB) (*wire.Accord, []byte) {

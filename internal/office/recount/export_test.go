@@ -12,6 +12,7 @@ import (
 
 // DossierParts are what a dishonest exporter can change.
 type DossierParts struct {
+	Span        *Span
 	Amendments  *[]wire.Amendment
 	Testimonies *[]evidence.Testimony
 	Facts       *[][]byte
@@ -32,7 +33,9 @@ func Doctor(t *testing.T, self *node.Self, file []byte, change func(*DossierPart
 	if canon.Decode(records[0], head.code) != nil || wire.Unmarshal(records[len(records)-1], &end) != nil {
 		t.Fatal("the dossier does not decode")
 	}
-	parts := DossierParts{Amendments: &head.amendments, Testimonies: &head.testimonies, Facts: &head.facts}
+	parts := DossierParts{
+		Span: &head.Span, Amendments: &head.amendments, Testimonies: &head.testimonies, Facts: &head.facts,
+	}
 	var epochs []epochEvidence
 	for _, data := range records[1 : len(records)-1] {
 		var e epochEvidence

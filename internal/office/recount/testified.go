@@ -1,6 +1,7 @@
 package recount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -81,13 +82,14 @@ func (p *factPool) parse(a *wire.Accord, hash wire.Hash, data []byte) (wire.Fact
 // A testified ledger is what a majority's testimonies say together.
 type testified struct {
 	evidence.Scope
-	sealed   uint64 // the last epoch that was sealed when the second newest was made
+	sealed   uint64 // the last epoch that a majority of them reach
+	archived uint64 // the last that two say is archived
 	listings []*listing
 	hints    [][]hint // for each epoch after Skip
 }
 
-// agree puts some testimonies together, as of the second newest. Going by the newest, a liar could leave a finding out of
-// a fresh testimony, and have it passed by two honest ones from before the finding.
+// agree puts some testimonies together, up to the last epoch that a majority of them reach. Beyond that, an old honest
+// testimony could make up the number for a liar, who has left a finding or a failure out of a fresh one.
 func agree(a *wire.Accord, all []witnessed) (*testified, error) {
 	slices.SortFunc(all, func(x, y witnessed) int { return strings.Compare(x.Signer, y.Signer) })
 	var sealed, archived []uint64
@@ -101,9 +103,10 @@ func agree(a *wire.Accord, all []witnessed) (*testified, error) {
 	if len(all) < a.Majority() {
 		return nil, fmt.Errorf("%d replicas have testified, and %d must", len(all), a.Majority())
 	}
-	second := func(epochs []uint64) uint64 { return slices.Sorted(slices.Values(epochs))[len(epochs)-2] }
-	t := &testified{Scope: all[0].Scope, sealed: second(sealed)}
-	if t.Skip > second(archived) || t.Unobserved > t.Skip { // Overdue verdicts leave every later period unconfirmed.
+	slices.Sort(sealed)
+	slices.Sort(archived)
+	t := &testified{Scope: all[0].Scope, sealed: sealed[len(all)-a.Majority()], archived: archived[len(all)-2]}
+	if t.Skip > t.archived || t.Unobserved > t.Skip { // Overdue verdicts leave every later period unconfirmed.
 		return nil, fmt.Errorf("epoch %d is left out, although the period needs it", max(t.Skip, t.Unobserved))
 	}
 	for _, w := range all {
@@ -118,6 +121,23 @@ func agree(a *wire.Accord, all []witnessed) (*testified, error) {
 	return t, nil
 }
 
+// checkScope returns an error if the exporter had the replicas testify to less than a period needs.
+func (t *testified) checkScope(d *Dossier) error {
+	var lacks uint64
+	period := d.period()
+	switch timesheets, verdicts := d.Reading.Timeline().Needs(d.Accord, period); {
+	case t.Omitted.First > 0 && (d.To.IsZero() || d.To.UnixMicro() > t.Omitted.AfterMicro):
+		lacks = t.Omitted.First
+	case t.Through > 0 && (!period.Ended || period.Last > t.Through):
+		lacks = t.Through + 1
+	case t.Skip >= verdicts || t.Unobserved >= timesheets:
+		lacks = t.Skip
+	default:
+		return nil
+	}
+	return fmt.Errorf("epoch %d is left out, although the period needs it", lacks)
+}
+
 // reading returns the reading, given each epoch's count from its own evidence.
 func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Reading, error) {
 	for i, hints := range t.hints {
@@ -128,6 +148,10 @@ func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Readin
 			return nil, fmt.Errorf("epoch %d has two roots", count.Epoch)
 		case !extentOf(count).covers(claimedBy(2, hints)):
 			return nil, fmt.Errorf("some of the votes or reveals of epoch %d are left out", count.Epoch)
+		case count.Closed() && count.Epoch <= t.archived:
+			for _, h := range hints {
+				count.Bundle = cmp.Or(count.Bundle, h.Bundle) // Only whether it has one matters here.
+			}
 		}
 	}
 	r := &Reading{Range: ledger.EpochRange{Skip: t.Skip, Through: t.Through}, Epochs: counts, Testified: true}
