@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/promises/verify"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestASiteCanTakeUpTheSharedDensityAndTheSecondVerifierAgrees(t *testing.T) {
@@ -36,4 +38,17 @@ func TestASiteCanTakeUpTheSharedDensityAndTheSecondVerifierAgrees(t *testing.T) 
 			t.Error("nothing was drawn by work")
 		}
 	})
+}
+
+func TestLongPromptsAreDrawnByWorkAtASmallSiteToo(t *testing.T) {
+	p := wire.Policy{VolumeSamples: 2, VolumeRequests: 96_000, VolumeBytes: 1e8}
+	byWork := func(sites uint64) uint64 {
+		traffic := wire.Totals{Exchanges: sites * 90_000, Bytes: sites * 9e7, Work: sites * 900_000}
+		return traffic.WorkSamples(uint32(p.ForVolume(traffic)))
+	}
+	var broken error
+	if apart, together := 16*byWork(1), byWork(16); apart < together {
+		broken = fmt.Errorf("sixteen sites draw %d samples by work, and one draw over them all %d", apart, together)
+	}
+	knownbug.Shows(t, broken, "draw 0 samples by work")
 }

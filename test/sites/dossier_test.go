@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // export returns a dossier's snapshot, and the sites' own dossiers.
@@ -42,6 +43,7 @@ func (p *provider) verify(s register.Snapshot, parts ...[]byte) (*register.Judge
 }
 
 func TestTheOfficeCannotPassACheatByLeavingItsSiteOutOfADossier(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		p, hour := newProvider(t, nil), recount.Span{Last: time.Hour}
 		first, cheat := p.roster.Load(), newProvider(t, []string{"--cheat=other-model"}).sites[0]
@@ -87,6 +89,33 @@ func TestTheOfficeCannotPassACheatByLeavingItsSiteOutOfADossier(t *testing.T) {
 		j := want("once it is destroyed", standing.ComplianceUnconfirmed, s, parts...)
 		if !strings.Contains(j.BySite[0].Why(), "seen a violation") || j.Claims.Answers.BadShare != 1 {
 			t.Errorf("%+v", j.BySite[0])
+		}
+	})
+}
+
+func TestADossierOfASitesLastDaysShowsThatItLeftInGoodOrder(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, []string{"--epoch=5s"})
+		c := p.sites[0]
+		time.Sleep(100 * time.Second) // The dossier will skip all but a minute of this.
+		span := recount.Span{From: time.Now().UTC()}
+		c.Chat(150)
+		c.WaitSealed(c.Progress().Sealed + 1)
+		time.Sleep(4500 * time.Millisecond)
+		c.CutPort(strings.TrimPrefix(c.Node("tap-0").Public, "http://"), "checker", "client")
+		last := c.Progress().Sealed + 1
+		p.publish(func(e *evidence.Edition) {
+			e.Sites[0].Left, e.Sites[0].LastEpoch = time.Now().Truncate(time.Second), last
+		})
+		c.WaitClosed(last + 1)
+		c.Kill("tap")
+		time.Sleep(15 * time.Second)
+		r := p.newRegister()
+		r.Read(t.Context())
+		s, parts := p.export(span)
+		if got, want := must(p.verify(s, parts...)), r.Judge(span); got.Overall != standing.Compliant {
+			t.Errorf("the dossier says %q, and the register %q", got.Because, want.Because)
 		}
 	})
 }

@@ -35,7 +35,7 @@ func TestAFailoverIsNoBypassOnlyIfASiblingHasItOnRecord(t *testing.T) {
 		"to a site outside the roster":         {false, true, "bypass"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !c.consoleUp { // The checkers wait a minute for it.
+			if c.found != "rerouted" {
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {

@@ -45,6 +45,7 @@ func TestDestroyingASiteUndoesNoViolation(t *testing.T) {
 }
 
 func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		const bad = 40
 		p := newProvider(t, []string{"--epoch=3s"}, []string{"--epoch=5s", "--cheat=other-model"})
@@ -87,6 +88,7 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 }
 
 func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil, nil)
 		r, stop := p.startRegister()
@@ -121,6 +123,36 @@ func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if j := r.Judge(recount.Span{Last: time.Second}); len(j.Sites) != 1 {
 			t.Errorf("a later period has the sites %v", j.Sites)
+		}
+	})
+}
+
+// A site whose taps are dead records no output, so it looks as if it had stopped serving.
+func TestLeavingUndoesNoViolationAfterTheLastRecordedAnswer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, []string{"--taps=2"})
+		c := p.sites[0]
+		c.Chat(30)
+		c.CutPort(strings.TrimPrefix(c.Node("tap-1").Public, "http://"), "checker", "client")
+		c.Stop("tap-0")
+		last := c.Progress().Sealed + 2
+		c.WaitClosed(last + 2)
+		defer c.ServeBare("tap-0")()
+		r, _ := p.startRegister()
+		p.await(r, "the bypass", is(standing.NotCompliant))
+		p.publish(func(e *evidence.Edition) {
+			e.Sites[0].Left, e.Sites[0].LastEpoch = time.Now().Truncate(time.Second), last
+		})
+		j := p.await(r, "the departure", func(j *register.Judgement) bool { return j.Edition == 2 })
+		if j.Overall != standing.NotCompliant {
+			t.Errorf("%s: %s", j.Overall, j.Because)
+		}
+
+		time.Sleep(3 * time.Second)
+		s, _ := p.export(recount.Span{Last: time.Second})
+		s.Sites[0].Dossier, s.Sites[0].Violation = wire.Hash{}, true // as once the site is destroyed
+		if j := must(p.verify(s)); len(j.Sites) == 0 {
+			t.Error("a dossier passes over a violation that the office has seen")
 		}
 	})
 }

@@ -138,16 +138,21 @@ func (f *follower) keep(r *recount.Reading, a *wire.Accord) error {
 	return err
 }
 
-// servedAfter reports whether any epoch after the given one is known to have had output.
+// servedAfter reports whether any epoch after the given one is known to have had output, whether recorded or
+// concealed, or has a challenge that leaving must not undo. An epoch with no output can have follow-ups and credit.
 func (v *View) servedAfter(epoch uint64) bool {
-	return slices.ContainsFunc(v.Epochs, func(e *evidence.Summary) bool { return e.Epoch > epoch && e.Totals.HasOutput() })
+	matters := func(e *evidence.Summary) bool {
+		return e.Epoch > epoch && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
+	}
+	concealed := func(f *evidence.Finding) bool { return f.Epoch > epoch && f.Kind() == "concealment" }
+	return slices.ContainsFunc(v.Epochs, matters) || slices.ContainsFunc(v.Findings, concealed)
 }
 
 // isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch
 // is final, and the next shows that it had stopped.
 func (v *View) isFinished(s evidence.Site) bool {
 	next := v.Epoch(s.LastEpoch + 1)
-	return s.HasLeft() && uint64(v.Archived) >= s.LastEpoch && next != nil && !next.Unverified &&
+	return s.HasLeft() && v.Range.Skip+uint64(v.Archived) >= s.LastEpoch && next != nil && !next.Unverified &&
 		!v.servedAfter(s.LastEpoch)
 }
 
@@ -158,7 +163,7 @@ func (v *View) judge(s evidence.Site, p recount.Span, now time.Time, doubt strin
 		p.From = now.Add(-p.Last)
 		period = v.Observed.Timeline.Latest(v.Observed.At.Sub(p.From))
 	}
-	if s.HasLeft() && !v.servedAfter(s.LastEpoch) {
+	if s.HasLeft() && !v.servedAfter(s.LastEpoch) && v.Err != errUnproved {
 		if last := v.Epoch(s.LastEpoch); p.From.After(s.Left) && (last == nil || p.From.After(last.Time)) {
 			return nil
 		}
