@@ -12,7 +12,7 @@ Epochs chain, so one that is left out shows. Findings, probe reports, late votes
 
 The first two were weighed on paper. So was a ZIP, which people could open, but whose headers no signature would cover. The file is a stream in which every byte is signed.
 
-**Old lists beside a new one.** An exporter could keep two honest lists from before a finding, and add a liar's fresh one that leaves it out. So a dossier reaches only as far as its second newest list.
+**Old lists beside a new one.** An exporter could keep two honest lists from before a finding, and add a liar's fresh one that leaves it out. So a dossier reaches only as far as a majority of its lists do. [At first it went by the second newest](bugs/dossier-shorter-than-its-period.md).
 
 **A wrong guess.** The first verifier shared each decoded fact among the three lists. The reader tells repeated probe reports by their pointers, so it counted each three times. The test that requires the exported and the verified standing to be equal found that.
 

@@ -71,6 +71,9 @@ The office could drop a site by exporting under an older edition. But a reader c
 
 `standing` first has the register read every site again. Waiting up to a second for that gave 0.5 to 1.5 s with five sites 70 ms away, so it now waits 0.3 s at most. That gave 0.37 to 0.55 s, also with one site frozen. A register that restarts still verifies every timesheet and probe report again.
 
+Each second, the register looked up every record of each site, to see whether it was kept. With made-up readings on a busy machine, that took 0.03 ms after 84 epochs, 3 ms after a month of five-minute ones, and 168 ms after a year. It now passes over the lists' unchanged beginnings.
+Copying those lists and deriving the findings still take 14 ms for each site after a year. None of this explains the drift below, which came within 84 epochs.
+
 For a while `standing` never used the register: a header that the console's code set made every answer look incomplete, and reading the sites gave the same result. The test now hides a site's accord.
 
 ## Real processes

@@ -482,3 +482,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [An outage could vanish between two epochs](outage-lost-between-epochs.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
 - [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
+- [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
+- [A violation could leave the roster with its site](violation-leaves-with-its-site.md)
+- [The third command in a row about a case failed](case-commands-give-up-on-429.md)
