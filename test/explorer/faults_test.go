@@ -91,11 +91,13 @@ func (a *action) pause() {
 }
 
 // damageState ends a node, and changes a bit in each of its state files, and of a vault's files of large requests.
+// It does so to one replica's chapters too. Damage to every copy of an epoch would be a true loss.
 func (a *action) damageState(name ...string) {
 	a.Kill(name...)
 	files, _ := a.Disk(name[0]).List()
 	for _, file := range files {
-		if strings.HasSuffix(file, ".state") || strings.HasPrefix(file, "shards/5") {
+		chapter := name[0] == "replica-1" && strings.HasPrefix(file, "history/")
+		if chapter || strings.HasSuffix(file, ".state") || strings.HasPrefix(file, "shards/5") {
 			a.Disk(name[0]).Flip(file, a.rng.IntN(1<<16))
 		}
 	}
