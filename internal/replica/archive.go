@@ -98,7 +98,8 @@ const challengeBytes = 8 << 10
 func (r *replica) archived(ctx context.Context, a *rules.Archive) ([]byte, error) {
 	data, err := r.findBundle(ctx, a, r.others())
 	if errors.Is(err, lanes.ErrNoBlob) {
-		return nil, fmt.Errorf("the bundle of epoch %d is gone from every replica, so look for it in the office's archive: %w",
+		return nil, fmt.Errorf(
+			"the bundle of epoch %d is gone from every replica, so look for it in the office's archive: %w",
 			a.Summary.Epoch, err)
 	}
 	return slices.Concat(data...), err

@@ -141,7 +141,8 @@ func (r *replica) noteLoss(epoch uint64, what string, absence error) {
 	case errors.Is(absence, lanes.ErrNoBlob):
 		r.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
 	case time.Since(lost.since) >= unreadableFor:
-		r.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what, "epoch", epoch)
+		r.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what,
+			"epoch", epoch)
 	default:
 		return
 	}

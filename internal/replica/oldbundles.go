@@ -24,9 +24,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// A bundle begins as permanent blobs, which the lane store lists in memory and opens at each start. Once its epoch is in
-// a chapter, the replica moves it to that chapter's file of bundles, which is called filling the chapter. The archive's
-// certificate has the hashes of the bytes, so any replica's copy will do.
+// A bundle begins as permanent blobs, which the lane store lists in memory and opens at each start. Once its epoch is
+// in a chapter, the replica moves it to that chapter's file of bundles, which is called filling the chapter. The
+// archive's certificate has the hashes of the bytes, so any replica's copy will do.
 
 // chunks are the blobs of one bundle, in order.
 type chunks [][]byte

@@ -42,7 +42,8 @@ func (r *replica) registerMetrics() {
 	stage := func(name string, last func(rules.State) uint64) {
 		gauge(name+"_epoch", "The last epoch that is "+name+".", func(state rules.State) float64 { return float64(last(state)) })
 	}
-	r.self.Counter("replica_repairs_total", "Times that facts or old bundles were found damaged.", monitor.Of(r.repairs.Load))
+	r.self.Counter("replica_repairs_total", "Times that facts or old bundles were found damaged.",
+		monitor.Of(r.repairs.Load))
 	stage("published", rules.State.LastSealed)
 	stage("drawn", rules.State.LastDrawn)
 	stage("settled", rules.State.LastSettled)

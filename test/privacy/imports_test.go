@@ -33,7 +33,8 @@ func within(name string, trees ...string) bool {
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
 		"evidence", "standing", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/quorum", "internal/accord", "core/node", "internal/ledger",
-		"internal/disk", "internal/chapter", "internal/nodedisk", "internal/intake", "core/failpoint", "core/merkle", "core/rpc", "core/sleep",
+		"internal/disk", "internal/chapter", "internal/nodedisk", "internal/intake",
+		"core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/ballotpb", "proto/tickpb", "core/proto/replicapb",
 		"js",                       // only files, which the console sends to browsers
 		"internal/oldreceipt/page", // likewise

@@ -16,8 +16,8 @@ import (
 // A cache keeps the verdict counts of archived epochs, which change only if a vote comes late. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// Its folder has a record for each epoch, which is read only when it is needed. One that is lost costs only verifying that
-// epoch again, so it needs no fsync, and several processes may share it.
+// Its folder has a record for each epoch, which is read only when it is needed. One that is lost costs only verifying
+// that epoch again, so it needs no fsync, and several processes may share it.
 type cache struct {
 	self   *node.Self
 	folder disk.Folder // or "" for none

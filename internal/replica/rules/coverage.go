@@ -46,8 +46,8 @@ func (s State) probesFail(tap string) bool {
 	return len(failing) >= 2
 }
 
-// PlaceBits is how many of the low bits of a cursor of observations say how many of a chapter's have been sent. The rest
-// are the revision just before that chapter's.
+// PlaceBits is how many of the low bits of a cursor of observations say how many of a chapter's have been sent. The
+// rest are the revision just before that chapter's.
 const PlaceBits = 20
 
 // ObservationsPage is like [State.SavedPage], for the timesheets and probe reports of the epochs from first to last.
