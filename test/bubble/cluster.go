@@ -298,7 +298,7 @@ func (c *Cluster) start(h *host) {
 			h.adjust(r.self)
 		}
 	}
-	flags.ChapterEpochs = cmp.Or(flags.ChapterEpochs, 4) // so that every fault meets old epochs on disk
+	flags.ChapterEpochs = cmp.Or(flags.ChapterEpochs, 2) // so that every fault meets old epochs on disk
 	work := cheats.Role(flags.NodeFlags)
 	if h.wrap != nil {
 		work = h.wrap(work)
