@@ -24,16 +24,12 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-var pastDir = flag.String("dir", "", "a new folder in which TestAMillionEpochs leaves its cluster")
 var pastEpochs = flag.Uint64("epochs", 1_000_000, "how long the history in TestAMillionEpochs is")
 
 // This one runs the real programs. It needs 7 GB of disk, since the replicas share the files of their chapters.
 func TestAMillionEpochsSlowNoRestartAndNoShortPeriod(t *testing.T) {
 	longtest.Only(t)
-	c := harness.New(t)
-	c.Dir = cmp.Or(*pastDir, c.Dir)
-	os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700)
-	c.Up("--epoch=5m", "--taps=1", "--vaults=3", "--no-restart")
+	c := harness.Start(t, "--epoch=5m", "--taps=1", "--vaults=3", "--no-restart")
 	c.Down()
 	past := writePast(t, site.Dir(c.Dir))
 	c.Up("--no-restart")
