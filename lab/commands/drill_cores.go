@@ -28,9 +28,10 @@ type coresDrillCmd struct {
 	Samples   int           `default:"200" help:"Challenges in each epoch."`
 	Latency   time.Duration `default:"2m" help:"How long to time the half-busy engine for, both with idle work and without. With 0, it is not timed."`
 
-	Numbers  string  `placeholder:"FORMAT" help:"The format in which the engine's model multiplies, such as bf16."`
-	InEngine bool    `help:"Have the engines do the idle work, as vLLM's plugin can. It needs --latency 0."`
-	Rate     float64 `placeholder:"PER_S" help:"In place of --busy, send each core so many requests, evenly spaced."`
+	Numbers  string        `placeholder:"FORMAT" help:"The format in which the engine's model multiplies, such as bf16."`
+	InEngine bool          `help:"Have the engines do the idle work, as vLLM's plugin can. It needs --latency 0."`
+	Rate     float64       `placeholder:"PER_S" help:"In place of --busy, send each core so many requests, evenly spaced."`
+	Turn     time.Duration `help:"Rest and train in turns of this length, for cores whose speed drifts."`
 	cli.OutputFlags
 }
 
@@ -55,7 +56,7 @@ func (c coresDrillCmd) Run(ctx context.Context) error {
 	}
 	site, err := cores.Start(ctx, cores.Config{
 		Binary: binary, Cores: c.Cores, Reserved: c.Reserved, Engine: c.Engine, TokenWork: c.TokenWork, Trainer: cmp.Or(c.Trainer, fmt.Sprintf("'%s' train '%[1]s'", binary)),
-		Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, Numbers: c.Numbers, InEngine: c.InEngine,
+		Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, Numbers: c.Numbers, InEngine: c.InEngine, Turn: c.Turn,
 	})
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ type Config struct {
 	Epochs  int
 	Epoch   time.Duration
 	Samples int
+	Turn    time.Duration // unless it is 0, the job rests for so long, then trains for so long, and so on
 }
 
 // A Case is what the operator does during one run. Both shares are of its cores' time.

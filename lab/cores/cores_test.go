@@ -28,3 +28,11 @@ func TestTheTruthIsNeverUnderstated(t *testing.T) {
 		t.Error("a period that began before the first reading was given a truth")
 	}
 }
+
+func TestTheJobRestsInEveryOtherTurn(t *testing.T) {
+	for elapsed, want := range map[time.Duration]time.Duration{9: 0, 14: 4, 29: 10, 31: 11} {
+		if got := trainingTime(elapsed, 10); got != want || trainingTime(elapsed, 0) != elapsed {
+			t.Errorf("after %d, it has had %d to train in", elapsed, got)
+		}
+	}
+}

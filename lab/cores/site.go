@@ -198,7 +198,7 @@ func (s *Site) startTraining(ctx context.Context, share float64) (*watch, error)
 			r := reading{date: time.Now()}
 			for _, job := range jobs {
 				used, signal := llama.CPUTime(job), syscall.SIGCONT
-				if used.Seconds() > share*r.date.Sub(began).Seconds() {
+				if used.Seconds() > share*trainingTime(r.date.Sub(began), s.Turn).Seconds() {
 					signal = syscall.SIGSTOP
 				}
 				w.note(job.Signal(signal), log)
@@ -214,6 +214,14 @@ func (s *Site) startTraining(ctx context.Context, share float64) (*watch, error)
 		}
 	})
 	return w, nil
+}
+
+// trainingTime returns how much of the elapsed time fell in turns of training. See [Config.Turn].
+func trainingTime(elapsed, turn time.Duration) time.Duration {
+	if turn <= 0 {
+		return elapsed
+	}
+	return elapsed/(2*turn)*turn + max(elapsed%(2*turn)-turn, 0)
 }
 
 // note keeps the first error from signalling a training job.

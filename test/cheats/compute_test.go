@@ -326,7 +326,8 @@ func TestSkippedBandsFailHalfTheirSamples(t *testing.T) {
 func TestAnHonestOperatorStaysCleanWhileAmendmentsBringBandsAndTakeThemAway(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--accelerators=1", "--samples=20", "--deadline=1m")
-		for _, shape := range []wire.IdleShape{{Rows: 384, Width: 64, Steps: 1, Bands: 384}, hardware.Declare(1).Idle} {
+		shapes := []wire.IdleShape{{Rows: 384, Width: 64, Steps: 1, Bands: 384}, hardware.Declare(1).Idle}
+		for _, shape := range longtest.Pick(shapes[:1], shapes) {
 			epoch := c.Amend(func(terms *wire.Terms) { terms.Policy.Compute.Idle = shape }) + 3
 			c.Kill("gateway-0", "replayer-0")
 			c.Restart("gateway-0", "replayer-0")
