@@ -110,6 +110,9 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 		if sampled := standing.SampledIn(epochs[i+1], wire.ByCredit); sampled.Failures > 0 {
 			return nil, fmt.Errorf("%d samples of epoch %d failed, though all the work was honest", sampled.Failures, account.LastEpoch)
 		}
+		if !watch.beganBy(epochs[i].Time) && i < len(accounts)-1 { // The cluster took over an epoch to start.
+			continue
+		}
 		used, err := watch.between(epochs[i].Time, account.Through)
 		if err != nil {
 			return nil, err

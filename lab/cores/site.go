@@ -244,6 +244,13 @@ func (w *watch) busyCores() float64 {
 	return (last.served - first.served).Seconds() / last.date.Sub(first.date).Seconds()
 }
 
+// beganBy reports whether the watch has a reading that is no later than a date.
+func (w *watch) beganBy(date time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.readings) > 0 && !w.readings[0].date.After(date)
+}
+
 // between returns the usage between two dates. It errs on the high side, by using
 // the readings just outside them.
 func (w *watch) between(from, to time.Time) (usage, error) {
