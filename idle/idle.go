@@ -24,7 +24,7 @@
 // bits, so sparse units do not apply, and the sums that Strassen's method multiplies would not fit an int8 tensor core.
 // None of this is a proof that there is no shortcut. docs/compute.md says what the design rests on.
 //
-// [CPU] computes the function. Its products are in portable.go, and again in vnni_amd64.go for processors with AVX-512 VNNI.
+// [CPU] computes the function. Its products are in portable.go, and again in vnni_amd64.go for AVX-512 VNNI.
 // [Worker] is how a gateway or a replayer asks for it, and remote.go carries that over HTTP to an operator's own accelerators.
 package idle
 

@@ -143,6 +143,9 @@ Where a later entry replaced all or part of one, the answer says so.
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer's committed tokens earn if the tap's nonce entered their arithmetic, and only up to a cap. **The nonce's usual place was replaced by [late-nonce](late-nonce.md)** |
 | [late-nonce](late-nonce.md) | How do answers earn credit without defeating the prefix cache? | The nonce ends the last input, and the prompt earns nothing |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |
+| [bands](bands.md) | How can a core check a GPU's idle work? | A bit for each band of rows, of which the draw picks one |
+| [format-rates](format-rates.md) | What is an answer's arithmetic worth? | Its time at the best measured rate of its number format, whatever the batch |
+| [idle-in-the-engine](idle-in-the-engine.md) | Where does a busy engine find time for idle work? | In its own loop, between steps that keep to a tick |
 | [real-cores](real-cores.md) | Does the compute claim hold on real processors? | The bound does. It is strong for spare capacity, and weak for capacity that serves |
 | [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time. **Its clock was replaced by [ledger-time](ledger-time.md)** |
 | [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by. At 40,000 requests a second, 3,000 verdicts take 23 s |

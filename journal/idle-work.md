@@ -21,7 +21,7 @@ width would keep a request waiting for 4 ms.
 
 [Real cores](real-cores.md) came later. The portable Go code does 1.1 × 10⁹ multiply-adds a second on one core of an AMD EPYC (`go test ./idle -bench Unit`). The known answers came from a separate implementation in Python.
 
-**We could not get a GPU**, so the table is arithmetic and nothing more. `experiments/idlegpu` has a worker that was written for the measurement, and has never been run. We expect the largest honest shortfall on real hardware to be
+**We could not get a GPU**, so the table is arithmetic and nothing more. `experiments/idlegpu` has a worker that was written for the measurement, and has [run only in an interpreter](bands.md#the-worker-for-gpus). We expect the largest honest shortfall on real hardware to be
 the distance between a card's datasheet and what it sustains on random data.
 
 ## The stand-in's hardware

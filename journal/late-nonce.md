@@ -1,5 +1,7 @@
 # The nonce at the end of the prompt
 
+Partly replaced by [format-rates](format-rates.md): `prompt_work` may now stand beside `late_nonce`, and earns nothing there.
+
 [Credit needs a nonce](compute.md), and an outside engine read it at the start of the system message. So with compute accounted for, engines computed 100% of a conversation's prompt tokens, where 14% would do.
 
 | Option | Result |

@@ -20,6 +20,6 @@ It counts for its wait until the first output, on up to 16 accelerators, and for
 | `token_work` for each token | [A real engine](../real-cores.md) ran at about 1% of the peak, so the finding would stay |
 | The wait alone | An unstreamed probe of a few seconds would excuse a small site's whole capacity |
 
-The cost is that training beside much traffic may be unconfirmed with no finding. A cheat could already get that, by sending itself seeded requests.
+The cost is that training beside much traffic may be unconfirmed with no finding. A cheat could already get that, by sending itself seeded requests. New profiles have since got [a price that earns nothing](../format-rates.md#a-price-for-prompts-that-earn-nothing).
 
 **Tests.** `TestUnearnedTimeCoversManyChoicesAndInputs`, `TestUnearnedTimeCoversAChatsPromptWithoutPromptWork` and `TestUnearnedTimeCoversWorkThatTheTapNeverSaw`, in `core/tap`. `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`.
