@@ -26,6 +26,10 @@ A closed port at a running tap fails probes, and would leave coverage unconfirme
 - **SIGINT** keeps the old drain of 5 s, so Ctrl-C and `tapseal up` stay quick.
 - **A link's only gateway** is sent requests while it drains. It waits only for those of its first 5 s.
 
+## What was measured
+
+`TAPSEAL_LONG=1 go test -v ./test/deploy -run BehindHAProxy` restarts every node of three clusters, on four busy cores: with HTTPS, in the clear, and with no health checks. None of about 1,300 requests failed in each, with answers of over a minute. Gateways took up to 58 s to stop, and taps 77 to 121 s. The test first allowed a tap two minutes, which is less than two answers.
+
 ## What is left
 
 A Python client whose HTTP/2 connection is [never idle](bugs/httpx-loses-streams-in-a-drain.md) stays until the drain ends, and is then cut. A connection that the kernel has accepted in the instant before the port closes is reset.

@@ -18,6 +18,7 @@ import (
 func (f *fault) drains() {
 	f.hold = 0
 	for _, n := range (nodes{f.rig.Role("gateway")[0], f.rig.Role("tap")[0]}) {
+		f.take(nodes{n}, 1)
 		hurried := n.Argv
 		n.Argv = slices.DeleteFunc(slices.Clone(hurried), func(s string) bool { return strings.HasPrefix(s, "--drain=") })
 		f.kill(nodes{n}, syscall.SIGTERM, nil)
