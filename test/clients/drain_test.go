@@ -36,7 +36,7 @@ func TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves(t *testing.T) {
 			time.AfterFunc(time.Second, func() { open.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: time.Minute})
+	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond})
 	if output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String()).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}

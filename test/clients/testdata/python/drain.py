@@ -14,4 +14,8 @@ with httpx.stream("POST", sys.argv[1] + "/v1/chat/completions", json=request, ti
             pass
         assert client.post("/v1/chat/completions", json=request).text.endswith("[DONE]\n\n")
         assert first.read().endswith(b"[DONE]\n\n")
-    assert client.get("/health").extensions["stream_id"] == 1, "the client was never sent away"
+    try:
+        client.get("/health")
+        sys.exit("the client was never sent away")
+    except httpx.ConnectError:
+        pass  # It has left its connection, and found the port closed.
