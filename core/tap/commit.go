@@ -163,19 +163,22 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
 // padded size, to which it adds extra.
 func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
-	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
-	// the next, because in a tight loop those misses overlap.
-	for i, x := range m.exchanges {
-		x.transcript.Add(&m.frame.Pieces[i])
-	}
-	for i, x := range m.exchanges {
-		p, hashes := &m.frame.Pieces[i], x.transcript.Hashes()
-		m.pieces[i].digest = hashes.Digest(nonce)
-		if p.Finish != wire.Open {
-			m.pieces[i].ending = hashes.Digest(endNonce)
+	m.slots = append(m.slots, make([]link.Slot, len(m.exchanges))...)
+	inParts(len(m.exchanges), func(from, to int) {
+		// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
+		// the next, because in a tight loop those misses overlap.
+		for i := from; i < to; i++ {
+			m.exchanges[i].transcript.Add(&m.frame.Pieces[i])
 		}
-		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: p.Size()})
-	}
+		for i := from; i < to; i++ {
+			p, hashes := &m.frame.Pieces[i], m.exchanges[i].transcript.Hashes()
+			m.pieces[i].digest = hashes.Digest(nonce)
+			if p.Finish != wire.Open {
+				m.pieces[i].ending = hashes.Digest(endNonce)
+			}
+			m.slots[i] = link.Slot{Piece: uint32(i), Size: p.Size()}
+		}
+	})
 	size = link.Arrange(nonce, m.slots) + extra
 	link.Resize(m.slots, size)
 	for _, slot := range m.slots {

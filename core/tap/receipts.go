@@ -30,19 +30,22 @@ func (s *session) encode(m *commit) wire.Nonce {
 	}
 	// The order of the pieces is the operator's choice, and must not show in a receipt.
 	rand.Shuffle(len(m.order), func(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] })
-	m.hashes = slices.Grow(m.hashes, 2*len(m.order)+20)
-	for leaf, i := range m.order {
-		x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
-		if had := hashed.repeated.bytes; had > 0 {
-			p = new(*p)
-			p.Text = p.Text[had:]
+	m.hashes = slices.Grow(m.hashes, 2*len(m.order)+20)[:len(m.order)]
+	inParts(len(m.order), func(from, to int) {
+		for leaf := from; leaf < to; leaf++ {
+			i := m.order[leaf]
+			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
+			if had := hashed.repeated.bytes; had > 0 {
+				p = new(*p)
+				p.Text = p.Text[had:]
+			}
+			if hashed.wantsCounts {
+				p = x.withCounts(*p)
+			}
+			x.call.Encode(&hashed.part, p, &blind)
+			m.hashes[leaf], hashed.leaf = hashed.part.Leaf, uint32(leaf)
 		}
-		if hashed.wantsCounts {
-			p = x.withCounts(*p)
-		}
-		x.call.Encode(&hashed.part, p, &blind)
-		m.hashes, hashed.leaf = append(m.hashes, hashed.part.Leaf), uint32(leaf)
-	}
+	})
 	m.receipts = wire.NewTree(m.hashes)
 	m.release = wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
 	return m.release.Nonce()

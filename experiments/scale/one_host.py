@@ -94,11 +94,12 @@ def measure(folder: str, nodes: list[Node]) -> None:
     row = {
         "unanswered": sum(g["refused"] + g["failed"] + g["wrong"] for g in groups.values()),
         "retain_ms": 1e3 * rate("gateway_retain_seconds_sum") / rate("gateway_retain_seconds_count"),
+        "commit_ms": 1e3 * rate("tap_commit_seconds_sum") / rate("tap_commit_seconds_count"),
         **{name: rate(f"retention_{name}_total") for name in ("failed_recipes", "hedged_segments", "copy_blocks")},
         "shards_mb": rate("retention_shard_bytes_total") / 1e6,
         "of_budget": rate("retention_shard_bytes_total") * result["seconds"] / budget,
         "syncs": rate("vault_syncs_total"),
-        **{role + "_cores": rate(role + "_cpu_seconds_total") for role in ("vault", "gateway")},
+        **{role + "_cores": rate(role + "_cpu_seconds_total") for role in ("vault", "gateway", "tap")},
     }
     print(*(f"{name} {round(value, 2)}" for name, value in row.items()))
 
