@@ -69,7 +69,7 @@ func wantRefused(t *testing.T, program, reason string, args ...string) {
 const independentHosts = `[People’s AI]
 127.0.0.1 vault-0..2 gateway-0..1
 [Office]
-127.0.0.1 office-0 tap-0
+127.0.0.1 office-0..1 tap-0
 [Laboratory #1]
 127.0.0.1 checker-0
 [Laboratory #2]
@@ -93,7 +93,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	engine, profile := enginetest.Start(t, enginetest.Config{}), filepath.Join(t.TempDir(), "nano.toml")
 	harness.Must(t, "engine", "profile", "nano="+engine.URL, "--out", profile)
 	c := harness.New(t) // its folder is the office's
-	parties := map[site.Dir][]string{site.Dir(c.Dir): {"office-0"}}
+	parties := map[site.Dir][]string{site.Dir(c.Dir): {"office-0", "office-1"}}
 	party := func(name string) site.Dir { return site.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
 	parties[party("operator")] = []string{"operator", "gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
 	for _, name := range []string{"tap-0", "replica-0", "replica-1", "replica-2", "replica-3", "checker-0", "checker-1", "checker-2"} {
