@@ -168,12 +168,13 @@ func (v *Vault) followTaps(ctx context.Context) {
 		case oneLacks && time.Since(lackedSince) >= amendmentWait && !v.ledgerLacksAmendment.Swap(true):
 			v.self.Log.Error("the audit is about to stop", "reason", errLedgerLacksAmendment)
 		}
+		restEnds := rest.Done()
 		if share == nil {
-			rest = ctx
+			restEnds = nil
 		}
 		select {
 		case <-sleep.NextBeat(v.askTapsAgainIn()):
-		case <-rest.Done(): // Repair needs the other taps' word at once.
+		case <-restEnds: // Repair needs the other taps' word at once.
 		case <-ctx.Done():
 		}
 	}
