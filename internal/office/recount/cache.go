@@ -2,6 +2,7 @@ package recount
 
 import (
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -16,12 +17,12 @@ import (
 // A cache keeps the verdict counts of archived epochs, which change only if a vote comes late. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// Its folder has a record for each epoch, which is read only when it is needed. One that is lost costs only verifying
+// Its files have a record for each epoch, which is read only when it is needed. One that is lost costs only verifying
 // that epoch again, so it needs no fsync, and several processes may share it.
 type cache struct {
-	self   *node.Self
-	folder disk.Folder // or "" for none
-	macs   recordFile  // keyed with this node's secret, so that nobody else can plant a count
+	self *node.Self
+	path string     // with which its files' paths begin, or "" for none
+	macs recordFile // keyed with this node's secret, so that nobody else can plant a count
 
 	mu       sync.Mutex
 	late     map[lateVote]bool // all that have been listed
@@ -33,18 +34,20 @@ type lateVote struct{ replica, key string }
 
 func newCache(self *node.Self, path string) *cache {
 	return &cache{
-		self: self, folder: disk.Folder(path), macs: recordFile{"", self.Key.Seed(), self.Accord().Domain("verified-epoch")},
+		self: self, path: path, macs: recordFile{"", self.Key.Seed(), self.Accord().Domain("verified-epoch")},
 		late: map[lateVote]bool{}, reopened: map[uint64]bool{},
 	}
 }
 
 func (c *cache) file(epoch uint64) chapter.File {
-	return chapter.Of(c.folder, c.macs.domain, "counts", chapter.Epochs, epoch)
+	f := chapter.Of(disk.Folder(filepath.Dir(c.path)), c.macs.domain, "counts", chapter.Epochs, epoch)
+	f.Name = filepath.Base(c.path) + "." + f.Name
+	return f
 }
 
 // load returns an epoch's count, or nil.
 func (c *cache) load(epoch uint64) *evidence.Summary {
-	if c.folder == "" {
+	if c.path == "" {
 		return nil
 	}
 	data, _ := c.file(epoch).Get(epoch)
@@ -126,7 +129,7 @@ func (c *cache) put(s *evidence.Summary) {
 	defer c.mu.Unlock()
 	before := c.load(s.Epoch)
 	delete(c.reopened, s.Epoch)
-	if c.folder == "" || before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
+	if c.path == "" || before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
 		return
 	}
 	if err := c.file(s.Epoch).Put(s.Epoch, c.macs.seal(canon.Encode(codeEntry(s)))); err != nil {

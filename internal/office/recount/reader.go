@@ -79,8 +79,8 @@ type Reader struct {
 	vouching *evidence.Vouching
 }
 
-// NewReader returns a reader that asks as self, and caches what it has verified in the given file.
-// It works without the cache, only more slowly, if the file cannot be read or written.
+// NewReader returns a reader that asks as self, and caches what it has verified in files whose paths begin with
+// cacheFile. It works without the cache, only more slowly, if those cannot be read or written.
 func NewReader(self *node.Self, cacheFile string) *Reader {
 	return &Reader{self, ledger.New(self), self.Accord().Names(wire.Replica), newCache(self, cacheFile), new(evidence.Vouching)}
 }

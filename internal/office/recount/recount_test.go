@@ -241,7 +241,7 @@ func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
 		read("no cache", true)
 		read("a cache", false)
 
-		if err := os.Truncate(filepath.Join(file, "0000000001.counts"), 100); err != nil {
+		if err := os.Truncate(file+".0000000001.counts", 100); err != nil {
 			t.Fatal(err)
 		}
 		read("a torn file", true)

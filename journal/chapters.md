@@ -1,0 +1,71 @@
+# A million epochs
+
+**The problem.** Ten years of five-minute epochs are a million. After 3,032 a replica took 11 s to restart, and `standing` took 9 s for the last ten seconds.
+
+| What grew | Now |
+|---|---|
+| Each replica kept every epoch's two certificates and probe reports in memory, and rewrote them all at each start | In chapters |
+| After a restart, each replica listed all its facts to the others | A hash stands for each chapter |
+| Each bundle was a file, which a start opened and synced. One message listed them all | In one more file for each chapter |
+| A reader loaded its whole cache | The cache is in the same kind of file |
+| A reader read timesheets back from the present, and a dossier held them all | Replicas find the timesheet of a date. The epochs between the period and the present are omitted |
+| A reader listed every summary, to name violations outside its period | A chapter's note says which of its epochs failed |
+| The office rebuilt the epoch log at each start | Its leaves are on disk |
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Judgement |
+|---|---|
+| An embedded database under the store | It would go round the file layer and its injected faults, and replicas would still list everything to each other |
+| Put the reports in the bundle, or certify each chapter | A report can come late, and a lying proposer could leave out one that shows a bypass |
+| A file for each epoch | A million files, each with its own sync when a disk is refilled |
+| **Each replica files 256 epochs at a time, by itself** | Chosen. It needs no agreement, and no replica knows less than before |
+
+A listing names each chapter by a hash of its reports' keys and versions. Certificates are left out of that, since two sound ones can have different signers. A replica whose own hash differs fetches the facts, and verifies them like any others, before its cursor moves. So the rules for reading, writing and starting are unchanged.
+
+A note stays in memory for each chapter, which is 3,900 in ten years.
+
+## What we nearly missed
+
+- **Replacing every disk in turn.** A new replica need not have terabytes of old bundles before it counts. But four quick replacements would then lose them. So it first copies those that fewer than a majority hold, as with blobs.
+- **Clocks that were set back.** A much later epoch may show a past period's dates, which leaves that period unconfirmed. So replicas also find the last such epoch, and refuse to testify to an omission of it.
+- **The order of reports.** The judge takes a checker's last report in an epoch for its latest. The first version sorted them by key.
+- **The explorer's runs have about nine epochs.** With chapters of four it hardly reached one, so simulated replicas have chapters of two.
+
+**The price.** Memory used to mend a running replica's facts. An old epoch is now mended only from another replica, so damage to the same epoch on all of them is a loss, which they report. The scrub reads 32 epochs or 16 MiB a second, so a million small ones take nine hours.
+
+## Figures
+
+    TAPSEAL_LONG=1 go test ./internal/replica -run AMillion -v -timeout 1h
+
+That writes a signed past with the product's writers, and runs the real programs on it: four replicas and one link, on four cores of a very busy VM. The past has no traffic, samples or findings. Its files were in the page cache. Each range is three runs.
+
+| | 5,000 epochs | 1,000,000 epochs |
+|---|---|---|
+| A killed replica is ready again | 0.48 to 0.69 s | 0.48 s |
+| An idle replica, in one run | 0.05 cores, 111 MiB | 0.05 cores, 101 MiB |
+| A killed office is ready to draw | 0.14 to 0.15 s | 0.08 to 0.15 s |
+| `standing` for ten minutes at the start, the middle or the end, with no cache | 0.11 to 0.13 s | 0.16 to 0.19 s |
+| `standing --last 1h` | 0.12 s | 0.16 to 0.17 s |
+
+These are from 10,000 such epochs, first with filing turned off, which leaves them as earlier releases did.
+
+| | |
+|---|---|
+| A restart, with filing off | 5.9 to 7.4 s |
+| Filing them all, while running | 9 s |
+| A restart after that | 0.4 to 0.6 s |
+| An empty replica is ready, and then has every bundle | 14 s, and 9 s more |
+| The console has read everything: with no cache, and after a restart | 39 s, and 8 s |
+| It serves a checkpoint, after a restart | 0.1 s |
+| The idle office | 0.02 cores, 190 MiB |
+
+## What still grows
+
+- **The console and the register hold every epoch in memory,** since they judge the whole life. The console reads the newest first, and the rest in the background. It also lists all observations again from a replica that has restarted, and goes stale meanwhile if it needs that one. We have not let it read a million.
+  A window would bound all that, but would leave the whole life unconfirmed, and drop old findings. The cure is a standing that adds up by chapters.
+- **A reader verifies every incident.** Those grow with outages and not with epochs.
+- **An empty replica verifies every certificate,** and an office that has lost its disk every root, before either is ready.
+- **The office's archive** lists its whole folder in each pass.
