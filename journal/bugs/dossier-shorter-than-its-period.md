@@ -8,4 +8,4 @@ A dossier also reached as far as its second newest testimony. For the epochs aft
 
 **What remains.** Testimonies are ordered by seals, so one may be from earlier in the open epoch. With a liar's help, the exporter can leave out what was found since the last seal, as it could by exporting then.
 
-**Test.** `TestADossierMustHaveEveryEpochOfThePeriodThatItNames`, `TestADossierReachesOnlyAsFarAsAMajorityOfItsTestimonies`, and for honest exports `TestAnHonestExportGivesTheLedgersStandingWhateverHasHappened`.
+**Test.** `TestADossierMustHaveEveryEpochOfThePeriodThatItNames`, `TestADossierReachesOnlyAsFarAsAMajorityOfItsTestimonies`, and for honest exports `TestALiarCannotCutAnHonestExportShort` and `TestAnHonestExportGivesTheLedgersStandingWhateverHasHappened`.

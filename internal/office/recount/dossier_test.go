@@ -3,16 +3,21 @@ package recount_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -200,6 +205,51 @@ func TestADossierReachesOnlyAsFarAsAMajorityOfItsTestimonies(t *testing.T) {
 		})
 		if d, err := recount.ReadDossier(c.Accord(), bytes.NewReader(doctored)); err == nil {
 			t.Errorf("it reaches epoch %d, and a majority only %d", d.Reading.Last(), then.Reading.Last())
+		}
+	})
+}
+
+// A recordedStream keeps what a replica would send.
+type recordedStream struct {
+	grpc.ServerStream
+	sent []any
+}
+
+func (s *recordedStream) SendMsg(m any) error { s.sent = append(s.sent, m); return nil }
+
+// repeatTestimony has a replica give its first testimony ever after.
+func repeatTestimony(honest *grpc.ServiceDesc) *grpc.ServiceDesc {
+	lying, first, once := *honest, new(recordedStream), new(sync.Once)
+	lying.Streams = slices.Clone(honest.Streams)
+	for i, call := range honest.Streams {
+		if call.StreamName != "Testify" {
+			continue
+		}
+		lying.Streams[i].Handler = func(server any, out grpc.ServerStream) (err error) {
+			once.Do(func() { first.ServerStream = out; err = call.Handler(server, first) })
+			for _, m := range first.sent {
+				err = errors.Join(err, out.SendMsg(m))
+			}
+			return err
+		}
+	}
+	return &lying
+}
+
+func TestALiarCannotCutAnHonestExportShort(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--samples=4", "--vaults=3")
+		c.SetHooks("replica-0", rpc.Hooks{Service: repeatTestimony})
+		c.Restart(c.Names()...)
+		c.WaitClosed(1)
+		c.Pause("replica-3")
+		export(t, c, recount.Span{})
+		c.Resume("replica-3")
+		c.WaitSealed(5)
+		c.Pause("replica-3") // so that the liar is among the first to answer
+		defer time.AfterFunc(2*time.Second, func() { c.Resume("replica-3") }).Stop()
+		if _, d := export(t, c, recount.Span{}); d.Reading.Last() < 5 {
+			t.Errorf("it reaches only epoch %d", d.Reading.Last())
 		}
 	})
 }
