@@ -31,7 +31,7 @@ Only the last was built, and the sizes are arithmetic. We had planned the first.
 
 We kept the widest, in which mixing should cost a card least. At other times that VM's cores ran at under half this speed. A sample that fails is computed twice.
 
-With this shape in `TestTwelveThousandAccelerators`, ten seconds of work made 14,991 records, where units without bands make about 1,880.
+With this shape in `TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays`, ten seconds of work made 14,991 records, where units without bands make about 1,880.
 A connection's eight seeds now hold 1,024 units, and not 8,192. By arithmetic, that keeps about 250 cards busy.
 
 On real processes, `tapseal drill --accelerators 1 --epochs 10 --epoch 3s --samples 300 skipped-bands=0.1` had 156 of 3,146 samples fail, where 157 were predicted.
