@@ -31,3 +31,16 @@ So a step gains about a millisecond at most, which is within the noise. Through 
 That `token_work` is the sum of the model's matrices. The rates were measured.
 
 **That run failed to show it.** Honest epochs left 69 to 79% unexplained, and those with training 73 to 79%. Answers explained 4.6 points. The two were seven minutes apart, and another cluster shared the audit's cores during the second.
+
+So we had the job rest and train in turns, with `--rate 0.5 --training 0.1 --turn 30s --epoch 10s --samples 60`. A first run of 72 epochs was lost unread, to a fault of the drill. We stopped the second after 29, and read them from the console.
+
+| Epochs | Unexplained |
+|---|---|
+| 10 at rest | 61% (46 to 79) |
+| 10 with 10% of training | 66% (52 to 83) |
+| The rise within each of the five minutes | 6.5, 3.5, 3.0, 2.7 and 8.5 points |
+
+**Training showed against the turn beside it, every time, but no fixed budget would have told the two apart.** The honest share drifted by 33 points. A tenth of the time cost only five, since the core ran at about half its peak. Answers explained 2.0 points, and the samples' margin was 1.9.
+A cheat with a steady core and perfect kernels could train with all the rest of the honest share, about 59 points.
+
+**Not measured:** a whole hour, a core of its own, and the same traffic with no tick.
