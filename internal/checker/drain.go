@@ -35,7 +35,7 @@ func (c *probeCounters) foundDraining(link quorum.Link, now time.Time) (excused 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link(link.Tap)
-	if l.drain.began.IsZero() || l.answered.After(l.drain.began) {
+	if l.drain.began.IsZero() {
 		l.drain.began = now
 	}
 	l.drain.lane = link.Lane

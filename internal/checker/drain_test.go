@@ -27,6 +27,10 @@ func TestDrainsExcuseOnlySoLongWithoutAReceiptAndNoEarlierFailure(t *testing.T) 
 		t.Error("a new lane began the time again")
 	}
 	c.count(link.Tap, form, true, 0, now)
+	if c.foundDraining(link, now.Add(time.Second)) {
+		t.Error("a refusal that counted as a test began the time again")
+	}
+	c.gotReceipt(link.Tap)
 	if !c.foundDraining(link, now.Add(time.Second)) {
 		t.Error("a drain after a receipt was not excused")
 	}

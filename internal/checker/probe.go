@@ -277,6 +277,9 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	// But a link could hold the probes that it dislikes until its next gap.
 	live, tested := wasLive && after.live(link.Tap), found == receipted
+	if tested {
+		p.counters.gotReceipt(link.Tap)
+	}
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)
 	}

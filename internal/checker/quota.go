@@ -11,6 +11,10 @@ import (
 // This file judges probes that get the status 429. A link at its quota refuses probes like anybody else, and may leave
 // too few with receipts. But the operator could fake that status, so the tap must bear it out.
 
+// refusalsPerReceipt is how many refused probes may count as tests after each one that got a receipt. An operator can
+// flood its own tap, whose heads would then bear out a link that answers no probe at all.
+const refusalsPerReceipt = 100
+
 // judgeRefusal returns whether a refused probe counts at all, and whether it then counts as a test of the link.
 // It goes by what the tap has signed for since the last refusal that counted.
 func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link) (counts, tested bool) {
@@ -19,7 +23,20 @@ func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link) (counts, te
 		return false, false
 	}
 	share, counts := p.counters.refusedShare(head)
-	return counts, counts && rand.Float64() < share
+	if !counts || rand.Float64() >= share {
+		return counts, false
+	}
+	tested = p.counters.spendRefusal(link.Tap)
+	return tested, tested
+}
+
+// spendRefusal reports whether the link's last receipt allows one more refusal to count as a test.
+func (c *probeCounters) spendRefusal(tap string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(tap)
+	l.refusalsLeft--
+	return l.refusalsLeft >= 0
 }
 
 // refusedShare returns the share of requests that a tap has turned away for its quota or its rate, since the head of

@@ -58,6 +58,8 @@ type linkHistory struct {
 	head       wire.Head     // see refusedShare
 	firstFault time.Time     // when the first of those ended
 	drain      drain
+
+	refusalsLeft int // see refusalsPerReceipt
 }
 
 // A period is a stretch of time.
@@ -361,6 +363,14 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 		c.changed(now)
 	}
 	return log
+}
+
+// gotReceipt renews what a link may pass off as tests without one: refusals at its quota, and the time of a drain.
+func (c *probeCounters) gotReceipt(tap string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(tap)
+	l.refusalsLeft, l.drain = refusalsPerReceipt, drain{}
 }
 
 // record returns a copy of a link's history.
