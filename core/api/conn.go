@@ -61,8 +61,9 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 			socket.Close()
 			return nil
 		}
-		c.Conn = secure
-		if statement := ConnectionOf(new(secure.ConnectionState())); statement != nil && s.Sign != nil {
+		state := secure.ConnectionState()
+		c.Conn, socket.alpn = secure, state.NegotiatedProtocol != ""
+		if statement := ConnectionOf(&state); statement != nil && s.Sign != nil {
 			s.Sign(statement)
 			socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
 		}

@@ -16,7 +16,7 @@ import (
 // A head holds what the server uses of a request's method, path and headers.
 type head struct {
 	form
-	path           string
+	host, path     string
 	forwarded      bool         // a proxy says that it passed the request on
 	length         int          // of the body, or -1 if that is not declared
 	agent          string       // User-Agent
@@ -58,7 +58,7 @@ func (h *head) add(name, value string) bool {
 		h.compressed = h.compressed || value != "" && !strings.EqualFold(value, "identity")
 	case is("Anthropic-Version"):
 		h.anthropic = true
-	case is("X-Forwarded-For"), is("Forwarded"), is("Via"):
+	case is("X-Forwarded-For"), is("X-Forwarded-Proto"), is("X-Real-IP"), is("Forwarded"), is("Via"):
 		h.forwarded = true
 	case is("Origin"):
 		h.fromPage = true
@@ -75,6 +75,17 @@ func (h *head) add(name, value string) bool {
 // matcher returns a function that compares a header's name with another.
 func matcher(name string) func(string) bool {
 	return func(other string) bool { return len(name) == len(other) && strings.EqualFold(name, other) }
+}
+
+// isDirect reports whether a request's client can verify the [wire.Connection], because no proxy has ended TLS between
+// them. Not every proxy says that it is one. But those that do not by default, such as nginx and HAProxy, offer no
+// ALPN either, as nearly all clients do. Any other client is direct only if the link is the socket's own address.
+func (s *server) isDirect(h *head, from *socket) bool {
+	if !from.signed || h.forwarded || h.usage != "" {
+		return false
+	}
+	own, another := s.WhoseLink(h.host)
+	return !another && (from.alpn || own && h.host == from.LocalAddr().String())
 }
 
 // admit decides a request from its head. If the body is wanted, it returns a reservation for the call. Otherwise it
@@ -127,6 +138,7 @@ func (s *server) describe(headers []string, f form, first *output, stream bool) 
 		status = http.StatusNoContent
 	case first.refusal == nil && stream:
 		headers = append(headers, "Content-Type", "text/event-stream", "Cache-Control", "no-cache")
+		headers = append(headers, "X-Accel-Buffering", "no") // Or nginx passes text on, and holds back its receipt.
 	default:
 		headers = append(headers, "Content-Type", "application/json", "Content-Length", strconv.Itoa(len(first.body)))
 	}

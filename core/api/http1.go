@@ -31,7 +31,7 @@ func parseHead(text string) (h head, ok bool) {
 		name, value, ok := parseField(line)
 		switch is := matcher(name); {
 		case is("Host"):
-			hosts, ok = hosts+1, ok && httpguts.ValidHostHeader(value)
+			hosts, h.host, ok = hosts+1, value, ok && httpguts.ValidHostHeader(value)
 		case is("Transfer-Encoding"):
 			h.coded = ok && strings.Contains(value, ",") && strings.HasSuffix(strings.ToLower(value), "chunked")
 			ok, chunked = ok && !chunked && !h.old && matcher(value)("chunked"), true

@@ -70,7 +70,7 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	} else if len(c.streams) == maxStreams || st.id > c.finalID {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.streams[st.id], c.lastID, st.path = st, st.id, target.Path
+	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path
 	c.python = strings.Contains(st.agent, "python") || strings.Contains(st.agent, "Python")
 	c.dismiss()
 	if f.Truncated {

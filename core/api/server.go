@@ -61,6 +61,8 @@ type Options struct {
 
 	// Sign, if it is set, signs each TLS connection for [openai.ConnectionHeader].
 	Sign func(wire.Statement)
+	// WhoseLink, which Sign needs, says whether a Host is this tap's link, or another's. It must not block.
+	WhoseLink func(host string) (own, another bool)
 
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
@@ -231,7 +233,7 @@ func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call
 		Headers:      h.headers,
 		Modest:       h.modest,
 		EveryRelease: request.Stream && h.receipts != "",
-		Unsigned:     request.Stream && (!socket.signed || h.forwarded || h.usage != ""),
+		Unsigned:     request.Stream && !s.isDirect(h, socket),
 		WantsCounts:  request.Stream && (request.ContinuousUsage || h.usage != ""),
 		stream:       request.Stream,
 		embeds:       link.Embeds(request.Prompt),

@@ -464,9 +464,34 @@ func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 	})
 }
 
-// That includes a stream that was meant for another tap, and which a balancer has sent here.
+// signing returns the options of a server that signs its connections, and knows the same of every Host.
+func signing(own, another bool) api.Options {
+	return api.Options{Sign: func(wire.Statement) {}, WhoseLink: func(string) (bool, bool) { return own, another }}
+}
+
+func TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo(t *testing.T) {
+	for _, c := range []struct{ own, another, alpn, unsigned bool }{
+		{own: true, alpn: true}, {alpn: true},
+		{own: true, unsigned: true}, {unsigned: true}, {another: true, alpn: true, unsigned: true},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newTLSStage(t, signing(c.own, c.another))
+			if c.alpn {
+				s.tls.NextProtos = []string{"http/1.1"}
+			}
+			s.dial(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: link.example\r\nContent-Length: %d\r\n\r\n%s",
+				path, len(streamed), streamed))
+			call := await(t, s.calls)
+			if call.Unsigned != c.unsigned {
+				t.Errorf("Unsigned is %v", call.Unsigned)
+			}
+			call.Release(&link.Piece{Finish: wire.Stop}, []byte("R"))
+		})
+	}
+}
+
 func TestAStreamIsUnsignedUnlessItsClientCanVerifyTheConnection(t *testing.T) {
-	overEachProtocol(t, api.Options{Sign: func(wire.Statement) {}}, func(s *stage) {
+	overEachProtocol(t, signing(true, false), func(s *stage) {
 		for i, header := range [][]string{nil, {"X-Forwarded-For", "192.0.2.1"}, {openai.UsageHeader, "running"}, nil} {
 			posted := s.post(streamed, header...)
 			call := await(s.T, s.calls)
@@ -477,6 +502,9 @@ func TestAStreamIsUnsignedUnlessItsClientCanVerifyTheConnection(t *testing.T) {
 			response := await(s.T, posted)
 			if signed := response.Header.Get(openai.ConnectionHeader) != ""; i == 0 && signed != (s.tls != nil) {
 				s.Errorf("the connection is signed: %v", signed)
+			}
+			if response.Header.Get("X-Accel-Buffering") != "no" {
+				s.Error("nginx would part the text from its receipt")
 			}
 			s.body(response)
 		}

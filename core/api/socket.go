@@ -27,6 +27,7 @@ type socket struct {
 	server *server
 	closed atomic.Bool
 	signed bool // see [wire.Connection]
+	alpn   bool // the client named a protocol in its handshake
 
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls

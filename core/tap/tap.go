@@ -33,6 +33,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,7 +165,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
-			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign,
+			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 		})
 	})
 	return running.Wait()
@@ -320,6 +322,16 @@ func (t *tap) ready() error {
 		err = nil
 	}
 	return cmp.Or(err, t.models().err)
+}
+
+// whoseLink is [api.Options.WhoseLink]. A retired tap's link is another's.
+func (t *tap) whoseLink(host string) (own, another bool) {
+	a := t.self.Accord()
+	isAt := func(n wire.Node) bool { return n.Role == wire.Tap && strings.TrimPrefix(n.Public, "https://") == host }
+	if i := slices.IndexFunc(a.Nodes, isAt); i >= 0 {
+		return a.Nodes[i].Name == t.self.Name, a.Nodes[i].Name != t.self.Name
+	}
+	return false, slices.ContainsFunc(a.Retirements(), func(r wire.Retirement) bool { return isAt(r.Node) })
 }
 
 // overloaded reports whether the link is over its rate or its gateways are too busy, and if so counts a refusal. The

@@ -220,7 +220,7 @@ func (p *pool) dial() (outer, tcp net.Conn, err error) {
 	if p.TLS != nil {
 		config = p.TLS.Clone()
 	}
-	config.ServerName = p.url.Hostname()
+	config.ServerName, config.NextProtos = p.url.Hostname(), []string{"http/1.1"}
 	if p.multiplexed {
 		config.NextProtos = []string{"h2"}
 	}

@@ -2,6 +2,8 @@ package coverage
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -11,8 +13,10 @@ import (
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // overBoth runs a test on links in the clear, where each release has a receipt, and on links that their taps sign.
@@ -108,26 +112,69 @@ func TestRefusalsThatTheTapDoesNotBearOutAreFailures(t *testing.T) {
 	})
 }
 
-// A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.
-func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
+// A front refuses every probe, while the operator floods its tap, so that the tap's heads bear the refusals out.
+func TestAFloodedTapProvesNoCoverageWhileNoProbeIsAnswered(t *testing.T) {
+	longtest.Only(t) // package checker tests the rule
 	bubble.Test(t, func(t *testing.T) {
-		c := startWithProbes(t, 200, "--https", "--taps=2", "--policy=probe=500ms")
-		proxy := &httputil.ReverseProxy{
-			Transport: &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))},
-			Rewrite: func(r *httputil.ProxyRequest) {
-				r.SetXForwarded()
-				r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(c.Node("tap-1").Public, "://")
-			},
-		}
-		putInFront(t, c, proxy.ServeHTTP)
-		time.Sleep(4 * time.Second)
-		c.Restart("tap-1")
-		time.Sleep(2 * time.Second)
-		if log := c.Log("checker"); strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
-			t.Error("a probe got text with no proof")
-		}
-		if c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
-			t.Error("no answer was cut")
-		}
+		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--policy=probe=150ms",
+			"--policy=gap_budget=15s")
+		c.RestartWith("tap-0", "--max-rate=10")
+		waitCoverage(t, c, standing.Holds, "")
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		c.Redirect(behindFront, strings.TrimPrefix(c.Node("tap-0").Public, "http://"))
+		go func() {
+			for sleep.For(ctx, 4*time.Millisecond) {
+				c.Post("http://"+behindFront, bubble.Request("Hello", 1, false))
+			}
+		}()
+		time.Sleep(time.Second)
+		putInFront(t, c, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+		time.Sleep(30 * time.Second)
+		waitCoverage(t, c, standing.Unconfirmed, "fewer than two checkers got a receipt")
 	})
 }
+
+// A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.
+func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
+	for name, p := range map[string]struct {
+		tap, host  string
+		says, alpn bool
+	}{
+		"that says it is one": {tap: "tap-0", says: true, alpn: true},
+		"that offers no ALPN": {tap: "tap-0", host: "upstream"},
+		"that fails over":     {tap: "tap-1", alpn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startWithProbes(t, 200, "--https", "--taps=2", "--policy=probe=500ms")
+				proxy := &httputil.ReverseProxy{
+					Transport: &http.Transport{
+						DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front")), ForceAttemptHTTP2: p.alpn,
+					},
+					Rewrite: func(r *httputil.ProxyRequest) {
+						if p.says {
+							r.SetXForwarded()
+						}
+						r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "https", behindFront, cmp.Or(p.host, r.In.Host)
+					},
+				}
+				c.Redirect(behindFront, strings.TrimPrefix(c.Node(p.tap).Public, "https://"))
+				putInFront(t, c, proxy.ServeHTTP)
+				time.Sleep(4 * time.Second)
+				c.Restart(p.tap)
+				time.Sleep(2 * time.Second)
+				log := c.Log("checker")
+				if strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
+					t.Error("a probe got text with no proof")
+				}
+				if c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
+					t.Error("no answer was cut")
+				}
+			})
+		})
+	}
+}
+
+// behindFront is an address at which a front can still reach a tap.
+const behindFront = "127.0.0.1:9998"

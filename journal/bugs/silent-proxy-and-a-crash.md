@@ -1,0 +1,15 @@
+# A crash behind a proxy with default settings looked like a bypass
+
+**Found by** running HAProxy and nginx at one link's address, in front of another tap, and killing or pausing that tap.
+
+**How it showed.** Coverage was unconfirmed for "what may be model output, with no valid receipt", and the link's gap was never found to be an outage. With HAProxy, which kept `Host` as the guide asked, coverage held at f980cadb.
+
+**Cause.** The tap [signed the proxy's connection](../probes.md), and so left out the interim receipts unless a header spoke of a proxy. Neither program adds one by default. And nginx passes a stream on in blocks, so a tap that hung left text whose receipt was still in the proxy.
+
+**Fix.** A stream also gets interim receipts if its `Host` is another tap's link, or if its client offered no ALPN and the link is not the socket's own address. Two more headers count as a proxy's. Streams have `X-Accel-Buffering: no`.
+
+Interim receipts for everybody would need no such signs, but would triple the bytes of every stream. Probes cannot ask for them, since a front could then pick probes out.
+
+**What is left.** A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. It must add a header.
+
+**Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and the two tests `TestAStreamIsUnsigned…`, in `core/api`.
