@@ -81,7 +81,7 @@ type LinkCoverage struct {
 type ReportedProbes struct {
 	Checker  string `json:"checker"`
 	Probes   uint64 `json:"probes"`   // counted as in [evidence.LinkProbes]
-	Receipts uint64 `json:"receipts"` // how many of those got a valid receipt
+	Receipts uint64 `json:"receipts"` // how many got a valid receipt, or a refusal that the tap bore out
 }
 
 // A CoverageGap is a stretch of real time that does not count as recorded.

@@ -10,6 +10,6 @@
 
 Letting probes past the quota, or sharing it among addresses, would be unsafe: probes would always get through, while the operator served its refused customers around the tap.
 
-**Cost.** An operator can flood its own tap, and fewer probes then get answers. Refused probes send three requests on average.
+**Cost.** An operator can flood its own tap, and fewer probes then get answers, [down to a limit](refusals-alone-proved-coverage.md). Refused probes send three requests on average.
 
 **Test.** `TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding`, in `test/standing`. `TestATapThatOnlyRefusesProvesNoCoverage`, `TestABypassCannotServeOnlyRetries` and `TestRefusalsThatTheTapDoesNotBearOutAreFailures`, in `test/coverage`.
