@@ -19,6 +19,13 @@ The lane needed no change, because ledger time stands still meanwhile, and so no
 
 Memory stays bounded as before. A connection holds 256 frames or 64 MiB, and then its gateway joins each answer's text into one piece. Engines run on.
 
+All replicas were paused for 20 s under one tap in the clear, once for each row. No stream was cut. The figures are resident MiB: before the pause, at its end, and 2 s later.
+
+| Open answers | The tap | Its busier gateway |
+|---|---|---|
+| 658, at 50 tokens a second | 69, 105, 209 | 73, 119, 123 |
+| 46, at 500 | 43, 59, 87 | 53, 96, 99 |
+
 ## Can the wait be misused?
 
 - **To signal.** The operator controls no replica, though it might keep them busy. Under a schedule the tap's clock stands still, so no burst follows. Each tick of the wait counts as a stall, and keep-alives follow from a stream's admission.

@@ -287,6 +287,16 @@ func (c *Call) comment(text []byte) {
 	}
 }
 
+// SendInterim gives a stream that has begun the result of ReceiptSoFar, and leaves it open.
+func (c *Call) SendInterim() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.ended {
+		c.comment(openai.AppendReceipt(nil, openai.InterimComment, c.ReceiptSoFar()))
+		c.wake()
+	}
+}
+
 // KeepAlive sends a stream a comment, so that no client or proxy takes it for dead. The headers go with the first, so
 // from then on a refusal is an error event.
 func (c *Call) KeepAlive() {

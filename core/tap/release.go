@@ -82,7 +82,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			if x.call.Send(&m.pieces[i].part, p, receipt) {
 				x.uncounted += uint32(len(p.Text))
 				if !m.pieces[i].part.Empty() {
-					x.releases++
+					x.releases, x.spared = x.releases+1, x.behind && receipt == nil
 				}
 				if p.Finish == wire.Open {
 					m.fillReceipt(&x.soFar, s, i)

@@ -112,6 +112,29 @@ func TestReceiptsThatItDidNotAskForDoNotMakeAClientASlowReader(t *testing.T) {
 	})
 }
 
+// A probe that is left with text and no receipt hangs up after 15 s, and an answer may wait for longer than that.
+func TestAStreamThatWasSparedItsReceiptsGetsOneWhenItStalls(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		transport := r.http.Transport.(*http.Transport)
+		transport.Protocols, transport.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxReceiveBufferPerStream: 4096}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		c, x := r.askFor(2000, true)
+		for range 200 {
+			x.answer("x", wire.Open)
+			time.Sleep(5 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		soFar := c.follow()
+		time.Sleep(3 * time.Second)
+		r.wantReceipted("in the stall", c,
+			bytes.ReplaceAll(soFar(), []byte(openai.InterimComment), []byte(openai.ReceiptComment)))
+		x.answer("", wire.Stop)
+		time.Sleep(time.Second)
+		r.wantReceipted("at its end", c, soFar())
+	})
+}
+
 // Its later tokens come joined into one event.
 func TestAClientThatPausesGetsAllItsTextWithReceipts(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
