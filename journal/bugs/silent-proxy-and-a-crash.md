@@ -12,4 +12,4 @@ Interim receipts for everybody would need no such signs, but would triple the by
 
 **What is left.** A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. It must add a header.
 
-**Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and the two tests `TestAStreamIsUnsigned…`, in `core/api`.
+**Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and `TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo`, in `core/api`.
