@@ -77,6 +77,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [baseline](baseline.md) | What is speed work measured against? | `ebf66e9f`, whose faster stand-in and generator are no gain of the audit's |
 | [shared-text](shared-text.md) | How is repeated text stored once, and kept while it is needed? | Chunks and recipes, an index that gateways share, and a floor in each vault |
 | [resumed-streams](resumed-streams.md) | How does an answer outlive its gateway or its engine? | The tap begins a second exchange with the same salts; a gateway splices two servers within one |
+| [agents-at-a-site](agents-at-a-site.md) | Why did paced agents on many machines wait a second, and store several times too much? | Renewals and twins no longer end a segment; cheap inventories; an allowance for late recipes; large frames hashed on four threads |
 | [large-prompts](large-prompts.md) | How do large prompts cross tap and gateway cheaply, and hold up nothing smaller? | Long strings kept from the JSON library, slices on the link, and room for each size |
 | [second-office](second-office.md) | How does the audit outlive its office? | Several run at once, with one draw key, and count as one party |
 | [racks](racks.md) | Which code bears the loss of one rack in three? | 5+4, confirmed at eight. With a rack out the code changes, and never the margin |

@@ -81,4 +81,4 @@ The explorer and the soak judge by verdicts, and lose one vault's data at a time
 
 - A pack that rots on more vaults than its code can spare spoils every call that used it. The alarm [may have to wait until the recipes are read](bugs/old-source-lost-in-silence.md).
 - One tenant's packs go to nine vaults, however many there are.
-- Vaults' sections of indexes are searched in order, and each call is a segment. Repair at 1,875 calls a second is not measured.
+- Vaults' sections of indexes are searched in order, and each call is a segment. Repair at 1,875 calls a second [proved dear, and was changed](agents-at-a-site.md).

@@ -16,7 +16,7 @@
 We call that segment the twin. The vaults see what they have always seen: segments that are whole and have end marks, and segments whose last blocks are torn.
 Neither the store, repair nor pruning has a new rule, and those are where data has been lost before. A reader that does not find a block within 100 ms looks for a twin as well.
 
-The original is not given up. Whichever side has a quorum first confirms a block, so a needless twin costs some bytes and an early end to the segment, and no time.
+The original is not given up. Whichever side has a quorum first confirms a block, so a needless twin costs some bytes and an early end to the segment, and no time. (With thousands of streams [that end did cost time](agents-at-a-site.md).)
 A vault is late after 10 ms, or three times the usual wait if that is longer, so vaults that are all slow are not given twice the work.
 
 **A wrong turn.** We first meant to cut the original short, with an end mark just before the twin's start. But a vault that has an end mark answers a read beyond it with nothing at all.
