@@ -217,8 +217,10 @@ func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, er
 		page, cursor, err := state.ClosingPage(req.Skip+1, req.Through, uint64(req.Limit), req.After, quorum.MaxBatch)
 		return factsReply(state, cursor, page...), err
 	})
-	if errors.Is(err, errChapter) {
+	if _, lost := disk.ProvenLoss(err); lost {
 		return nil, status.Error(codes.NotFound, err.Error())
+	} else if errors.Is(err, errChapter) {
+		return nil, status.Error(codes.DataLoss, err.Error())
 	}
 	return reply, toStatus(err)
 }
@@ -228,59 +230,89 @@ func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, er
 // A certificate proves itself, but a liar could leave a report out. So it needs the answers of as many replicas as a
 // lost disk does, unless fewer give it the very reports that the chapter had.
 func (r *replica) mendFacts(ctx context.Context, id rules.ChapterID) error {
-	state, others, answered := r.local(), r.others(), true
-	enough, copies := min(state.Accord.Majority(), len(others)), map[uint64][]wire.Fact{}
 	var closings []rules.Closing
+	var damaged []uint64
 	for epoch := id.First; epoch <= id.Last; epoch++ {
-		c, damage := r.history.read(id, epoch)
-		if damage != nil {
-			others = slices.DeleteFunc(others, func(name string) bool {
-				facts, err := r.fetchClosing(ctx, name, epoch)
-				copies[epoch] = append(copies[epoch], facts...)
-				return err != nil && status.Code(err) != codes.NotFound
-			})
-			answered = len(others) >= enough
-		}
-		for _, f := range copies[epoch] {
-			c.Add(epoch, f)
-		}
-		if !c.IsWhole() {
-			if len(others) == len(r.others()) {
-				r.noteLoss(epoch, "its certificates", lanes.ErrUnreadable)
-			}
-			return fmt.Errorf("no other replica has given epoch %d: %v", epoch, damage)
+		c, err := r.history.read(id, epoch)
+		if err != nil {
+			damaged = append(damaged, epoch)
 		}
 		closings = append(closings, c)
 	}
-	if len(copies) == 0 {
+	if len(damaged) == 0 {
 		return nil
 	}
-	if !answered && rules.NewChapter(id.First, closings).ChapterID != id {
-		return fmt.Errorf("too few other replicas have given epochs %d to %d", id.First, id.Last)
+	ctx, cancel := context.WithTimeout(ctx, roundLimit/2)
+	defer cancel()
+	type answer struct {
+		facts map[uint64][]wire.Fact
+		err   error
 	}
-	r.repairs.Add(1)
-	r.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", len(copies))
-	return r.fileChapter(id, copies)
+	others := r.others()
+	answers := make(chan answer, len(others))
+	for _, name := range others {
+		go func() {
+			facts := map[uint64][]wire.Fact{}
+			answers <- answer{facts, r.fetchClosings(ctx, name, damaged, facts)}
+		}()
+	}
+	copies, lacking, answered := map[uint64][]wire.Fact{}, slices.Clone(damaged), 0
+	enough := min(r.self.Accord().Majority(), len(others))
+	silent := false
+	for range others {
+		got := <-answers
+		if got.err == nil {
+			answered++
+		} else if status.Code(got.err) != codes.DataLoss {
+			silent = true
+		}
+		for epoch, facts := range got.facts {
+			for _, f := range facts {
+				closings[epoch-id.First].Add(epoch, f)
+			}
+			copies[epoch] = append(copies[epoch], facts...)
+		}
+		lacking = slices.DeleteFunc(lacking, func(epoch uint64) bool { return closings[epoch-id.First].IsWhole() })
+		if len(lacking) == 0 && (answered >= enough || rules.NewChapter(id.First, closings).ChapterID == id) {
+			r.repairs.Add(1)
+			r.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", len(copies))
+			return r.fileChapter(id, copies)
+		}
+	}
+	if len(lacking) > 0 && !silent {
+		r.noteLoss(lacking[0], "its certificates", lanes.ErrUnreadable)
+	}
+	return fmt.Errorf("too few other replicas have given the damaged epochs from %d to %d", id.First, id.Last)
 }
 
-// fetchClosing returns another replica's closing facts of an epoch, verified.
-func (r *replica) fetchClosing(ctx context.Context, name string, epoch uint64) (facts []wire.Fact, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, readLimit)
-	defer cancel()
-	var news rules.Closing
+// fetchClosings adds to found another replica's verified closing facts of some epochs, which are in order. It returns
+// nil if that replica has given all that it has not lost. A read error proves no loss.
+func (r *replica) fetchClosings(ctx context.Context, name string, epochs []uint64, found map[uint64][]wire.Fact) error {
+	news := make([]rules.Closing, len(epochs))
 	for reply := new(pb.Facts); ; {
 		var err error
-		if reply, err = r.askClosing(ctx, name, epoch, epoch, reply.Cursor); err != nil {
-			return nil, err
+		reply, err = r.askClosing(ctx, name, epochs[0], epochs[len(epochs)-1], reply.Cursor)
+		switch code, half := status.Code(err), len(epochs)/2; {
+		case half > 0 && (code == codes.NotFound || code == codes.DataLoss): // It may have some of them.
+			first := r.fetchClosings(ctx, name, epochs[:half], found)
+			return cmp.Or(r.fetchClosings(ctx, name, epochs[half:], found), first)
+		case code == codes.NotFound:
+			return nil
+		case err != nil:
+			return err
 		}
 		for _, data := range reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)] {
 			f, err := evidence.ParseFact(data)
-			if err == nil && len(data) <= evidence.MaxPageBytes && f.Verify(r.self.Accord()) == nil && news.Add(epoch, f) {
-				facts = append(facts, f)
+			if err != nil || len(data) > evidence.MaxPageBytes {
+				continue
+			}
+			i, wanted := slices.BinarySearch(epochs, rules.EpochClosedBy(f))
+			if wanted && f.Verify(r.self.Accord()) == nil && news[i].Add(epochs[i], f) {
+				found[epochs[i]] = append(found[epochs[i]], f)
 			}
 		}
 		if ledger.IsLastPage(reply.Facts) {
-			return facts, nil
+			return nil
 		}
 	}
 }

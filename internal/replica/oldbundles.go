@@ -189,7 +189,7 @@ func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) e
 	var unsynced int
 	var failure error
 	flush := func() error {
-		if err := file.Sync(); err != nil {
+		if err := cmp.Or(file.Sync(), r.store.Sync()); err != nil { // Only the chapter's note leads to its file.
 			return err
 		}
 		hashes := moved

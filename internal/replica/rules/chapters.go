@@ -97,6 +97,17 @@ func (c *Closing) Add(epoch uint64, f wire.Fact) bool {
 	return true
 }
 
+// EpochClosedBy returns the only epoch of which f could be a closing fact, or 0.
+func EpochClosedBy(f wire.Fact) uint64 {
+	switch f := f.(type) {
+	case *evidence.Certificate:
+		return f.Slot.Epoch
+	case *evidence.ProbeReport:
+		return f.Epoch
+	}
+	return 0
+}
+
 // LastFiled returns the last epoch that is in a chapter.
 func (s State) LastFiled() uint64 { return chapters.lastNumber(s) }
 

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+// slowOnChapters makes a service take so long over each call for old epochs' facts.
+func slowOnChapters(delay time.Duration) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
+	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+		slow := *service
+		slow.Methods = slices.Clone(service.Methods)
+		for i, m := range service.Methods {
+			slow.Methods[i].Handler = func(
+				impl any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor,
+			) (any, error) {
+				return m.Handler(impl, ctx, func(request any) error {
+					err := read(request)
+					if cursor, _ := request.(*pb.Cursor); m.MethodName == "Saved" && cursor.GetThrough() > 0 {
+						sleep.For(ctx, delay)
+					}
+					return err
+				}, next)
+			}
+		}
+		return &slow
+	}
+}
+
+func TestASlowReplicaDoesNotHoldUpTheMendingOfAChapter(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 48, func(p *Past) { p.ChapterEpochs = 24 })
+		c.stops["replica-3"]()
+		c.hooks.Service = slowOnChapters(readLimit - 100*time.Millisecond)
+		c.start("replica-3")
+		c.awaitReady()
+		must(t, c.drive("replica-0").Remove(c.chapterFiles("replica-0", 1)[0]))
+		began := time.Now()
+		c.eventually("it is mended", func() bool { return c.hasChapters("replica-0", 24) })
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("that took %v", took)
+		}
+	})
+}
+
+// The only replica that can read the chapter is the one that was away when the report came.
+func TestReadErrorsThatPassLoseNoReportOfAnOldEpoch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 24)
+		c.stops["replica-3"]()
+		late, holders := past.Report("checker-0", 5, 1), c.Accord.Names(wire.Replica)[:3]
+		must(t, c.client("checker-0").Save(c.ctx, late))
+		for _, name := range holders {
+			c.eventually(name+" has filed it", func() bool { return !c.replicas[name].local().HasSaved(late.Key()) })
+		}
+		for _, name := range holders {
+			c.drive(name).FailReads("history/0000000001", syscall.EIO)
+		}
+		c.start("replica-3")
+		sleep.For(c.ctx, 5*time.Second)
+		for _, name := range holders {
+			c.drive(name).FailReads("", nil)
+		}
+		c.awaitReady()
+		c.pass(2 * time.Second)
+		for name := range c.replicas {
+			c.wantWhole(name, 24, 73)
+		}
+	})
+}
+
+// unfiledCluster returns four replicas with 12 closed epochs, which are too few for them to file any unasked.
+func unfiledCluster(t *testing.T) (*cluster, rules.ChapterID) {
+	c, _ := agedCluster(t, 12)
+	return c, rules.ChapterID{First: 1, Last: shortChapter}
+}
+
+func TestAChapterIsNotedOnTheDiskBeforeItsBlobsGo(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, first := unfiledCluster(t)
+		r := c.replicas["replica-0"]
+		must(t, r.fileChapter(first, nil))
+		must(t, r.fill(c.ctx, first, nil))
+		if r.hasBlobOf(r.local().Archive(1)) || (rules.State{View: r.store.Synced()}).LastFiled() != first.Last {
+			t.Error("the blobs are still there, or nothing durable says where they went")
+		}
+	})
+}
+
+func TestAPowerCutOfAllReplicasWhileTheyFileLosesNothing(t *testing.T) {
+	t.Parallel()
+	const last = 50
+	for _, step := range []int{2, 4, 14, 26, last} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c, first := unfiledCluster(t)
+				names := c.Accord.Names(wire.Replica)
+				for _, name := range names {
+					r := c.replicas[name]
+					c.drive(name).FailAfter(step, true)
+					if (r.fileChapter(first, nil) != nil || r.fill(c.ctx, first, nil) != nil) && step == last {
+						t.Error("filing has more steps")
+					}
+				}
+				for _, name := range names {
+					c.stops[name]()
+					c.drive(name).LosePower(rand.New(rand.NewPCG(uint64(step), 0)))
+					c.drive(name).FailAfter(-1, false)
+				}
+				for _, name := range names {
+					c.start(name)
+				}
+				c.awaitReady()
+				c.pass(2 * time.Second)
+				c.wantWhole("replica-0", 12, 36)
+			})
+		})
+	}
+}
