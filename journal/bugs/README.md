@@ -488,3 +488,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
 - [A violation could leave the roster with its site](violation-leaves-with-its-site.md)
 - [The third command in a row about a case failed](case-commands-give-up-on-429.md)
+- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
+- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
+- [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
