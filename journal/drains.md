@@ -17,7 +17,7 @@ A closed port at a running tap fails probes, and would leave coverage unconfirme
 
 - Probes go on at their usual rate, and would reach a bypass at that address.
 - The refusal comes before the request, so it cannot depend on the probe's form. To refuse only checkers takes their addresses, with which an operator could send them to the tap anyway.
-- The excuse lasts 15 minutes, until the next receipt. It makes up for no earlier failure.
+- The excuse lasts 15 minutes, until the next receipt, and [must be repaid](bugs/drains-in-a-row.md). It makes up for no earlier failure.
 
 ## Details that matter
 

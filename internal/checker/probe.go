@@ -278,7 +278,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	// But a link could hold the probes that it dislikes until its next gap.
 	live, tested := wasLive && after.live(link.Tap), found == receipted
 	if tested {
-		p.counters.gotReceipt(link.Tap)
+		p.counters.gotReceipt(link.Tap, time.Now())
 	}
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)

@@ -366,11 +366,11 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 }
 
 // gotReceipt renews what a link may pass off as tests without one: refusals at its quota, and the time of a drain.
-func (c *probeCounters) gotReceipt(tap string) {
+func (c *probeCounters) gotReceipt(tap string, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link(tap)
-	l.refusalsLeft, l.drain = refusalsPerReceipt, drain{}
+	l.refusalsLeft, l.drain = refusalsPerReceipt, l.drain.afterReceipt(now)
 }
 
 // record returns a copy of a link's history.

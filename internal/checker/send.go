@@ -232,7 +232,8 @@ func (s *sender) read(body io.Reader, received *atomic.Pointer[[]byte]) (first t
 func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFunc, x probeResult,
 	received *atomic.Pointer[[]byte]) {
 	most, grew := 0, time.Now()
-	for sleep.For(ctx, stalledAfter/3) {
+	// Growth is dated by the look that finds it, and most answers come at once. So the first look is early.
+	for pause := time.Second / 2; sleep.For(ctx, pause); pause = stalledAfter / 3 {
 		x.response = *received.Load()
 		if size := x.answerSize(); size > most || len(x.response) == 0 {
 			most, grew = size, time.Now()

@@ -372,6 +372,8 @@ These are among [the known issues](../../README.md#known-issues).
 - [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
 - [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)
+- [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
+- [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
 - [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)
 - [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
