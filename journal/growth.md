@@ -3,6 +3,26 @@
 **The problem.** 64 idle links took 2.5 cores, 256 links could not answer 20,000 requests a second on 32 cores, and a draw of 15,000 samples left the replicas on four busy cores unable to answer anybody.
 Profiles and counts of calls on the fake clock showed why. Much that each tap, gateway or vault did, it did with all the taps.
 
+## Result
+
+**Only the target for samples is met.** The figures are from VMs of 32 AMD EPYC cores, with `experiments/scale/growth.py`. The idle clusters ran side by side on 8 and 16 cores, and the builds took turns.
+
+| | Target | adf7d1ab | ab002e52 |
+|---|---|---|---|
+| Cores of 4 idle links | 0.2 | 0.46, 0.45, 0.42 | 0.39, 0.38, 0.40 |
+| Cores of 64 | 1 | 2.59, 2.58, 2.59 | 1.76, 1.76, 1.82 |
+| Seconds from a draw of 30,000 until a checker has saved as many votes | 30 | not run | 25.1, 24.8, 23.1 |
+| Until it is archived | | not run | 32.3, 33.2, 30.1 |
+| Answered, of 20,000 a second on 256 links | 99.99% | not run | 55%, 95%, 92% |
+| The latest root, in seconds after its time | 2 | not run | 1.7, 0.9, 0.7 |
+
+The host stole 5.9, 0.3 and 0.9 cores in the runs with 256 links. At 15,000 a second, one run answered all. With 16 gateways in place of 64, one answered 88% of 20,000.
+In all of those the machine was full, and requests waited for seconds in the generator, which shares it. So they say nothing of latency.
+
+An epoch closes between those two times of a draw, once its last endings are certified. That moment was not timed. The office was paused after the draw.
+
+With eight links, one `tapseal bench` each gave the audit 3.4 cores at 500 requests a second, and 7.4 at 20,000. That is [as before](intake.md), since none of this touches what a frame costs.
+
 ## What we kept
 
 The figures are counts, or shares of a profile. Cores were measured only for groups of changes.

@@ -136,11 +136,10 @@ func TestADrawIsLeftToTheTapsOnDuty(t *testing.T) {
 		c, seen := startWatched(t, manyLinks...)
 		count := seen.during(func() {
 			c.Chat(11)
-			c.Settle()
-			time.Sleep(time.Second)
+			c.WaitClosed(2)
 		})
-		if n, draws := count("tap-* * Proofs"), float64(c.Progress().Drawn); n == 0 || n > quorum.FewTaps*draws {
-			t.Errorf("the proofs of %v draws were fetched %v times", draws, n)
+		if on, off := count("tap-3 * Proofs"), count("tap-0 * Proofs"); on == 0 || off > 0 {
+			t.Errorf("a tap on duty fetched proofs %v times, and one off duty %v times", on, off)
 		}
 		c.WantClean()
 	})
