@@ -85,6 +85,26 @@ type Interruption struct {
 	Tap      string
 	Restarts uint64
 	Unserved time.Duration
+
+	Refused, RefusedBytes, Aborted, AbortedBytes uint64 // by the operator
+}
+
+func (i *Interruption) counts() [5]*uint64 {
+	return [...]*uint64{&i.Restarts, &i.Refused, &i.RefusedBytes, &i.Aborted, &i.AbortedBytes}
+}
+
+// Add adds another epoch's.
+func (i *Interruption) Add(other Interruption) {
+	i.Unserved = SaturatingAdd(i.Unserved, other.Unserved)
+	for k, n := range i.counts() {
+		*n += *other.counts()[k]
+	}
+}
+
+// Exceeds reports whether it is over any of the budgets.
+func (i *Interruption) Exceeds(p *wire.Policy) bool {
+	return i.Restarts > uint64(p.RestartBudget) || i.Unserved > p.GapBudget.Duration || i.Refused > p.RefusalBudget ||
+		i.Aborted > p.AbortBudget || max(i.RefusedBytes, i.AbortedBytes) > p.UnansweredBudget
 }
 
 // Interruptions lists the links that had any, by name.
@@ -93,7 +113,9 @@ type Interruptions []Interruption
 func (l *Interruptions) Code(c *canon.Coder) {
 	canon.List(c, (*[]Interruption)(l), func(i *Interruption, c *canon.Coder) {
 		c.Name(&i.Tap)
-		c.U64(&i.Restarts)
+		for _, n := range i.counts() {
+			c.U64(n)
+		}
 		canon.I64(c, &i.Unserved)
 	})
 }
@@ -101,8 +123,13 @@ func (l *Interruptions) Code(c *canon.Coder) {
 func interruptionsOf(a *wire.Accord, s, before *wire.Seal) (l Interruptions) {
 	used := usageOf(a, s, before)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
-		if u := used[tap]; u.restarts > 0 || u.unserved > 0 {
-			l = append(l, Interruption{tap, u.restarts, u.unserved})
+		u := used[tap]
+		i := Interruption{
+			Tap: tap, Restarts: u.restarts, Unserved: u.unserved, Aborted: u.aborted, AbortedBytes: u.abortedBytes,
+			Refused: u.refused, RefusedBytes: u.unanswered[wire.ByOperator],
+		}
+		if i != (Interruption{Tap: tap}) {
+			l = append(l, i)
 		}
 	}
 	return l

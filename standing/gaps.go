@@ -124,37 +124,29 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 	return doubts
 }
 
-// windowDoubts returns a sentence if a link restarted too often, or had no gateway for too long, in some epochs that
-// all ended within one [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply those budgets. An epoch that
-// is over one by itself has a finding instead.
+// windowDoubts returns a sentence if a link was over a budget in some epochs that all ended within one
+// [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply the budgets. An epoch that is over one by itself
+// has a finding instead.
 func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 	type dated struct {
 		evidence.Interruption
 		at time.Duration
 	}
-	type window struct {
-		parts    []dated
-		restarts uint64
-		unserved time.Duration
-	}
-	windows, over := map[string]window{}, map[string]bool{}
+	windows, over := map[string][]dated{}, map[string]bool{}
 	var now time.Duration
 	for _, e := range period {
 		now += e.Length
 		for _, in := range e.Interruptions {
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
-			exceeds := func(restarts uint64, unserved time.Duration) bool {
-				return restarts > uint64(p.RestartBudget) || unserved > p.GapBudget.Duration
-			}
-			if exceeds(in.Restarts, in.Unserved) {
+			if in.Exceeds(p) {
 				continue
 			}
-			for ; len(w.parts) > 0 && now-w.parts[0].at >= p.BudgetWindow.Duration; w.parts = w.parts[1:] {
-				w.restarts, w.unserved = w.restarts-w.parts[0].Restarts, w.unserved-w.parts[0].Unserved
+			w = slices.DeleteFunc(w, func(d dated) bool { return now-d.at >= p.BudgetWindow.Duration })
+			windows[in.Tap] = append(w, dated{in, now})
+			for _, earlier := range w {
+				in.Add(earlier.Interruption)
 			}
-			w = window{append(w.parts, dated{in, now}), w.restarts + in.Restarts, w.unserved + in.Unserved}
-			windows[in.Tap] = w
-			if exceeds(w.restarts, w.unserved) {
+			if in.Exceeds(p) {
 				over[in.Tap] = true
 			}
 		}
@@ -163,7 +155,7 @@ func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 		return nil
 	}
 	return []string{"Over several epochs, " + evidence.ListNames(inAccordOrder(a, over)) +
-		" restarted more often, or had no gateway for longer, than the budgets allow."}
+		" restarted more often, had no gateway for longer, or left more unanswered, than the budgets allow."}
 }
 
 // earlySealDoubts returns a sentence if the operator may have had more than its budgets, because they start again with each

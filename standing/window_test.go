@@ -26,6 +26,10 @@ func TestTwelveShortEpochsShareTheBudgetsOfAnHour(t *testing.T) {
 		"gaps":       func(in *inspection) { in.run(20, "tap-1"); in.run(300) },
 		"restarts":   interrupted(evidence.Interruption{Tap: "tap-1", Restarts: 1}),
 		"no gateway": interrupted(evidence.Interruption{Tap: "tap-1", Unserved: 20 * time.Second}),
+		"refusals":   interrupted(evidence.Interruption{Tap: "tap-1", Refused: 100_000}),
+		"input":      interrupted(evidence.Interruption{Tap: "tap-1", RefusedBytes: 100 << 20}),
+		"aborts":     interrupted(evidence.Interruption{Tap: "tap-1", Aborted: 10_000}),
+		"output":     interrupted(evidence.Interruption{Tap: "tap-1", AbortedBytes: 100 << 20}),
 	} {
 		for every, want := range map[int]standing.ClaimState{3: standing.Unconfirmed, 4: standing.Holds} {
 			in := newInspectionOf(a)

@@ -113,7 +113,7 @@ type Policy struct {
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
 	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
 	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
-	// BudgetWindow, if set, is a longer time for which GapBudget and RestartBudget must last, or coverage is unconfirmed.
+	// BudgetWindow, if set, is a longer time for which those five budgets must last, or coverage is unconfirmed.
 	BudgetWindow Duration `toml:"budget_window,omitempty"`
 
 	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.

@@ -30,7 +30,7 @@ func TestADeploymentHoldsTwelveEpochsOfFiveMinutesAndDrawsAsManySamplesInAnyHour
 func TestADeploymentsBudgetsDoNotGrowWithShorterEpochs(t *testing.T) {
 	short, hourly := assembledPolicy(t, ""), assembledPolicy(t, "--epoch=1h")
 	got := fmt.Sprint(short.BudgetWindow, short.GapBudget, short.RestartBudget,
-		12*short.RefusalBudget, 12*short.AbortBudget, 12*short.UnansweredBudget)
+		short.RefusalBudget, short.AbortBudget, short.UnansweredBudget)
 	want := fmt.Sprint(hourly.Epoch, hourly.GapBudget, hourly.RestartBudget,
 		hourly.RefusalBudget, hourly.AbortBudget, hourly.UnansweredBudget)
 	if got != want {

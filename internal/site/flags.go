@@ -61,11 +61,13 @@ func (f PlanFlags) ForDeployment() PlanFlags {
 	f.Samples = cmp.Or(f.Samples, uint32(max(2, math.Round(samplesAnHour*f.Epoch.Hours()))))
 	f.Deadline = cmp.Or(f.Deadline, max(f.Epoch/6, min(f.Epoch, 2*time.Minute), 10*time.Second))
 	defaults := []string{"hold=12"}
-	// Epochs of minutes share an hour's budgets, since a twelfth of those would not allow one honest restart.
+	// Epochs of minutes share an hour's budgets, since a twelfth of those would not allow one honest crash.
 	// Epochs of seconds are for trials, which stop nodes often.
 	if time.Minute <= f.Epoch && f.Epoch < time.Hour {
 		hourly := accord.DefaultPolicy(time.Hour, f.Samples, f.Deadline)
-		defaults = append(defaults, "budget_window=1h", fmt.Sprint("gap_budget=", hourly.GapBudget.Duration))
+		defaults = append(defaults, "budget_window=1h", fmt.Sprint("gap_budget=", hourly.GapBudget.Duration),
+			fmt.Sprint("refusal_budget=", hourly.RefusalBudget), fmt.Sprint("abort_budget=", hourly.AbortBudget),
+			fmt.Sprint("unanswered_budget=", hourly.UnansweredBudget))
 	}
 	f.Policy = append(defaults, f.Policy...)
 	return f

@@ -180,6 +180,30 @@ func TestRestartsAddUpOverShortEpochs(t *testing.T) {
 	})
 }
 
+func TestCallsThatAGatewayLosesAddUpOverShortEpochs(t *testing.T) {
+	for budget, stream := range map[string]bool{"abort_budget": true, "refusal_budget": false} {
+		t.Run(budget, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--taps=1", "--gateways=2", "--models=steady", "--pace=20", "--policy=budget_window=1h",
+					"--policy="+budget+"=1")
+				for _, over := range []bool{false, true} {
+					time.AfterFunc(time.Second, func() { c.Kill("gateway-0") })
+					body := strings.Replace(bubble.Request("hello", 40, stream), "nano", "steady", 1)
+					if a := c.Post("tap-0", body); !a.Whole() {
+						t.Fatalf("got %s", a.Response)
+					}
+					c.Restart("gateway-0")
+					c.WaitClosed(c.Progress().Sealed + 3)
+					because := c.Standing().Claims.Coverage.Because
+					if strings.Contains(because, "left more unanswered") != over {
+						t.Errorf("over the budget: %v, but coverage says %q", over, because)
+					}
+				}
+			})
+		})
+	}
+}
+
 // Each replica that is up is needed for a seal, and refuses one that lacks an order which it has.
 func TestAnOfficeThatGivesEachReplicaOtherOrdersDelaysNoSeal(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -95,6 +95,7 @@ func rules(p *wire.Policy) []Rule {
 		schedule.Means = fmt.Sprintf("Taps send each answer at this rate. The operator's own stalls and cuts may come to %s on a link in an epoch.", count(s.Budget, "bit"))
 	}
 	window := exact(wire.Duration{Duration: max(p.Epoch.Duration, p.BudgetWindow.Duration)})
+	inAll := " on a link in " + window + ", of " + count(p.UnansweredBudget, "byte") + " in all."
 	return []Rule{
 		{"Epoch", exact(p.Epoch), "Traffic is sealed this often."},
 		samples, volume, capacity, schedule,
@@ -113,7 +114,7 @@ func rules(p *wire.Policy) []Rule {
 		{"Longest answer", count(p.MaxTokens, "token"), "It must also end within " + exact(p.MaxAge) + "."},
 		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in " + window + "."},
 		{"Restart budget", number(p.RestartBudget), "A tap may restart this many times in " + window + "."},
-		{"Refusal budget", count(p.RefusalBudget, "request"), "The operator may refuse this many on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
-		{"Abort budget", count(p.AbortBudget, "answer"), "The operator may cut this many short on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
+		{"Refusal budget", count(p.RefusalBudget, "request"), "The operator may refuse this many" + inAll},
+		{"Abort budget", count(p.AbortBudget, "answer"), "The operator may cut this many short" + inAll},
 	}
 }
