@@ -25,7 +25,8 @@ const (
 //     HTTP/1 can say so only in a response, so each such connection may bring one more request.
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut.
 //
-// A drain that is too short for the second stage never refuses anybody, which suits a link with no balancer.
+// With no balancer, the second stage is an outage. So unless one is known, no slow reader may prolong that stage, and a
+// server that is alone skips it. So does a drain that is too short for it.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
 	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
@@ -37,7 +38,13 @@ func (s *server) drain(port io.Closer) {
 		}
 	}
 	s.draining.Store(true)
+	s.impatient.Store(linger == 0)
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
+	if linger == 0 && s.Alone != nil && s.Alone() { // It may never be idle, so it waits for the calls that it has now.
+		s.callPlaces.awaitHolders(began.Add(drain))
+		open = min(time.Since(began)+shortNotice, drain)
+		drain = open
+	}
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
 	if drain > open {

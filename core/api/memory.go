@@ -58,7 +58,11 @@ const longestWait = time.Hour
 // mayWait reports whether the server can afford to go on waiting for a client that has been behind since the given
 // time. One that is disconnected gets no error event, so that happens only when others need what it holds.
 func (s *server) mayWait(since time.Time) bool {
-	return time.Since(since) < longestWait && s.calls.Load() < int64(s.MaxCalls) && s.bytes.Load() <= s.MaxBytes/2 &&
+	// A shortage has clients cut that are only briefly behind, so those who cause it must not keep it up.
+	if s.impatient.Load() || s.shortOfMemory() && time.Since(since) > time.Minute {
+		return false
+	}
+	return time.Since(since) < longestWait && s.calls.Load() <= int64(s.MaxCalls/2) && s.bytes.Load() <= s.MaxBytes/2 &&
 		s.openBytes.Load() <= s.MaxOpenBytes/2 && s.answerBytes.Load() <= s.MaxBytes*3/4
 }
 

@@ -54,6 +54,7 @@ type share struct {
 type place struct {
 	client
 	socket *socket
+	since  time.Time
 	shares [3]*share        // from the widest
 	in     [3]*list.Element // of those; nil once it has been given up or lost
 
@@ -96,7 +97,7 @@ func (ps *places) take(p *place) (ok bool, lost *place) {
 		lost = rival.cheapest()
 		ps.remove(lost)
 	}
-	p.shares[0] = &ps.all
+	p.shares[0], p.since = &ps.all, time.Now()
 	for i, who := range [...]client{{address: p.address}, p.client} {
 		if ps.shares[who] == nil {
 			ps.shares[who] = new(share)
@@ -126,6 +127,16 @@ func (p *place) compare() {
 		if s.size() > p.shares[i].largest.size() {
 			p.shares[i].largest = s
 		}
+	}
+}
+
+// awaitHolders returns once the places that are held now have been given up, or at the deadline.
+func (ps *places) awaitHolders(deadline time.Time) {
+	for now, held := time.Now(), true; held && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		ps.mu.Lock()
+		oldest := ps.all.held.Front()
+		held = oldest != nil && !oldest.Value.(*place).since.After(now)
+		ps.mu.Unlock()
 	}
 }
 

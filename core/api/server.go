@@ -76,7 +76,8 @@ type Options struct {
 	// of that: see drain.go. If Hurry is set, it is asked then for a shorter Drain, which has no Linger.
 	Drain, Linger time.Duration
 	Hurry         func() (time.Duration, bool)
-	Cut           func() // called after the drain, to have the backend fail the calls that are still in progress
+	Alone         func() bool // if it is set, reports whether clients have no other server to go to
+	Cut           func()      // called after the drain, to have the backend fail the calls that are still in progress
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -97,6 +98,7 @@ type server struct {
 	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
+	impatient  atomic.Bool               // it is draining, and knows of no balancer
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool

@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 const stall = time.Second
@@ -68,4 +71,40 @@ func TestAClientThatDoesNotReadGivesUpMemoryThatOthersNeed(t *testing.T) {
 	defer response.Body.Close()
 	call.Hold(400 << 20)
 	awaitMetric(t, registry, "tapseal_http_long_answer_bytes", 0)
+}
+
+func TestClientsThatDoNotReadKeepOnlyHalfOfThePlaces(t *testing.T) {
+	s := newStage(t, api.Options{MaxCalls: 4, ClientTimeout: stall})
+	c := s.dialHTTP2(window(0))
+	for id := range uint32(3) {
+		c.post(2*id+1, streamed)
+		await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
+	}
+	if why := await(t, s.cancels); why != wire.SlowReader {
+		t.Errorf("a call was cancelled as %v", why)
+	}
+}
+
+func TestAStalledReaderHoldsUpADrainOnlyBehindABalancer(t *testing.T) {
+	for _, linger := range []time.Duration{0, time.Nanosecond} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		s, ended := &stage{T: t, address: l.Addr().String()}, make(chan error, 1)
+		backend := openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
+			c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+			stop()
+			return func(wire.FinishReason) {}, nil
+		})
+		options := api.Options{Drain: time.Hour, Linger: linger, ClientTimeout: stall}
+		go func() { ended <- api.Serve(ctx, l, backend, options) }()
+		s.dialHTTP2(window(0)).post(1, streamed)
+		if linger == 0 {
+			await(t, ended)
+		} else if time.Sleep(3 * stall); len(ended) > 0 {
+			t.Error("the reader was cut, though a balancer had taken the other clients away")
+		}
+	}
 }

@@ -164,6 +164,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut,
+			Alone:     func() bool { return len(self.Accord().Names(wire.Tap)) == 1 },
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 		})

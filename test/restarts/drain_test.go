@@ -40,7 +40,7 @@ func stopDuring(t *testing.T, c *bubble.Cluster, name string) time.Duration {
 
 func TestATapThatDrainsClosesItsPortAndCostsNoCoverage(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startPatient(t, "--policy=probe=1s", "--policy=gap_budget=10s")
+		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s")
 		time.AfterFunc(20*time.Second, func() {
 			if a := c.Post("tap-0", short); a.Status != 0 {
 				t.Errorf("a new client got status %d", a.Status)
@@ -51,6 +51,21 @@ func TestATapThatDrainsClosesItsPortAndCostsNoCoverage(t *testing.T) {
 		}
 		if got := c.Standing().Claims.Coverage; got.State != standing.Holds || got.UnrecordedSeconds > 3 {
 			t.Errorf("%v s are unrecorded. %s", got.UnrecordedSeconds, got.Because)
+		}
+	})
+}
+
+func TestAnOnlyTapRefusesNobodyWhileItsOldAnswersEnd(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t)
+		defer c.StartLoad(bubble.Load{Rate: 1, Body: twoSeconds})()
+		time.AfterFunc(20*time.Second, func() {
+			if a := c.Post("tap-0", short); !a.Whole() {
+				t.Errorf("a new client got status %d", a.Status)
+			}
+		})
+		if took := stopDuring(t, c, "tap-0"); took > 46*time.Second {
+			t.Errorf("the tap stayed for %v", took)
 		}
 	})
 }
