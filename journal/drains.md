@@ -26,6 +26,19 @@ A closed port at a running tap fails probes, and would leave coverage unconfirme
 - **SIGINT** keeps the old drain of 5 s, so Ctrl-C and `tapseal up` stay quick.
 - **A link's only gateway** is sent requests while it drains. It waits only for those of its first 5 s.
 
+## With no balancer
+
+A closed port is then an outage. But a tap cannot tell clients that come directly from those of a balancer that never asks for `/health`, and that one needs the port closed.
+
+| When nothing polls `/health` | Result |
+|---|---|
+| Cut after 5 s, as at f980cadb | Not built. Restarts behind nginx's `stream` would cut answers again |
+| Keep the port open until the tap is idle | Not built. A busy one never is |
+| Close it for only a few minutes | Not built. That loses in both set-ups |
+| **Wait for no slow reader, and keep an accord's only link open** | [Chosen](bugs/drain-darkens-a-link.md) |
+
+One of several links is still closed for as long as its longest answer is being made.
+
 ## What was measured
 
 `TAPSEAL_LONG=1 go test -v ./test/deploy -run BehindHAProxy` restarts every node of three clusters, on four busy cores: with HTTPS, in the clear, and with no health checks. None of about 1,300 requests failed in each, with answers of over a minute. Gateways took up to 58 s to stop, and taps 77 to 121 s. The test first allowed a tap two minutes, which is less than two answers.

@@ -493,3 +493,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
 - [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
 - [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
+- [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
+- [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
+- [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A write that the kernel did not take within 10 s ended the connection, so that nobody can tie up a tap by not reading. The event and the receipt would have to queue behind that very write.
 
-**Fix.** The tap waits for up to an hour. We had feared that a few such clients could then fill a link. So it waits only while nobody needs what they hold: it has a free place for a call, half its room for requests, and a quarter of that for answers.
+**Fix.** The tap waits for up to an hour. We had feared that a few such clients could then fill a link. So it waits only while nobody needs what they hold: it has half its places for calls and its room for requests, and a quarter of that for answers.
 
 Once 256 KiB wait, further text stays unencoded in the call, and joins the first piece that comes after the client has caught up, or the last. That piece's receipt covers it, so no new record is needed. With half of the memory for answers in use, a slow reader is cut instead, and its receipt and error event wait for it.
 
