@@ -72,6 +72,10 @@ hashing a frame and the replicas together took 1.5 ms. The gateway's extra 2 ms 
 |---|---|---|---|---|
 | `--links 3 --rate 2000 --vaults 9`, rounds of 4 ms: before | 3.7, 3.4, 3.4 | 22, 19, 19 | 39, 31, 31 | 4.3, 4.0, 4.0 |
 | After | 3.1, 2.9, 3.1 | 19, 17, 18 | 28, 26, 28 | 4.4, 4.0, 4.3 |
+| Six links, rounds of 8 ms: before | 4.2, 6.5, 6.8 | 29, 53, 46 | 45, 78, 70 | 5.0, 5.4, 5.3 |
+| After | 4.3, 5.9, 3.8 | 30, 38, 25 | 45, 58, 36 | 5.3, 5.2, 4.9 |
+
+During the last two rows the host took from 0.6 to 3 cores, so they prove nothing.
 
 ## Wrong guesses
 
