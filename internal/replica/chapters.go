@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -87,16 +88,24 @@ func (h *history) write(first uint64, closings []rules.Closing) (rules.Chapter, 
 
 func (r *replica) chapterEpochs() uint64 { return cmp.Or(r.options.ChapterEpochs, chapter.Epochs) }
 
-// fileChapters is the task that moves closing facts out of the store. It adds late ones to only one chapter in a round,
-// since a lying checker could send some for each.
+// refilingPause is how long a replica waits once late reports have changed a chapter. The others must then fetch all of
+// that, and a lying checker can send such reports without end.
+const refilingPause = 30 * time.Second
+
+// fileChapters is the task that moves closing facts out of the store.
 func (r *replica) fileChapters(ctx context.Context, _ rules.State) error {
 	if err := r.fileDueChapters(ctx); err != nil {
 		return err
 	}
-	if ch, ok := r.local().Chapter(r.local().Unfiled()); ok {
-		return r.fileChapter(ch.ChapterID, nil)
+	ch, ok := r.local().Chapter(r.local().Unfiled())
+	if !ok {
+		return nil
 	}
-	return nil
+	err := r.fileChapter(ch.ChapterID, nil)
+	if now, _ := r.local().Chapter(ch.First); now.ChapterID != ch.ChapterID {
+		sleep.For(ctx, refilingPause)
+	}
+	return err
 }
 
 func (r *replica) fileDueChapters(ctx context.Context) error {
@@ -186,10 +195,11 @@ func (r *replica) copyChapter(ctx context.Context, name string, id rules.Chapter
 		if err != nil {
 			return err
 		}
+		page := r.local().WithoutFiled(reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)])
 		if state := r.local(); !state.IsWhole() { // It has nothing else to do, and package wire remembers the result.
-			verifyEach(min(len(reply.Facts), quorum.MaxBatch), func(i int) { state.Wanted(reply.Facts[i]) })
+			verifyEach(len(page), func(i int) { state.Wanted(page[i]) })
 		}
-		if err := r.savePage(ctx, name, reply.Facts); err != nil {
+		if err := r.savePage(ctx, name, page); err != nil {
 			return err
 		}
 		at.cursor, at.done = reply.Cursor, ledger.IsLastPage(reply.Facts)

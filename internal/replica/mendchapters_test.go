@@ -130,3 +130,39 @@ func TestAPowerCutOfAllReplicasWhileTheyFileLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The other replicas must fetch each new version of a chapter before they answer anybody.
+func TestACheckerCannotKeepAChapterChanging(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 16)
+		checker, versions := c.client("checker-0"), map[string]bool{}
+		for report, end := past.Report("checker-0", 5, 1), time.Now().Add(8*time.Second); time.Now().Before(end); {
+			report.Version++
+			past.Sign(report, "checker-0")
+			must(t, checker.Save(c.ctx, report))
+			sleep.For(c.ctx, time.Second)
+			versions[c.chapterFiles("replica-0", 5)[0]] = true
+		}
+		if len(versions) > 1 {
+			t.Errorf("the chapter was written %d times", len(versions))
+		}
+	})
+}
+
+func TestAPageOfKnownReportsCostsOneReadForEachEpoch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 16)
+		r, reads := c.replicas["replica-0"], 0
+		state, news := r.local(), wire.Marshal(past.Report("checker-0", 1, 1))
+		page, _, err := state.ClosingPage(1, shortChapter, 0, 0, -1)
+		must(t, err)
+		state.ReadChapter = func(id rules.ChapterID, epoch uint64) (rules.Closing, error) {
+			reads++
+			return r.history.read(id, epoch)
+		}
+		left := state.WithoutFiled(slices.Insert(page, 3, news))
+		if reads != shortChapter || len(left) != 2*shortChapter+1 || !slices.Equal(left[2], news) {
+			t.Errorf("%d reads left %d facts, and not the certificates and the new report", reads, len(left))
+		}
+	})
+}

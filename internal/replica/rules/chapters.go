@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -156,6 +157,23 @@ func (s State) Closing(epoch uint64) (Closing, error) {
 func (s State) lacksReport(r *evidence.ProbeReport) bool {
 	c, _ := s.filed(r.Epoch) // A second copy does no harm.
 	return c.Add(r.Epoch, r)
+}
+
+// WithoutFiled returns a page of [State.ClosingPage] less the reports that this replica's chapters have. It reads each
+// epoch once, where [State.Lacks] would for every report.
+func (s State) WithoutFiled(page [][]byte) [][]byte {
+	var epoch uint64
+	var held Closing
+	return slices.DeleteFunc(slices.Clone(page), func(data []byte) bool {
+		isHeld := func() bool {
+			return slices.ContainsFunc(held.reports, func(own []byte) bool { return bytes.Equal(own, data) })
+		}
+		if r := new(evidence.ProbeReport); !isHeld() && wire.Unmarshal(data, r) == nil && r.Epoch > epoch {
+			epoch = r.Epoch
+			held, _ = s.filed(epoch) // A second copy does no harm.
+		}
+		return isHeld()
+	})
 }
 
 // rivalReports counts the other reports by r's signer on its epoch.
