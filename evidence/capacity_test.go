@@ -73,7 +73,7 @@ func TestCreditHasItsOwnSamplesAndDoesNotDiluteTheAnswers(t *testing.T) {
 		if (&evidence.Summary{Totals: s.Totals()}).Diluted(a) {
 			t.Error("credit used up the volume")
 		}
-		return s.Pick([]byte("seed"), s.Bases(a))
+		return s.Pick([]byte("seed"), s.Bases(a, nil))
 	}
 	without := draw(wire.Totals{Exchanges: 100, Bytes: 10_000})
 	with := draw(wire.Totals{Exchanges: 100, Bytes: 10_000, Credit: 1e12}, wire.Totals{Credit: 3e12})

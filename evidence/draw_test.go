@@ -42,7 +42,7 @@ func TestTheOfficeAndAReplicaCannotChooseSamplesByTryingSeals(t *testing.T) {
 			isTarget := func(s wire.Sample) bool { return s.By == wire.ByRequest && s.Position == target }
 			seal := &wire.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Hour, Cut: []wire.Entry{{Head: head}}}
 			c.Justify(seal, nil)
-			for !slices.ContainsFunc(seal.Pick(predict(seal, second), seal.Bases(c.Accord)), isTarget) {
+			for !slices.ContainsFunc(seal.Pick(predict(seal, second), seal.Bases(c.Accord, nil)), isTarget) {
 				seal.Length++
 			}
 			c.Justify(seal, nil)

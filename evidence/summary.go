@@ -300,7 +300,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
-	bases := b.Published.Seal.Bases(a)
+	bases := b.Draw.Bases(a, &b.Published.Seal)
 	for i := range b.Challenges {
 		ch := &b.Challenges[i]
 		verdict := ch.Verdict()

@@ -16,7 +16,7 @@ A model of an hour, with sites of 2 to 30% of the traffic, and a cheat on 0.1% o
 
 `samples` over the volume was a density already, but `samples` is also the floor, and the number drawn by credit. We first meant to add two keys, for requests and bytes per sample. One key, `volume_samples`, does the same, and leaves the taps' quotas as they were.
 
-Samples by work used to come out of the two halves, so long prompts could thin a site by a third. With this key they come on top. They are still rounded down, so a site with two samples in an epoch has none by work.
+Samples by work used to come out of the two halves, so long prompts could thin a site by a third. With this key they come on top. They were still rounded down, [until they got a density of their own](bugs/small-sites-draw-nothing-by-work.md).
 
 With the real draw and 2,000 seeds, a cheat was caught in 37.2% of epochs at the largest site, 49.9% at the smallest and 39.9% at one padded fourfold. One draw gives 39.4%, and the standard error is 1.1.
 

@@ -98,7 +98,7 @@ func TestACheatGainsNothingByChoosingOrPaddingASite(t *testing.T) {
 		seal := wire.Seal{Epoch: 1, Length: 5 * time.Minute, Cut: []wire.Entry{entry("tap-0", totals(requests, 1))}}
 		caught := 0.0
 		for trial := range trials {
-			for _, s := range seal.Pick(fmt.Append(nil, name, trial), seal.Bases(a)) {
+			for _, s := range seal.Pick(fmt.Append(nil, name, trial), seal.Bases(a, nil)) {
 				if s.By == wire.ByRequest && s.Position < bad {
 					caught++
 					break

@@ -168,12 +168,13 @@ func TestOneDensityIsNeverThinnerAtAnySite(t *testing.T) {
 		"exactly one share":    {wire.Totals{Exchanges: 96000, Bytes: 1e8}, 1, 0, 0},
 		"one request more":     {wire.Totals{Exchanges: 96001, Bytes: 1e8}, 2, 0, 0},
 		"padded with bytes":    {wire.Totals{Exchanges: 96000, Bytes: 4e8}, 4, 0, 0},
-		"padded with prompts":  {wire.Totals{Exchanges: 960000, Bytes: 1e8, Work: 1e12}, 10, 9, 0},
+		"padded with prompts":  {wire.Totals{Exchanges: 960000, Bytes: 1e8, Work: 1e12}, 10, 6400, 0},
+		"some long prompts":    {wire.Totals{Exchanges: 960000, Bytes: 1e8, Work: 9 * 8 * 96000}, 10, 9, 0},
 		"credit has its floor": {wire.Totals{Exchanges: 1, Bytes: 32, Credit: 1}, 1, 0, 200},
 	} {
 		seal := wire.Seal{Epoch: 1, Length: time.Hour, Cut: []wire.Entry{entry("tap-0", wire.Counters{Totals: c.Totals})}}
 		n := map[wire.Basis]int{}
-		for _, by := range seal.Bases(a) {
+		for _, by := range seal.Bases(a, nil) {
 			n[by]++
 		}
 		if n[wire.ByRequest] != c.each || n[wire.ByByte] != c.each || n[wire.ByWork] != c.byWork ||

@@ -140,15 +140,27 @@ func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.appendFollowUps(a, s.Pick(seed, s.Bases(a)))
+	return s.appendFollowUps(a, s.Pick(seed, s.Bases(a, seed)))
+}
+
+// Bases returns the [Seal.Bases] of a draw that has been verified.
+func (d *Draw) Bases(a *Accord, s *Seal) []Basis {
+	var seed []byte
+	if a.TermsAt(s.Epoch).Policy.VolumeSamples > 0 && s.Totals().Work > 0 { // The seed is slow to compute.
+		seed, _ = d.Seed(a)
+	}
+	return s.Bases(a, seed)
 }
 
 // Bases returns the basis of each of the epoch's own samples. Those of its answers come first. They are by request at
 // an even index and by byte at an odd one, unless the epoch has only one kind to draw from. The last of them are
-// by work, if it has long prompts. The rest are by credit.
-func (s *Seal) Bases(a *Accord) []Basis {
+// by work, if it has long prompts. The rest are by credit. Their number does not depend on the draw's seed.
+func (s *Seal) Bases(a *Accord, seed []byte) []Basis {
 	bases, total := make([]Basis, s.answerSamples(a)), s.Totals()
 	firstByWork := len(bases) - int(total.WorkSamples(uint32(len(bases))))
+	if p := a.TermsAt(s.Epoch).Policy; p.VolumeSamples > 0 {
+		firstByWork = max(len(bases)-int(s.forWork(p, seed)), int(p.ForVolume(total)))
+	}
 	for i := range bases {
 		bases[i] = Basis(i % 2)
 		if i >= firstByWork {

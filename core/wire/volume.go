@@ -40,7 +40,7 @@ func (s *Seal) answerSamples(a *Accord) int {
 	case !p.DeclaresVolume():
 		return int(s.baseSamples(p))
 	case p.VolumeSamples > 0:
-		return int(min(p.ForVolume(t), p.MostSamples(s.Length)))
+		return int(min(p.ForVolume(t)+s.forWork(p, nil), p.MostSamples(s.Length)))
 	}
 	return int(min(max(s.baseSamples(p), p.ForVolume(t)), p.MostSamples(s.Length)))
 }
@@ -71,20 +71,15 @@ func (p Policy) MostSamples(length time.Duration) uint64 {
 // SamplesPerVolume returns how many samples of answers the declared volume gets, of which half are by request.
 func (p Policy) SamplesPerVolume() uint32 { return cmp.Or(uint32(p.VolumeSamples), p.Samples) }
 
-// ForVolume returns how many samples some traffic calls for. The policy must declare a volume.
+// ForVolume returns how many samples some traffic calls for, without [Seal.forWork]. The policy must declare a volume.
 func (p Policy) ForVolume(t Totals) uint64 {
 	if p.VolumeSamples == 0 {
 		return max(Scale(p.Samples, t.Exchanges, p.VolumeRequests), Scale(p.Samples, t.Bytes, p.VolumeBytes))
 	}
-	// Each half is rounded up, and samples by work come on top, so that no site is sampled more thinly than agreed.
+	// Each half is rounded up, so that no site is sampled more thinly than agreed.
 	half := uint32(p.VolumeSamples / 2)
 	each := max(scaleUp(half, t.Exchanges, p.VolumeRequests), scaleUp(half, t.Bytes, p.VolumeBytes))
-	both := 2 * min(each, maxSampleMultiple<<20)
-	all := both
-	for all < both+t.WorkSamples(uint32(all)) {
-		all = both + t.WorkSamples(uint32(all))
-	}
-	return all
+	return 2 * min(each, maxSampleMultiple<<20)
 }
 
 // scaleUp is like [Scale], but rounds up.

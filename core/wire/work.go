@@ -31,6 +31,18 @@ func (t Totals) WorkSamples(n uint32) uint64 {
 	return Scale(n, t.Work, t.AllWork()) / 3
 }
 
+// forWork takes the place of [Totals.WorkSamples] under [Policy.VolumeSamples]. Each 32 KiB of long prompts gets as
+// many samples as a request, whatever else the site serves. The draw's seed decides on a fraction, and nil rounds up.
+func (s *Seal) forWork(p Policy, seed []byte) uint64 {
+	half, prompts := uint32(p.VolumeSamples/2), s.Totals().Work/WorkOf(ShortPrompt+1)
+	n, most := Scale(half, prompts, p.VolumeRequests), p.ForLength(p.MaxSamples, s.Length)
+	rest := uint64(half)*prompts - n*p.VolumeRequests
+	if n < most && rest > 0 && (seed == nil || uniform(seed, 1<<32-1, p.VolumeRequests) < rest) {
+		n++
+	}
+	return min(n, most)
+}
+
 // AllWork returns the work of the long prompts, plus a unit for each exchange.
 func (t Totals) AllWork() uint64 { return t.Work + t.Exchanges }
 

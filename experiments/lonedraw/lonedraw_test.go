@@ -32,7 +32,7 @@ func TestACheckerAndAReplicaAimALoneDraw(t *testing.T) {
 	c.Sign(&head, "tap-0")
 	alone := func(s *wire.Seal) []wire.Sample {
 		input := canon.Append(c.Accord.Domain("vrf"), (&wire.Draw{Epoch: s.Epoch, Root: s.Root()}).CodeInput)
-		return s.Pick(key.Prove(input).Hash(), s.Bases(c.Accord))
+		return s.Pick(key.Prove(input).Hash(), s.Bases(c.Accord, nil))
 	}
 
 	var tries, hitAlone, hitWithOffice, agree, challenges int

@@ -263,7 +263,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 func printDraw(a *wire.Accord, bundle *evidence.Bundle) {
 	a, _ = a.Merge(bundle.Amendments) // Verifying the bundle has shown that this succeeds.
 	seal := &bundle.Published.Seal
-	first := len(seal.Bases(a))
+	first := len(seal.Bases(a, nil))
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", first)
 	for _, o := range seal.Orders {
 		fmt.Printf("follow-up challenges %d to %d are the reserve of %s in epoch %d, which %s ordered\n",

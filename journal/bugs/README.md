@@ -497,3 +497,4 @@ These are among [the known issues](../../README.md#known-issues).
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
 - [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
+- [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)

@@ -165,7 +165,7 @@ func (d Drill) sample(ctx context.Context, c *bench.Cluster, office *node.Self, 
 		}
 		r.addBound(b.Count(office.Accord()), bad)
 		if len(b.Challenges) > 0 {
-			r.add(b, b.Published.Seal.Bases(office.Accord()), bad)
+			r.add(b, b.Draw.Bases(office.Accord(), &b.Published.Seal), bad)
 			progress(r)
 		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > auditTimeout {
 			return nil, fmt.Errorf("the cluster is not answering requests for the model %q", d.Model)

@@ -159,7 +159,7 @@ func TestFalseCreditViolatesTheComputeClaim(t *testing.T) {
 						continue
 					}
 					b := c.Bundle(e.Epoch)
-					for i, by := range b.Published.Seal.Bases(c.Accord()) {
+					for i, by := range b.Draw.Bases(c.Accord(), &b.Published.Seal) {
 						if by == wire.ByCredit && b.Challenges[i].Verdict().String() == reason {
 							return
 						}

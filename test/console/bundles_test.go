@@ -133,7 +133,7 @@ func TestWhoeverFetchesABundleLearnsItsAmendments(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if bases := b.Published.Seal.Bases(self.Accord()); len(bases) != 30 || len(b.Challenges) != 30 {
+		if bases := b.Draw.Bases(self.Accord(), &b.Published.Seal); len(bases) != 30 || len(b.Challenges) != 30 {
 			t.Errorf("the caller's accord gives %d samples, and the bundle has %d", len(bases), len(b.Challenges))
 		}
 	})

@@ -147,7 +147,7 @@ func (r *run) readBundle(ctx context.Context, epoch uint64) error {
 // tellBundle gives the checker a bundle that must have all that was known when it was asked for.
 func (r *run) tellBundle(asked time.Time, b *evidence.Bundle) {
 	epoch := b.Published.Seal.Epoch
-	rows, closed, bases := []map[string]any{}, true, b.Published.Seal.Bases(r.Accord())
+	rows, closed, bases := []map[string]any{}, true, b.Draw.Bases(r.Accord(), &b.Published.Seal)
 	bases = append(bases, slices.Repeat([]wire.Basis{wire.ByFollowUp}, len(b.Challenges)-len(bases))...)
 	for i, c := range b.Challenges {
 		votes, verdict := map[string]string{}, c.Verdict().Outcome().String()

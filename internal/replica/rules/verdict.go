@@ -80,7 +80,7 @@ func (s State) addUp(epoch uint64, each []counted) *VoteCount {
 	var bases []wire.Basis
 	if len(each) > 0 {
 		seal := s.Seal(epoch)
-		bases = seal.Bases(s.AccordFor(seal))
+		bases = s.Draw(epoch).Bases(s.AccordFor(seal), seal)
 	}
 	c := &VoteCount{Challenges: uint32(len(each))}
 	for _, name := range s.Accord.Names(wire.Checker) {

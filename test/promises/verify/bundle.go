@@ -142,14 +142,14 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 		return nil, fmt.Errorf("%w: %v", ErrSeal, r.err)
 	}
 	a.draw(r, b)
-	answers := a.answerSamples(b.Seal)
+	answers, byWork := a.answerSamples(b.Seal, b.Seed)
 	own, followUps := answers+a.creditSamples(b.Seal), b.followUps()
 	count := own + uint64(len(followUps))
 	r.require(uint64(r.u32()) == count, "the number of challenges is wrong")
 	for i := uint32(0); r.err == nil && uint64(i) < count; i++ {
 		var c Challenge
 		if uint64(i) < own {
-			c = b.pick(i, answers).prove(r)
+			c = b.pick(i, answers, byWork).prove(r)
 		} else {
 			c = followUps[uint64(i)-own].prove(r)
 		}
@@ -398,39 +398,57 @@ func (a *Accord) samplesForLength(s Seal) uint64 {
 	return scaled(t.samples, min(max(s.Length, t.epoch), 64*t.epoch), t.epoch)
 }
 
-func (a *Accord) answerSamples(s Seal) uint64 {
+func (a *Accord) answerSamples(s Seal, seed []byte) (answers, byWork uint64) {
 	if s.Totals().Exchanges == 0 && s.Totals().Bytes == 0 {
-		return 0
+		return 0, 0
 	}
 	t := a.at(s.Epoch)
 	length, all := min(max(s.Length, t.epoch), 64*t.epoch), s.Totals()
 	n := a.samplesForLength(s)
+	withShare := func(m uint64) (uint64, uint64) {
+		return m, scaled(uint32(m), all.Work, max(all.Work+all.Exchanges, 1)) / 3
+	}
 	if t.volume == (Totals{}) {
-		return n
+		return withShare(n)
 	}
 	n = max(n, scaled(t.samples, all.Exchanges, t.volume.Exchanges), scaled(t.samples, all.Bytes, t.volume.Bytes))
 	most := scaled(t.maxSamples, length, t.epoch)
 	if t.volumeSamples == 0 {
-		return min(n, most)
+		return withShare(min(n, most))
 	}
 	product := func(x, y uint64) *big.Int {
 		return new(big.Int).Mul(new(big.Int).SetUint64(x), new(big.Int).SetUint64(y))
 	}
-	return uint64(sort.Search(int(most), func(m int) bool {
+	both := uint64(sort.Search(int(most), func(m int) bool {
 		h := uint64(m)
-		if all.Work > 0 {
-			h -= scaled(uint32(m), all.Work, all.Work+all.Exchanges) / 3
-		}
 		return product(h/2, t.volume.Exchanges).Cmp(product(t.volumeSamples/2, all.Exchanges)) >= 0 &&
 			product(h/2, t.volume.Bytes).Cmp(product(t.volumeSamples/2, all.Bytes)) >= 0
 	}))
+	per, room := t.volume.Exchanges, min(most-both, scaled(t.mostByWork, length, t.epoch))
+	rounded := func(u uint64) uint64 {
+		return uint64(sort.Search(int(room), func(w int) bool {
+			covered := product(uint64(w), per)
+			return covered.Add(covered, product(u, 1)).Cmp(product(t.volumeSamples/2, all.Work/8)) >= 0
+		}))
+	}
+	return both + rounded(0), rounded(below(per, seed, math.MaxUint32))
+}
+
+// below returns the number under n that a seed gives to sample i.
+func below(n uint64, seed []byte, i uint32) uint64 {
+	for try := uint32(0); ; try++ {
+		h := sum(tag("sample"), seed, u32(i), u32(try))
+		if v := binary.BigEndian.Uint64(h[:]); v/n < math.MaxUint64/n {
+			return v % n
+		}
+	}
 }
 
 // pick returns how the epoch's own sample i is drawn.
-func (b *Bundle) pick(i uint32, answers uint64) pick {
+func (b *Bundle) pick(i uint32, answers, byWork uint64) pick {
 	all, c := b.Totals(), Challenge{}
 	c.ByCredit = uint64(i) >= answers
-	c.ByWork = !c.ByCredit && all.Work > 0 && answers-uint64(i) <= scaled(uint32(answers), all.Work, all.Work+all.Exchanges)/3
+	c.ByWork = !c.ByCredit && answers-uint64(i) <= byWork
 	c.ByByte = !c.ByCredit && !c.ByWork && (all.Exchanges == 0 || i%2 == 1 && all.Bytes > 0)
 	return pick{c, b.Seed, i, b.Entries}
 }
@@ -454,14 +472,7 @@ func (p pick) prove(r *reader) Challenge {
 	if r.err != nil {
 		return c
 	}
-	var k uint64
-	for try, n := uint32(0), count(all); ; try++ {
-		h := sum(tag("sample"), p.seed, u32(p.number), u32(try))
-		if v := binary.BigEndian.Uint64(h[:]); v/n < math.MaxUint64/n {
-			k = v % n
-			break
-		}
-	}
+	k := below(count(all), p.seed, p.number)
 	var e Entry
 	for _, e = range p.from {
 		share := count(e.To) - count(e.From)
