@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/drill"
@@ -103,8 +104,16 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Case: what}
-	accounts := standing.ComputeAccounts(office.Accord(), epochs)
+	compared, err := s.compare(watch, standing.ComputeAccounts(office.Accord(), epochs), epochs)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Case: what, Epochs: compared}, c.CheckNoneEnded()
+}
+
+// compare puts the truth beside each account of the epochs, which begin with epoch 1.
+func (s *Site) compare(watch *watch, accounts []standing.ComputeAccount, epochs []*evidence.Summary) ([]Epoch, error) {
+	var all []Epoch
 	accounts = slices.DeleteFunc(accounts, func(c standing.ComputeAccount) bool { return c.FirstEpoch == 1 })
 	for i, account := range accounts {
 		if sampled := standing.SampledIn(epochs[i+1], wire.ByCredit); sampled.Failures > 0 {
@@ -121,9 +130,10 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 			used.served, used.worked = 0, used.served
 		}
 		share := func(d time.Duration) float64 { return d.Hours() / account.CapacityHours }
-		r.Epochs = append(r.Epochs, Epoch{share(used.trained), share(used.served), share(used.worked), account.Unexplained, account.Unproved})
+		all = append(all,
+			Epoch{share(used.trained), share(used.served), share(used.worked), account.Unexplained, account.Unproved})
 	}
-	return r, c.CheckNoneEnded()
+	return all, nil
 }
 
 // clusterFlags returns the flags of "tapseal up" for the site's audit. The drill only measures, so it tolerates any shortfall.

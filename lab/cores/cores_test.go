@@ -3,6 +3,9 @@ package cores
 import (
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 func TestTheTrainingJobLearns(t *testing.T) {
@@ -34,5 +37,24 @@ func TestTheJobRestsInEveryOtherTurn(t *testing.T) {
 		if got := trainingTime(elapsed, 10); got != want || trainingTime(elapsed, 0) != elapsed {
 			t.Errorf("after %d, it has had %d to train in", elapsed, got)
 		}
+	}
+}
+
+func TestAClusterThatStartsSlowlyCostsOnlyItsFirstEpochs(t *testing.T) {
+	var w watch
+	for second := range time.Duration(40) { // from the middle of epoch 3
+		w.readings = append(w.readings, reading{time.Unix(25+int64(second), 0), usage{trained: second * time.Second / 10}})
+	}
+	var epochs []*evidence.Summary
+	var accounts []standing.ComputeAccount
+	for n := uint64(1); n <= 6; n++ {
+		e := &evidence.Summary{Epoch: n, Time: time.Unix(10*int64(n), 0)}
+		epochs, accounts = append(epochs, e), append(accounts, standing.ComputeAccount{
+			FirstEpoch: n, LastEpoch: n, Through: e.Time, CapacityHours: 10.0 / 3600, Unexplained: float64(n) / 10,
+		})
+	}
+	got, err := new(Site).compare(&w, accounts, epochs)
+	if err != nil || len(got) != 3 || got[0].Unexplained != 0.4 || got[0].Trained < 0.1 {
+		t.Errorf("got %+v, %v; want epochs 4 to 6", got, err)
 	}
 }
