@@ -42,6 +42,8 @@ type ComputeAccount struct {
 	Closed     bool      `json:"closed"`           // every sample has its verdict, so the figures are final
 
 	Imitated bool `json:"imitated"` // see [wire.Compute.Imitated]
+	// Banded says that idle work may have had bands, a guess at whose bit passes half the time. The bounds allow for it.
+	Banded bool `json:"banded,omitempty"`
 
 	CapacityHours    float64 `json:"capacity_hours"`
 	ClaimedHours     float64 `json:"claimed_hours"`     // the credit, whether verified or not
@@ -68,7 +70,14 @@ type ComputeAccount struct {
 	checked       bool          // like Closed, but a timesheet need not be certified yet
 	length        time.Duration // of the epochs, in real time
 	verifiedHours float64       // a lower bound with no cap, less what gateways were holding when the first epoch began
-	badPerFailure float64       // 2 if units have bands, since a guess at a band's bit passes half the time; else 1
+}
+
+// badPerFailure returns how much credit was not earned, for each unit of it that would fail a sample.
+func (c ComputeAccount) badPerFailure() float64 {
+	if c.Banded {
+		return 2
+	}
+	return 1
 }
 
 // Unit returns what to call the account's hours.
@@ -249,13 +258,10 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		sampled = append(sampled, SampledIn(e, wire.ByCredit))
 	}
 	if c.CapacityHours > 0 {
-		c.badPerFailure = 1
 		// A seed can be a little ahead of its epoch's terms, or outlast them. A seal proves the next epoch's.
-		if HasHadBands(a.At(c.LastEpoch + 1)) {
-			c.badPerFailure = 2
-		}
-		bad := c.badPerFailure * bound(StandingConfidence, sampled...).Share
-		c.verifiedHours, failedHours = max(c.ClaimedHours*(1-bad)-heldHours, 0), c.badPerFailure*failedHours
+		c.Banded = HasHadBands(a.At(c.LastEpoch + 1))
+		bad := c.badPerFailure() * bound(StandingConfidence, sampled...).Share
+		c.verifiedHours, failedHours = max(c.ClaimedHours*(1-bad)-heldHours, 0), c.badPerFailure()*failedHours
 		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
 		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours

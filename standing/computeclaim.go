@@ -20,7 +20,7 @@ type ComputeClaim struct {
 	// OtherWorkHours is an upper bound on all the work in those epochs but idle work, so it includes serving. It is
 	// UnprovedHours, plus the most of their credit that can be for work which was done before they began.
 	OtherWorkHours float64 `json:"other_work_hours"`
-	// ByCredit says how much of the claimed work was not done.
+	// ByCredit says how much of the claimed work would fail a sample. If Banded, up to twice that was not done.
 	ByCredit Estimate `json:"by_credit"`
 	// Worst is the account of the period's closed epoch with the largest share missing.
 	Worst ComputeAccount `json:"worst_epoch,omitzero"`
@@ -49,7 +49,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	over, found := c.measure(a, e)
 	c.ByCredit = EstimateIn(Due(a, period, e.Age), wire.ByCredit)
 	const innocent = " Training would look like this, but so would a dead accelerator, a node that crashed or stalled, " +
-		"or clients whose requests go beyond the cap."
+		"a slow engine under load, or clients whose requests go beyond the cap."
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
 		switch {

@@ -287,7 +287,7 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 		}
 		c.FirstEpoch, c.LastEpoch = max(c.FirstEpoch, part.FirstEpoch), max(c.LastEpoch, part.LastEpoch)
 		c.Closed, c.Imitated = c.Closed && part.Closed, c.Imitated || part.Imitated
-		c.badPerFailure = max(c.badPerFailure, part.badPerFailure)
+		c.Banded = c.Banded || part.Banded
 		c.CapacityHours += part.CapacityHours
 		c.ClaimedHours += part.ClaimedHours
 		c.ServedHours += part.ServedHours
@@ -303,8 +303,8 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 		return c
 	}
 	c.Budget = toleratedHours / c.CapacityHours
-	c.Missing = min((c.UnexplainedHours+c.badPerFailure*c.ByCredit.About*c.ClaimedHours)/c.CapacityHours, 1)
-	badHours := c.badPerFailure * c.ClaimedHours * AssureAlways(StandingConfidence, sampled...).Share
+	c.Missing = min((c.UnexplainedHours+c.badPerFailure()*c.ByCredit.About*c.ClaimedHours)/c.CapacityHours, 1)
+	badHours := c.badPerFailure() * c.ClaimedHours * AssureAlways(StandingConfidence, sampled...).Share
 	for _, hours := range []*float64{&c.UnprovedHours, &c.UnexplainedHours, &c.OtherWorkHours} {
 		*hours = min(*hours+badHours, c.CapacityHours)
 	}

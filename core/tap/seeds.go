@@ -31,6 +31,9 @@ func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal, format string) 
 	if terms.Declared() {
 		terms.Rate = a.HighestRate(format, begun, max(epoch, begun)+1)
 	}
+	if proved := a.TermsAt(min(epoch, begun+1)).Policy.Compute.Idle; terms.Idle.Bands > 0 && proved.Bands == 0 {
+		terms.Idle = proved // Readers allow for guesses at bands only from the epoch before theirs.
+	}
 	return terms
 }
 
@@ -52,7 +55,7 @@ func (c *conn) renewSeeds() {
 			x.cancelLocked(wire.OverAge)
 		}
 	}
-	if !terms.Declared() || c.refusing.Load() || s.halted.Load() {
+	if terms.Idle.Rows == 0 || c.refusing.Load() || s.halted.Load() {
 		return
 	}
 	for len(c.seeds) < link.IdleWindow && len(c.open) < maxOpen {

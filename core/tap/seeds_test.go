@@ -47,3 +47,26 @@ func TestALowerRateAppliesOnlyOnTheWordOfASeal(t *testing.T) {
 		}
 	}
 }
+
+// Readers double their bound only from the epoch before bands begin. A tap that handed them out earlier, on a lying
+// replica's word, would let twice the stated work be skipped.
+func TestBandsBeginOnlyOnTheWordOfASeal(t *testing.T) {
+	banded := wire.IdleShape{Rows: 128, Width: 64, Steps: 1, Bands: 128}
+	for _, before := range []wire.Compute{nodetest.Compute(), {}} {
+		c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Compute = before })
+		m := &wire.Amendment{Number: 1, From: 50, Terms: *c.Accord.Latest()}
+		m.Terms.Policy.Compute = nodetest.Compute()
+		m.Terms.Policy.Compute.Idle = banded
+		m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+		c.Sign(m, "office-0")
+		a, err := c.Accord.Amend(m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for sealed, want := range map[uint64]wire.IdleShape{3: before.Idle, 47: before.Idle, 48: banded} {
+			if got := computeTerms(a, 50, &wire.Seal{Epoch: sealed, Version: a.Version()}, "").Idle; got != want {
+				t.Errorf("after seal %d, seeds have the shape %+v, want %+v", sealed, got, want)
+			}
+		}
+	}
+}

@@ -73,7 +73,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Known = failed + s.Reason
 		// One kind of sample is all that fits a telephone's screen. The cards have the others.
 		sum.Sure = cmp.Or(extent(c.Answers.ByRequest, wire.ByRequest), extent(c.Answers.ByByte, wire.ByByte),
-			extent(c.Answers.ByWork, wire.ByWork), extent(c.Compute.ByCredit, wire.ByCredit)) +
+			extent(c.Answers.ByWork, wire.ByWork), creditExtent(c.Compute)) +
 			"This rests on signed evidence, which anyone can check."
 		sum.Advice, sum.Page, sum.Link = "Keep the evidence, and ask the operator to explain.", "/findings", "See the findings"
 		advise("See the evidence", func(i Item) bool { return i.Severity == Violation })
@@ -150,6 +150,12 @@ func answersExtent(c standing.AnswersClaim) string {
 	return text
 }
 
+// creditExtent is the [extent] of the failures by credit.
+func creditExtent(c standing.ComputeClaim) string {
+	return extent(c.ByCredit, wire.ByCredit) + choose(c.Banded && c.ByCredit.Failed > 0,
+		"Skipped idle work passes half the time, so twice as much may not have been done. ", "")
+}
+
 // extent gives the failures among one kind of sample, with their denominator, the estimate and its lower bound.
 func extent(e standing.Estimate, by wire.Basis) string {
 	if e.Failed == 0 {
@@ -198,7 +204,7 @@ func computeCard(c standing.ComputeClaim) Card {
 	case c.State == standing.Holds:
 		card.Answer = "No more than the budget allows"
 	case c.State == standing.Violated:
-		card.Answer, card.Figure = "Some claimed work failed the check", extent(c.ByCredit, wire.ByCredit)+card.Figure
+		card.Answer, card.Figure = "Some claimed work failed the check", creditExtent(c)+card.Figure
 	case c.OverBudgetAt > 0:
 		card.Tag, card.Answer, card.Figure = standing.UnexplainedCompute, "Yes, there may have been", "" // the claim's reason has the figures
 	}

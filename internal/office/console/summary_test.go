@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/model/hardware"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // withAccelerators has the accord declare 100 accelerators, with a budget of 5%, and gives every epoch credit for all their time.
@@ -113,5 +114,15 @@ func TestAnUnverifiedEpochMakesNoFindingAboutTheNext(t *testing.T) {
 	w.epochs[1] = evidence.Summary{Epoch: 2, Root: w.epochs[1].Root, Earlier: w.epochs[1].Earlier}
 	if list := get[FindingList](t, w.console(t, Options{}), "/findings"); list.Total > 0 {
 		t.Errorf("there is the finding %+v", list.Findings[0])
+	}
+}
+
+func TestTheEstimateOfSkippedWorkSaysThatHalfOfAllBandsPass(t *testing.T) {
+	c := standing.ComputeClaim{ByCredit: standing.Estimate{Checked: 100, Failed: 50, About: 0.5}}
+	c.State = standing.Violated
+	for _, c.Banded = range []bool{false, true} {
+		if text := computeCard(c).Figure; strings.Contains(text, "twice as much") != c.Banded {
+			t.Errorf("banded %t: %s", c.Banded, text)
+		}
 	}
 }
