@@ -112,12 +112,11 @@ func prependLine(prompt []byte, nonce wire.Salt) ([]byte, error) {
 
 // DeclareWork sets what a model's tokens earn, and adds a known answer that has a nonce. m must come from
 // [Server.Describe]. Unless promptWork is 0, the nonce must begin the prompt, which defeats the prefix cache.
-// With 0, prompts earn nothing. They are still priced, like generated tokens, so that a slow first token excuses no
-// more time than its prompt could need.
+// With 0, prompts earn nothing, and get no price: only the parties can know how slowly their engines read.
 func (s *Server) DeclareWork(ctx context.Context, m *wire.Model, tokenWork, promptWork uint64) error {
 	m.TokenWork, m.PromptWork = tokenWork, promptWork
 	if promptWork == 0 {
-		m.PromptWork, m.Accepts = tokenWork, append(slices.Clip(m.Accepts), wire.LateNonce)
+		m.Accepts = append(slices.Clip(m.Accepts), wire.LateNonce)
 	}
 	err := s.checkNonceEnters(ctx, m)
 	if err == nil {

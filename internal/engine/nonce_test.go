@@ -181,16 +181,17 @@ func TestATemplateThatParsesAToolsResultGetsNoLateNonce(t *testing.T) {
 	}
 }
 
-func TestACachedPromptIsPricedAndCannotEarn(t *testing.T) {
+func TestACachedPromptHasNoPriceByDefaultAndCannotEarnWithOne(t *testing.T) {
 	server := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		answerFrom(w, body)
 	})
 	m := declared(VLLM)
 	m.MetadataPerToken = 1
-	if err := server.DeclareWork(t.Context(), m, 1000, 0); err != nil || m.PromptWork != 1000 {
+	if err := server.DeclareWork(t.Context(), m, 1000, 0); err != nil || m.PromptWork != 0 {
 		t.Fatalf("prompt_work is %d: %v", m.PromptWork, err)
 	}
+	m.PromptWork = 1000
 	usage := wire.Usage{Prompt: 90, Completion: 4}
 	if got := (wire.Compute{Rate: 1e9}).ServedCredit(&m.Profile, usage, wire.MaxMetadata(4, 1)); got != 4 {
 		t.Errorf("four generated tokens earn as %d", got)

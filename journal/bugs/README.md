@@ -498,3 +498,5 @@ These are among [the known issues](../../README.md#known-issues).
 - [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
+- [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
+- [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)

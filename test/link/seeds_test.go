@@ -141,11 +141,17 @@ func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) 
 	})
 }
 
-func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) {
+func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) { wantPromptExcused(t, 0) }
+
+// The same holds for a prompt that has a price, but may come from a cache.
+func TestACachedPromptCannotEarn(t *testing.T) { wantPromptExcused(t, 1, wire.LateNonce) }
+
+func wantPromptExcused(t *testing.T, price uint64, features ...wire.Feature) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withCompute, func(terms *wire.Terms) {
 			m := &terms.Models[0]
-			m.TokenWork, m.PromptWork = terms.Policy.Compute.Rate/1000, 0
+			m.TokenWork = terms.Policy.Compute.Rate / 1000
+			m.PromptWork, m.Accepts = price*m.TokenWork, append(m.Accepts, features...)
 			m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
 			terms.Policy.Compute.Accelerators = 1
 		})
@@ -154,10 +160,10 @@ func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) {
 		_ = x.conn.send(x.conn.frame(x.piece("text", wire.Open)))
 		time.Sleep(500 * time.Millisecond)
 		p := x.piece("", wire.Stop)
-		p.Metadata, p.Usage.Completion = make([]byte, wire.MaxMetadata(4, 1)), 4
+		p.Metadata, p.Usage = make([]byte, wire.MaxMetadata(4, 1)), wire.Usage{Prompt: 40, Completion: 4}
 		_ = x.conn.send(x.conn.frame(p))
 		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 && c.Unearned > 0 }).Counters
-		if got.Credit != 4*millisecond || got.Unearned < 200*millisecond || got.Unearned > 600*millisecond {
+		if got.Credit != 4*millisecond || price == 0 && got.Unearned < 200*millisecond || got.Unearned > 600*millisecond {
 			t.Errorf("it earned %d, and %d is unearned", got.Credit, got.Unearned)
 		}
 	})
