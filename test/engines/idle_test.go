@@ -40,7 +40,7 @@ func TestTheGPUWorkerGivesTheCPUsBitsInTritonsInterpreterAndCompiles(t *testing.
 
 func TestThePluginDoesIdleWorkBetweenItsSteps(t *testing.T) {
 	longtest.Only(t)
-	const tick, tokens = 100 * time.Millisecond, 20
+	const tick, tokens, mostTasks = 100 * time.Millisecond, 20, 512
 	t.Setenv("TAPSEAL_IDLE_TICK_MS", "100")
 	server := enginetest.Start(t, enginetest.Config{VLLM: true, Context: contextSize, Threads: 2})
 	worker := idle.Remote{URL: server.URL, Client: &http.Client{Timeout: 2 * time.Minute}}
@@ -52,9 +52,18 @@ func TestThePluginDoesIdleWorkBetweenItsSteps(t *testing.T) {
 		response.Body.Close()
 	}
 
-	// This task would take hours. A chat must get past it, at the tick's pace, and so must tasks once it is dropped.
+	// These would take hours. A chat must get past them, at the tick's pace, and so must tasks once they are dropped.
 	ctx, drop := context.WithCancel(t.Context())
-	go worker.Work(ctx, idle.Task{IdleShape: wire.IdleShape{Rows: 4096, Width: 4096, Steps: 32768}})
+	ended := make(chan error, mostTasks+1)
+	for range cap(ended) {
+		go func() {
+			_, err := worker.Work(ctx, idle.Task{IdleShape: wire.IdleShape{Rows: 4096, Width: 4096, Steps: 32768}})
+			ended <- err
+		}()
+	}
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "429") {
+		t.Fatalf("one task too many got %v", err)
+	}
 	harness.Eventually(t, "a chat to keep to the tick", func() bool {
 		began := time.Now()
 		answer := harness.Post(server.URL, `{"messages":[{"role":"user","content":"Hi"}],"max_tokens":20,"ignore_eos":true}`)
@@ -64,6 +73,7 @@ func TestThePluginDoesIdleWorkBetweenItsSteps(t *testing.T) {
 		return time.Since(began) >= (tokens-1)*tick
 	})
 	drop()
+	harness.Eventually(t, "the dropped tasks to leave", func() bool { return idle.Check(t.Context(), worker) == nil })
 
 	err := idle.CheckWithBands(t.Context(), worker)
 	if err != nil {

@@ -20,6 +20,7 @@ from . import idle, loop
 
 RUN = "Tapseal-Run"
 LONGEST_TASK = 1024  # in bytes
+MOST_TASKS = 512  # that wait at once
 
 
 async def do_idle_work(request: Request) -> Response:
@@ -50,6 +51,7 @@ class Middleware:
         self.app = app
         self.run = ""
         self.idles = loop.tick() is not None
+        self.places = asyncio.Semaphore(MOST_TASKS)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_with_run(message: Message) -> None:
@@ -67,7 +69,11 @@ class Middleware:
         elif Headers(scope=scope).get(RUN, self.run) != self.run:
             app = JSONResponse({"error": {"message": "This is another run of the engine.", "code": 412}}, 412)
         elif self.idles and (scope.get("method"), scope["path"]) == ("POST", "/idle"):
-            app = await do_idle_work(Request(scope, receive))
+            if self.places.locked():
+                app = PlainTextResponse(f"{MOST_TASKS} tasks are waiting; lower the gateways' --idle-parallel", 429)
+            else:
+                async with self.places:
+                    app = await do_idle_work(Request(scope, receive))
         await app(scope, receive, send_with_run)
 
     async def start(self, server: Any) -> None:
