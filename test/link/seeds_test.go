@@ -141,7 +141,9 @@ func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) 
 	})
 }
 
-func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) { wantPromptExcused(t, 0) }
+func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) {
+	wantPromptExcused(t, 0)
+}
 
 // The same holds for a prompt that has a price, but may come from a cache.
 func TestACachedPromptCannotEarn(t *testing.T) { wantPromptExcused(t, 1, wire.LateNonce) }
