@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +97,27 @@ func TestASealWaitsForNoMoreVaultsThanAWriteDoes(t *testing.T) {
 		seal, write := rules.VaultsToHear(n), shard.ShapeFor(n).Quorum()
 		if seal > write || seal < write && (seal+write <= n || seal != n/2+1) {
 			t.Errorf("of %d vaults, a seal needs %d and a write %d", n, seal, write)
+		}
+	}
+}
+
+// One rack can have been cut off, or have gone back to old disks, and can confirm no write by itself.
+func TestTheVaultsOfOneRackDoNotEndASealsWait(t *testing.T) {
+	w := rulestest.New(t, 1, func(terms *wire.Terms) {
+		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Vault })
+		for i := range 18 {
+			name := fmt.Sprint("vault-", i)
+			vault := wire.Node{Name: name, Role: wire.Vault, Addr: name + ":1", Rack: fmt.Sprint(i / 6)}
+			terms.Nodes = append(terms.Nodes, vault)
+		}
+	})
+	vaults := w.Accord.Names(wire.Vault)
+	w.Commit(w.State().NoteReminder("vault-17"))
+	w.Commit(w.State().NoteColdStart(nil))
+	for n, want := range map[int]bool{6: true, 7: true, 8: false} {
+		heard := func(name string) bool { return slices.Contains(vaults[:n], name) }
+		if waits := len(w.State().AwaitedVaults(true, heard)) > 0; waits != want {
+			t.Errorf("with one rack and %d other vaults heard, it waits: %t", n-6, waits)
 		}
 	}
 }

@@ -35,11 +35,17 @@ func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)
 func (s State) AwaitedVaults(impatient bool, heard func(vault string) bool) []string {
 	vaults := s.Accord.Names(wire.Vault)
 	silent := slices.DeleteFunc(slices.Clone(vaults), heard)
-	among := len(vaults)
-	if s.Accord.HasRacks() { // Five vaults can then confirm a write, however many there are.
-		among = wire.WidestStripe
+	enough := len(vaults)-len(silent) >= VaultsToHear(len(vaults))
+	if s.Accord.HasRacks() { // Five vaults can then confirm a write, however many there are, but not those of one rack.
+		inRack, places := map[string]int{}, 0
+		for _, n := range s.Accord.Nodes {
+			if n.Role == wire.Vault && heard(n.Name) && inRack[n.Rack] < wire.RackShards {
+				inRack[n.Rack]++
+				places++
+			}
+		}
+		enough = 2*len(silent) < len(vaults) || places >= VaultsToHear(wire.WidestStripe)
 	}
-	enough := len(vaults)-len(silent) >= VaultsToHear(among)
 	if impatient && enough || s.Now()-s.marked(coldAt) >= evidence.LongestPutOff {
 		return nil
 	}
