@@ -27,6 +27,8 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 	switch f := f.(type) {
 	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure:
 		check(f)
+	case *wire.Order: // It names an old epoch, and acts on a new one.
+		check(f)
 	case *Reply:
 		if f.verifySince(a, epoch) != nil {
 			parts = append(parts, HashOf(f))

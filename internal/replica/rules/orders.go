@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -97,13 +98,18 @@ func (s State) ordersFit(seal *wire.Seal, more ...wire.Order) bool {
 	return room >= 0 && len(all) <= evidence.FollowUpQuota(s.policy(seal.Epoch))
 }
 
-// includeOrders gives the next seal each waiting order that fits.
+// includeOrders gives the next seal each waiting order that fits. A replaced key can still sign for the epochs that are
+// held, so its orders get only the room that others leave.
 func (s State) includeOrders(seal *wire.Seal) {
-	for _, o := range s.WaitingOrders() {
-		if s.ordersFit(seal, o) {
-			seal.Orders = append(seal.Orders, o)
+	waiting := s.WaitingOrders()
+	for _, inForce := range []bool{true, false} {
+		for _, o := range waiting {
+			if s.InForce(&o) == inForce && s.ordersFit(seal, o) {
+				seal.Orders = append(seal.Orders, o)
+			}
 		}
 	}
+	slices.SortFunc(seal.Orders, func(a, b wire.Order) int { return strings.Compare(a.Key(), b.Key()) })
 }
 
 // checkOrders checks the orders of a proposed seal.
@@ -118,10 +124,12 @@ func (s State) checkOrders(seal *wire.Seal) error {
 	if !s.ordersFit(seal) || slices.ContainsFunc(seal.Orders, func(o wire.Order) bool { return !s.mayOpen(&o) }) {
 		return errors.New("the seal opens a reserve again, or has no room for its orders")
 	}
+	inForce := *seal
+	inForce.Orders = slices.DeleteFunc(slices.Clone(seal.Orders), func(o wire.Order) bool { return !s.InForce(&o) })
 	for _, o := range waiting {
 		included := slices.ContainsFunc(seal.Orders, func(p wire.Order) bool { return p.Key() == o.Key() })
 		inTime := s.marked(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
-		if !included && inTime && s.ordersFit(seal, o) {
+		if !included && inTime && (s.ordersFit(seal, o) || s.InForce(&o) && s.ordersFit(&inForce, o)) {
 			return fmt.Errorf("the seal leaves out the order for %s in epoch %d", o.Link, o.Draw.Epoch)
 		}
 	}

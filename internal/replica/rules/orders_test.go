@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -228,5 +229,33 @@ func TestNoOrdersMakeASealTooLarge(t *testing.T) {
 	}
 	if size := len(w.ProposeSeal(time.Minute, 0).Value); size > wire.MaxSeal || size < wire.MaxSeal/4 {
 		t.Errorf("the seal has %d bytes, and may have %d", size, wire.MaxSeal)
+	}
+}
+
+// Its thief and a lying replica could otherwise fill each seal's quota, until the hold of a suspect epoch had ended.
+func TestAReplacedKeysOrdersDoNotCrowdOutTheOffices(t *testing.T) {
+	w := holdingWorld(t)
+	stolen := []*wire.Order{orderFor(w, 3, "tap-0"), orderFor(w, 3, "tap-1")}
+	public, key, _ := ed25519.GenerateKey(nil)
+	from := enact(w, func(terms *wire.Terms) {
+		office := slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })
+		terms.Nodes[office].Key = wire.Key(public)
+	})
+	w.Keys["office-0"] = key
+	for w.State().LastSealed()+1 < from {
+		settleNext(w)
+	}
+	if len(evidence.RestsOnReplacedKeys(w.Accord, from, stolen[0])) == 0 {
+		t.Error("one replica can pass on an order with the replaced key")
+	}
+	genuine := orderFor(w, 4, "tap-0")
+	must(t, w.Offer(genuine, "office-0", nil))
+	wantRefusal(t, checkSealWith(w, stolen...), "leaves out the order")
+
+	for _, o := range stolen { // as if the office had sent them before the amendment
+		w.Save(o, "")
+	}
+	if seal := settleNext(w); len(seal.Orders) != 2 || seal.Orders[1].Key() != genuine.Key() {
+		t.Errorf("the seal has %d orders, or not the new key's", len(seal.Orders))
 	}
 }
