@@ -256,7 +256,8 @@ var onceRetired = map[wire.Role]string{
 	wire.Tap:     "Its link closes then, so move its clients first.",
 	wire.Gateway: "It exits then, so its links must have another gateway running.",
 	wire.Vault:   "It takes no more writes, and exits once no draw can need its data. Nothing stops.",
-	wire.Office:  "Its console closes then, so send its users to another office's. It can sign no later amendment.",
+	wire.Office: "Its console closes then, so send its users to another office's. It can sign no later amendment. " +
+		"Its key file has the draw key, so destroy that file, or replace the other offices' keys.",
 }
 
 func describeNodes(was, is []wire.Node, from uint64) (said []string) {

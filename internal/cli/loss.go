@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/process"
@@ -194,6 +195,9 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if loss.Epoch, loss.Root, err = c.newestAccepted(a); err != nil {
 		return err
 	}
+	if err := c.checkOtherOffices(ctx, self, loss.Epoch); err != nil {
+		return err
+	}
 	if loss.Epoch == 0 && !c.NothingAccepted {
 		return fmt.Errorf("%s has no root that the office accepted, so nothing was signed: check --data; if the office has really accepted none, or its disk is lost too, add --nothing-accepted", self.Dir)
 	}
@@ -217,6 +221,23 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	describeChanges(a, successor, loss)
 	describeLoss(loss)
 	fmt.Printf("Give %s to the operator, for \"tapseal loss accept\".\n", c.Out)
+	return nil
+}
+
+// checkOtherOffices refuses to end the accord at an epoch if an office on another host has a later one.
+func (c lossDeclareCmd) checkOtherOffices(ctx context.Context, self *node.Self, epoch uint64) error {
+	atHand := officesAtHand(site.Dir(c.Dir), self.Accord())
+	for _, n := range self.Accord().Nodes {
+		if n.Role != wire.Office || slices.Contains(atHand, n.Name) {
+			continue
+		}
+		if ahead, err := health.OfficeHasEpoch(ctx, self, n, epoch+1); ahead {
+			return fmt.Errorf("this office has not accepted epoch %d, and another has its root, so nothing was signed: "+
+				"stop this office, and declare the loss on the host of %s", epoch+1, n.Name)
+		} else if err != nil {
+			fmt.Printf("%s may have a later root (%v). Unless its disk is lost, run \"loss resume\" there first.\n", n.Name, err)
+		}
+	}
 	return nil
 }
 

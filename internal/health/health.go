@@ -354,19 +354,23 @@ func consoleSays(ctx context.Context, self *node.Self, office wire.Node, header 
 
 // askConsole returns the answer of the office's console to /readyz, without its body.
 func askConsole(ctx context.Context, self *node.Self, n wire.Node) (*http.Response, error) {
-	client := http.Transport{
-		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+"/readyz", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.RoundTrip(request)
+	response, err := getFromConsole(ctx, self, n, "/readyz")
 	if err == nil {
 		response.Body.Close()
 	}
 	return response, err
+}
+
+func getFromConsole(ctx context.Context, self *node.Self, n wire.Node, path string) (*http.Response, error) {
+	client := http.Transport{
+		DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true,
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // Nothing is sent, and this host need not trust the console's certificate.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.Public, "/")+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return client.RoundTrip(request)
 }
 
 // askReady asks a node whether it is ready.

@@ -191,3 +191,27 @@ func TestTheSecondOfficeAloneCanDeclareALoss(t *testing.T) {
 	c.Settle()
 	c.WantSealed(answers...)
 }
+
+// The successor would say that the accord ended sooner than it did.
+func TestAnOfficeThatIsBehindCannotDeclareALoss(t *testing.T) {
+	longtest.Only(t)
+	c := startProcesses(t)
+	c.WaitClosed(2)
+	c.Kill("office-1")
+	later := fmt.Sprint(c.Node("office-0").Console, "/checkpoints/", len(c.Epochs())+3)
+	harness.Eventually(t, "a later root", func() bool { status, _ := harness.Get(later); return status == http.StatusOK })
+	replicas := []string{"replica-0", "replica-1", "replica-2", "replica-3"}
+	c.Kill(replicas...)
+	c.Wipe(replicas...)
+	c.Restart(replicas...)
+	declareWithout := func(elsewhere string) harness.Result {
+		key := site.Dir(c.Dir).Key(elsewhere)
+		must(0, os.Rename(key, key+".offline"))
+		defer func() { must(0, os.Rename(key+".offline", key)) }()
+		return c.Run("loss", "declare", "--nothing-accepted", "--out", filepath.Join(t.TempDir(), "successor.toml"))
+	}
+	harness.Eventually(t, "the other to declare it", func() bool { return declareWithout("office-1").Exit == 0 })
+	if behind := declareWithout("office-0"); !strings.Contains(behind.Stderr, "declare the loss on the host of office-0") {
+		t.Errorf("the office that is behind exits with %d: %s", behind.Exit, behind.Stderr)
+	}
+}
