@@ -134,3 +134,29 @@ func TestRealProcessesKeepStreamsWhileVaultsAreTooFew(t *testing.T) {
 	t.Logf("%d streams, of which the last to wait was sent at %v: %+v", len(served), lastHeld, c.WantClean())
 	c.WantSealed(served...)
 }
+
+// The reserves are of epochs from before and during the first loss. The older need refilled shards.
+func TestRealProcessesOpenHeldEpochsAfterTwoRacksWereLostInTurn(t *testing.T) {
+	longtest.Only(t)
+	c := startProcesses(t, "--racks=3", "--taps=1", "--pace=50", "--epoch=6s", "--samples=6", "--policy=hold=12")
+	racks := map[string][]string{}
+	for _, n := range c.Nodes("vault") {
+		racks[fmt.Sprint(n.Rack)] = append(racks[fmt.Sprint(n.Rack)], n.Name)
+	}
+	stop := c.startStreams()
+	defer stop()
+	time.Sleep(7 * time.Second)
+	c.Wipe(racks["2"]...)
+	time.Sleep(7 * time.Second)
+	stop()
+	before := c.WantClean()
+	c.Restart(racks["2"]...)
+	harness.Eventually(t, "the rack to refill", func() bool {
+		return strings.Contains(c.Run("status").Stdout, "it can bear the loss of 4 more")
+	})
+	c.Wipe(racks["1"]...)
+	c.Must("follow-up", "--link=tap-0", "--all")
+	if after := c.WantClean(); after.Challenges < before.Challenges+200 {
+		t.Errorf("too few samples were opened: %+v, and then %+v", before, after)
+	}
+}

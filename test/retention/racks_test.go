@@ -185,3 +185,37 @@ func TestStreamsWaitTwentySecondsForVaults(t *testing.T) {
 		})
 	}
 }
+
+// What was confirmed since the copies were made is then on the silent rack alone.
+func TestOldCopiesOfTwoRacksDoNotPassForWholeWhileTheThirdIsSilent(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--racks=3", "--pace=50", "--epoch=4s")
+		c.Stop("office-0")
+		var restores []func()
+		for _, name := range vaultsOf(c, "1") {
+			restores = append(restores, c.Backup(name))
+		}
+		c.Kill(vaultsOf(c, "0")...)
+		stop := c.StartLoad(chatsAndAgents)
+		time.Sleep(2 * time.Second)
+		history := stop()
+		c.Kill(append(vaultsOf(c, "1"), vaultsOf(c, "2")...)...)
+		for _, restore := range restores {
+			restore()
+		}
+		old := append(vaultsOf(c, "0"), vaultsOf(c, "1")...)
+		c.Kill("gateway") // They would send the first rack the shards that they have queued for it.
+		c.Restart("gateway")
+		c.Restart(old...)
+		for range 40 {
+			time.Sleep(time.Second / 4)
+			if i := slices.IndexFunc(old, func(name string) bool { return c.Ready(name) == nil }); i >= 0 {
+				t.Fatalf("%s is ready", old[i])
+			}
+		}
+		c.Restart(append(vaultsOf(c, "2"), "office-0")...)
+		c.WantClean()
+		c.WantSealed(history...)
+	})
+}

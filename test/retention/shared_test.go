@@ -280,13 +280,18 @@ func TestOnlyALargeRequestsOwnAnswerWaitsForItsRetention(t *testing.T) {
 
 		begin() // for so long that the write fails
 		one.Timeout = time.Minute
-		one.Body = func(n int) string { // A stream would have had its status by then, with a keep-alive.
+		stream := make(chan []byte, 1)
+		go func() { stream <- c.Post("tap-0", bubble.Conversation(0)).Response }()
+		one.Body = func(n int) string { // A stream has had its status by then, with a keep-alive.
 			return strings.Replace(bubble.Conversation(n), `"stream":true`, `"stream":false`, 1)
 		}
 		wait = c.StartLoad(one)
 		time.Sleep(time.Second)
 		if a := wait()[0]; a.Status != http.StatusServiceUnavailable {
 			t.Errorf("a request that was never retained gets %d", a.Status)
+		}
+		if got := string(<-stream); strings.Contains(got, "choices") || !strings.Contains(got, `"error"`) {
+			t.Errorf("a stream that was never retained gets %q", got)
 		}
 		end()
 		c.WantClean()
