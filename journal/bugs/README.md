@@ -500,3 +500,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
+- [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
+- [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
+- [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
