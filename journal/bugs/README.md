@@ -8,6 +8,7 @@ These are among [the known issues](../../README.md#known-issues).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
+- [An office or a replayer that knew no current address waited for a person (open in part)](nobody-calls-a-stranded-node.md)
 
 ## Not bugs, but limits
 
@@ -17,7 +18,6 @@ These are among [the known issues](../../README.md#known-issues).
 
 ## Fixed, or not reproduced
 
-- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
 - [On SGLang a batch-mate's settings changed an answer, and its flags and rejections were not understood](sglang-sampler-by-batch.md)
 - [Servers that decode speculatively passed every check](speculation-passed-the-checks.md)

@@ -10,4 +10,4 @@
 
 **Cost.** A new public route, and a new way out for the replicas. If a firewall closes that, or a replayer lacks the flag, a person must still bring the accord.
 
-**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` now restarts the real office, since its stand-in had no console. The fake clock's administrator no longer helps a stranded office, in the explorer either. Also `TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName` and `TestAnOfficeAdoptsNoHintThatTheReplicasDoNotHold`.
+**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` now restarts the real office, since its stand-in had no console. The fake clock's administrator no longer helps a stranded office, in the explorer either. Also `TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName` and `TestAnOfficeAdoptsNoHintThatTheReplicasDoNotHold`. `TestAReplayerThatMissedItsCheckersMoveFindsItUnaided` is expected to fail.

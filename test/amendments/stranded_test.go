@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func startSmall(t *testing.T, taps string) *bubble.Cluster {
@@ -94,5 +95,21 @@ func TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName(t *testing.T)
 		if own, other := c.Ready("replayer-0"), c.Ready("replayer-1"); own != nil || other == nil {
 			t.Errorf("the checker's own replayer says %v, and another's says %v", own, other)
 		}
+	})
+}
+
+func TestAReplayerThatMissedItsCheckersMoveFindsItUnaided(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startSmall(t, "1")
+		c.Kill("replayer-0")
+		c.Amend(c.Move("checker-0"))
+		time.Sleep(10 * time.Second)
+		c.RestartWith("replayer-0", "--checker=") // Otherwise the cluster would hand it the amended accord.
+		time.Sleep(10 * time.Second)
+		var broken error
+		if c.Ready("replayer-0") != nil {
+			broken = errors.New("it calls the old address")
+		}
+		knownbug.Shows(t, broken, "the old address")
 	})
 }
