@@ -103,7 +103,10 @@ func TestAStalledReaderHoldsUpADrainOnlyBehindABalancer(t *testing.T) {
 		s.dialHTTP2(window(0)).post(1, streamed)
 		if linger == 0 {
 			await(t, ended)
-		} else if time.Sleep(3 * stall); len(ended) > 0 {
+			continue
+		}
+		time.Sleep(3 * stall)
+		if len(ended) > 0 {
 			t.Error("the reader was cut, though a balancer had taken the other clients away")
 		}
 	}

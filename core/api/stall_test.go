@@ -62,7 +62,8 @@ func TestAStallDuringAnUploadIsNotTheClientsFault(t *testing.T) {
 func TestSlowReadersCannotKeepMemoryShortForLong(t *testing.T) {
 	s, since := newServer(nil, Options{}), time.Now().Add(-2*time.Minute)
 	for used, want := range map[int64]bool{s.MaxBytes / 2: true, s.MaxBytes/2 + 1: false} {
-		if s.answerBytes.Store(used); s.mayWait(since) != want {
+		s.answerBytes.Store(used)
+		if s.mayWait(since) != want {
 			t.Errorf("with %d bytes used, it waits: %t", used, !want)
 		}
 	}
