@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +15,9 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -164,5 +167,35 @@ func TestAPageOfKnownReportsCostsOneReadForEachEpoch(t *testing.T) {
 		if reads != shortChapter || len(left) != 2*shortChapter+1 || !slices.Equal(left[2], news) {
 			t.Errorf("%d reads left %d facts, and not the certificates and the new report", reads, len(left))
 		}
+	})
+}
+
+func TestAnEmptyReplicaJoinsAfterEveryOtherHasLostAChaptersFacts(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 16)
+		for name := range c.replicas {
+			must(t, c.drive(name).Remove(c.chapterFiles(name, 1)[0]))
+		}
+		c.stops["replica-2"]()
+		c.start("replica-2")
+		c.awaitReady()
+		c.stops["replica-3"]()
+		c.Wipe("replica-3")
+		c.start("replica-3")
+		c.pass(10 * time.Second)
+		knownbug.Shows(t, c.replicas["replica-3"].self.Ready(), "copying epochs 1 to 8")
+	})
+}
+
+// The console and the register hold such a reading.
+func TestAReadingOfTheWholeLifeDoesNotKeepEveryEpoch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 40)
+		reading, err := recount.NewReader(c.office.Self, "").Next(c.ctx, new(recount.Reading))
+		must(t, err)
+		if len(reading.Epochs) == 40 {
+			err = errors.New("every epoch is in memory")
+		}
+		knownbug.Shows(t, err, "in memory")
 	})
 }
