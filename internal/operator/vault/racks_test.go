@@ -61,15 +61,10 @@ func (s *schedule) harmRack() {
 	} else if s.careful && len(s.awaited) == 0 && s.chance(0.15) || !s.careful && s.chance(0.01) {
 		s.lastFault, s.awaited = s.now, rack
 		s.logf("rack %s loses its disks", rack[0].rack)
-		unreadable := func(p *simStripe) bool { return s.shardsOn(p, s.vaults) < p.header.Shape.Data }
-		readable := slices.DeleteFunc(slices.Clone(s.packs), unreadable)
 		for _, v := range rack {
 			s.stop(v)
 			s.check(os.RemoveAll(v.dir))
 			s.start(v)
-		}
-		for _, p := range readable {
-			p.wentWithRack = unreadable(p)
 		}
 		s.noteBroken()
 	}

@@ -93,10 +93,6 @@ func (w *world) mustKeep(v *simVault, s *simStripe) bool {
 func (w *world) lostAPack() bool {
 	return slices.ContainsFunc(w.packs, func(p *simStripe) bool {
 		homes := w.rings().Homes(p.header.Placement, p.header.Shape)
-		keeps := func(v *simVault) bool { return p.header.Born >= v.store.Stats().Floor }
-		if p.wentWithRack && slices.ContainsFunc(w.vaults, keeps) {
-			return w.shardsOn(p, w.vaults) < p.header.Shape.Data
-		}
 		shards, kept := w.shardsOn(p, w.vaults), false
 		for _, v := range w.vaults {
 			switch {

@@ -67,8 +67,6 @@ type simStripe struct {
 	needed    uint64       // a draw may need it while the watermark, world.settled, is below this
 	broken    bool         // at some time, the disks had too few of its shards
 	users     []*simStripe // the recipes that have it as a source
-
-	wentWithRack bool // it is a pack that the loss of a rack made unreadable, and not pruning
 }
 
 func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Stream, s.header.Block} }
