@@ -7,11 +7,12 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 These are among [the known issues](../../README.md#known-issues).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
+- [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
 - [An office or a replayer that knew no current address waited for a person (open in part)](nobody-calls-a-stranded-node.md)
 
 ## Not bugs, but limits
 
+- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
 - [A client can crash an engine after every restart](client-keeps-an-engine-down.md)
 - [A few requests from anybody make the answers claim hold](few-requests-pass-for-customers.md)
 - [A server that is wrong only where no check looks gives mismatches](server-wrong-between-checks.md)
@@ -371,7 +372,6 @@ These are among [the known issues](../../README.md#known-issues).
 - [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
 - [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
-- [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
 - [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)

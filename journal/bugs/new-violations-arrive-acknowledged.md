@@ -2,7 +2,7 @@
 
 **Acknowledgements were replaced by [cases](../cases.md).**
 
-**Found by** an independent review from an inspector's side.
+**Found by** working through an inspector's tasks.
 
 **How it showed.** After epoch 2's mismatch was acknowledged, epoch 8's had the same badge, and so had the list.
 
