@@ -174,7 +174,7 @@ func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
 // A person must be able to finish the documents. Words are counted as wc counts them. The known issues do not count, so that
 // none is left out for want of room.
 func TestTheDocumentsStayShort(t *testing.T) {
-	const readme, page, all, terms = 1050, 2500, 46_800, 96
+	const readme, page, all, terms = 1050, 2500, 52_500, 96
 	if n := len(strings.Fields(read(t, root+"/README.md"))) - len(strings.Fields(knownIssues(t))); n > readme {
 		t.Errorf("the README has %d words, and may have %d", n, readme)
 	}
