@@ -163,7 +163,10 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	b.sees("Example AI's answers did not match", "What to do")
 	finding := run(b, chromedp.Location())
 	b.follow("Challenge ")
-	b.sees("Signed votes", "The declared model gave a different answer.", "Laboratory")
+	b.sees("Signed votes", "Mismatch", "Laboratory")
+	// Another model may happen to write the same text, but cannot end in the same state.
+	b.until(`["The declared model gave a different answer.", "The text was the same, but the model's inner state"]
+		.some(reason => document.body.innerText.includes(reason))`)
 
 	b.do(chromedp.Navigate(finding))
 	b.sees("Download the evidence")
