@@ -54,7 +54,7 @@ func (r *replica) saveExhibit(e *evidence.Exhibit) error {
 }
 
 func (s service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.readEvidence, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.evidenceOf(1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
 		return s.page(state, req.After, rules.State.IncidentsPage), nil
 	})
 }

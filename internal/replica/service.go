@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -268,7 +269,7 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	if req.Stored {
 		return s.sendFiledBundle(req.Epoch, out)
 	}
-	read := s.readEvidence
+	read := s.evidenceOf(req.Epoch, req.Epoch)
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
 	}
@@ -338,7 +339,7 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 }
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.readEvidence, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.evidenceOf(req.After+1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
 		if req.Failed {
 			return s.failedEpochs(ctx, state, ledger.EpochRange{Skip: req.After, Through: req.Through})
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -106,9 +105,18 @@ func (r *replica) endChallenges() task {
 	}
 }
 
-// allEnded reports whether no challenge awaits a slot of endings.
-func (r *replica) allEnded(state rules.State) bool {
-	return !slices.ContainsFunc(state.OpenSlots(), func(slot evidence.Slot) bool {
-		return slot.Matter == evidence.Endings && len(r.counts.Get(state, slot.Epoch).Endings) > 0
-	})
+// awaitEndings waits for the verdicts that a state's votes have made due, in the epochs from first to last: two equal
+// votes and no verdict would puzzle a reader. It does not wait for later votes, since on a busy site some verdict is
+// always due. Nor does it wait long, since a liar may stall a slot.
+func (r *replica) awaitEndings(ctx context.Context, asked rules.State, first, last uint64) rules.State {
+	ctx, cancel := context.WithTimeout(ctx, 2*takeOver)
+	defer cancel()
+	state := asked
+	for _, slot := range asked.OpenSlots() {
+		if slot.Matter == evidence.Endings && first <= slot.Epoch && slot.Epoch <= last {
+			due := r.counts.Get(asked, slot.Epoch).Endings
+			state, _ = r.await(ctx, state, func(state rules.State) bool { return state.HasEnded(slot.Epoch, due) })
+		}
+	}
+	return state
 }

@@ -503,3 +503,4 @@ These are among [the known issues](../../README.md#known-issues).
 - [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
 - [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
+- [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)

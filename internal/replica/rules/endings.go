@@ -58,6 +58,12 @@ func endingKey(epoch uint64, index uint32) key[evidence.Reason] {
 	return endings.below(epoch).named(padded(uint64(index)))
 }
 
+// HasEnded reports whether each of some challenges of an epoch has a verdict, which need not be the one listed.
+func (s State) HasEnded(epoch uint64, due []evidence.Ending) bool {
+	return epoch <= s.LastArchived() ||
+		!slices.ContainsFunc(due, func(e evidence.Ending) bool { return !endingKey(epoch, e.Index).exists(s) })
+}
+
 // noteEndings returns the notes that a certificate of endings adds.
 func (s State) noteEndings(f *evidence.Certificate) (change kv.Txn) {
 	list, err := evidence.ParseEndings(f.Value)
