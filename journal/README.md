@@ -62,6 +62,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [admission](admission.md) | How does a tap refuse overload with no setting, and leave room in a flood? | By the predicted wait, once a moving queue has grown; links take turns; whoever holds most loses a place |
 | [pushes](pushes.md) | Why did an idle cluster take a core? | Polling; calls are now held until there is news, which saves nearly half |
 | [growth](growth.md) | Why did 256 links and large draws overwhelm a machine? | Every node turned to every tap; a few now do, and rounds stretch under overload |
+| [loss-at-peak](loss-at-peak.md) | What does losing a node at peak cost the other links? | At most 7 ms, if it is killed; a silent host is unmeasured |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less. **Its rounds were replaced by [rounds](rounds.md)** |

@@ -1,0 +1,34 @@
+# Losing a node at peak
+
+**The question.** If one node is lost at 80% of the highest rate, does the worst second's p99 on the surviving links
+rise by at most 100 ms? We took that rate to be 20,000 a second, and ran `0d25210c` on a VM of 32 AMD EPYC cores:
+
+    experiments/scale/loss.py ./tapseal --kill ROLE --warmup 2 --calm 3 --after 4
+
+Each cell has three runs, in order. Times are of whole answers, in ms. No answer was wrong or refused.
+
+| Killed | The worst second's p99, before | After | Failed |
+|---|---|---|---|
+| A replica | 22, 29, 23 | 19, 21, 20 | 0 |
+| A vault | 20, 28, 20 | 19, 21, 22 | 0 |
+| The busiest link's gateway, of eight: the other links | 20, 25, 27 | 21, 32, 30 | 0 |
+| That link | 24, 32, 27 | 63, 66, 58 | 2, 0, 0 of 40,000 |
+| The busiest tap: the other links | 18, 25, 22 | 19, 18, 19 | 0 |
+
+**It is met for a killed process,** whose connections close at once. A host that falls silent must be found by a
+timeout, and was not measured. Nor were paced streams. The two failures are unexplained. No trial awaited its verdicts.
+
+## What the work on failures cost
+
+`755e502c` ran in turn with that build, for 4 s with no `--kill`. Cores are all the nodes', with the stand-in.
+
+| Flags | Build | First token, whole p99 | Cores | Stolen |
+|---|---|---|---|---|
+| None | Old | 2,939, 22, 18 | 17.9, 14.8, 15.8 | 1.5, 0.05, 0.07 |
+| | New | 20, 19, 19 | 14.9, 14.8, 15.3 | 0.04, 0.01, 0.06 |
+| `--rate 2500 --pace 50 --warmup 9` | Old | 45, 60, 74 | 15.4, 15.9, 16.5 | 0.07, 0.1, 0.27 |
+| | New | 131, 106, 72 | 16.1, 16.6, 16.6 | 2.6, 2.2, 0.45 |
+| `--rate 1875 --agents 1 --warmup 4` | Old | 42, 46, 49 | 15.7, 15.5, 16.4 | 0.09, 0.03, 0.11 |
+| | New | 60, 45, 40 | 16.5, 15.3, 15.7 | 1.1, 0.02, 0.08 |
+
+The unpaced loads show no loss. The paced one is undecided: the new build's two slow runs each lost over two cores.
