@@ -94,3 +94,7 @@ It was caught in 37 of 73 epochs, where one draw would in about 41, and the stan
 Their median first token was 81 to 91 ms at first, 81 to 97 with a site cut off, 83 to 101 once that was healed, and 88 to 105 with the cheat destroyed. The generators shared four cores with the register, and we did not find what that drift came from.
 
 That build had the bug above, so `standing` read the sites itself, in 2.6 to 4.2 s. This showed another: while it waited 14 s for the silent site, its readings of the others went stale, and it called them silent too. It now keeps reading them.
+
+A run at `4af9e68a` had both fixes. `standing` took 0.36 to 0.39 s from the register, also with a site cut off or destroyed. Of 9,669 samples by request 11 failed, where the odds say 9.7. The other fourteen sites lost no request.
+Destroying the cheat raised the bound from 1,106 to 1,979. The register fell minutes behind the busiest site, whose two cores were nearly full, and called it unconfirmed although it was archiving.
+That looks like [a fault in the replicas' reads](bugs/readers-waited-for-every-verdict.md), which is now mended, but we have not run it again. The results of one more run, between those two, were lost unread.

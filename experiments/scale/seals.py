@@ -13,7 +13,7 @@ while True:
     lines = urllib.request.urlopen(url).read().decode().splitlines()
     now = time.time()
     gauge = {k[16:]: float(v) for k, v in (l.rsplit(" ", 1) for l in lines if l.startswith("tapseal_replica_"))}
-    due.setdefault(int(gauge["sealed_epoch"]) + 1, now + epoch - gauge["epoch_age_seconds"])
+    due.setdefault(int(gauge["published_epoch"]) + 1, now + epoch - gauge["epoch_age_seconds"])
     latest = int(gauge["published_epoch"])
     if latest != published and latest in due:
         print(f"epoch {latest}: due at {due[latest]:.2f}, published {now - due[latest]:.2f} s later", flush=True)
