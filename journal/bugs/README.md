@@ -504,3 +504,4 @@ These are among [the known issues](../../README.md#known-issues).
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
 - [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
 - [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
+- [soak-saw-third-votes-go](soak-saw-third-votes-go.md): **Open.** A soak found a checker's late votes missing
