@@ -17,7 +17,11 @@ func TestEvidenceDoesNotWaitForTheVerdictsOfOtherEpochs(t *testing.T) {
 			certificate, ok := f.(*evidence.Certificate)
 			return ok && certificate.Slot.Matter == evidence.Endings
 		}})
-		due, _ := c.mismatchedEpoch()
+		due := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(due)
+		n := c.reveal(due, 0)
+		must(t, c.check("checker-0", n))
+		must(t, c.check("checker-1", n))
 		c.eventually("the next epoch is sealed", func() bool { return c.status().Sealed > due })
 		c.drawThrough(due + 1)
 

@@ -8,6 +8,7 @@ These are among [the known issues](../../README.md#known-issues).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
+- [A soak saw third votes go (open)](soak-saw-third-votes-go.md)
 - [An office or a replayer that knew no current address waited for a person (open in part)](nobody-calls-a-stranded-node.md)
 
 ## Not bugs, but limits
@@ -504,4 +505,3 @@ These are among [the known issues](../../README.md#known-issues).
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
 - [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
 - [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
-- [soak-saw-third-votes-go](soak-saw-third-votes-go.md): **Open.** A soak found a checker's late votes missing
