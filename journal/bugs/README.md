@@ -4,7 +4,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 ## Open, in whole or in part
 
-These are among [the known issues](../../README.md#known-issues).
+These are among [the known issues](../../docs/known-issues.md).
 
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)

@@ -138,18 +138,10 @@ func TestEveryTestThatADocumentNamesExists(t *testing.T) {
 	}
 }
 
-// knownIssues returns that section of the README.
-func knownIssues(t *testing.T) string {
-	_, rest, found := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
-	if !found {
-		t.Fatal("the README has no known issues")
-	}
-	section, _, _ := strings.Cut(rest, "\n## ")
-	return section
-}
+const knownIssues = root + "/docs/known-issues.md"
 
 func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
-	listed := knownIssues(t)
+	listed := read(t, knownIssues)
 	function := regexp.MustCompile(`(?ms)^func (\w+)\(.*?^}`)
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
@@ -161,7 +153,7 @@ func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
 		}
 		for _, match := range function.FindAllStringSubmatch(source, -1) {
 			if strings.Contains(match[0], "knownbug.") && !strings.Contains(listed, "`"+match[1]+"`") {
-				t.Errorf("%s in %s is expected to fail, and the README's known issues do not name it", match[1], path)
+				t.Errorf("%s in %s is expected to fail, and the known issues do not name it", match[1], path)
 			}
 		}
 		return nil
@@ -175,12 +167,13 @@ func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
 // none is left out for want of room.
 func TestTheDocumentsStayShort(t *testing.T) {
 	const readme, page, all, terms = 1050, 2500, 52_500, 96
-	if n := len(strings.Fields(read(t, root+"/README.md"))) - len(strings.Fields(knownIssues(t))); n > readme {
+	section := regexp.MustCompile(`\n## Known issues\n[^#]*`)
+	if n := len(strings.Fields(section.ReplaceAllString(read(t, root+"/README.md"), "\n"))); n > readme {
 		t.Errorf("the README has %d words, and may have %d", n, readme)
 	}
 	total := 0
 	err := filepath.WalkDir(root+"/docs", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".md" {
+		if err != nil || filepath.Ext(path) != ".md" || filepath.Base(path) == filepath.Base(knownIssues) {
 			return err
 		}
 		n := len(strings.Fields(read(t, path)))

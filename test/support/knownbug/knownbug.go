@@ -5,7 +5,7 @@
 //
 //	knownbug.Shows(t, everyChallengeEnded(c), "still pending")
 //
-// The README's "Known issues" must name every test that uses this package. A test in test/docs checks that.
+// docs/known-issues.md must name every test that uses this package. A test in test/docs checks that.
 package knownbug
 
 import (
@@ -18,7 +18,7 @@ import (
 func Shows(t testing.TB, broken error, want string) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known bug %q did not show. If it is fixed, make this an ordinary test, and take it out of the README's known issues", want)
+		t.Errorf("the known bug %q did not show. If it is fixed, make this an ordinary test, and take it out of docs/known-issues.md", want)
 		return
 	}
 	MayShow(t, broken, want)
