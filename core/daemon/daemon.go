@@ -53,12 +53,13 @@ type Role func(ctx context.Context, self *node.Self) error
 
 // Following returns a role that also follows amendments, and ends with an error if one gives the node another
 // key or address. If an amendment retires the node, it returns [node.ErrRetired] once the role has finished its work.
-func Following(role Role) Role {
+// follow is [quorum.Follow], or its like for other roles than the tap.
+func Following(follow, role Role) Role {
 	return func(ctx context.Context, self *node.Self) error {
 		running, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		reportStopping(running, self)
-		go func() { stop(quorum.Follow(running, self)) }()
+		go func() { stop(follow(running, self)) }()
 		err := role(running, self)
 		if errors.Is(err, syscall.EADDRINUSE) && self.RPC.LearnAmendments(running) && self.Current().Err() != nil {
 			<-running.Done() // An amendment has taken that address from this node, and Follow saves it for the next start.

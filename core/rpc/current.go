@@ -118,7 +118,7 @@ func (s *Stream) adopt(body []byte) error {
 // one of the two lacks has changed the other's key, they cannot connect until it has been passed on.
 func (e *Endpoint) introduce(ctx context.Context, name string) {
 	if peer, _ := e.config.Accord().LastListed(name); peer.Role.Inside() {
-		_, _, _ = e.gossipWith(ctx, peer.Addr, e.takesWordOf(peer)) // The next attempt shows whether it helped.
+		_, _, _ = e.GossipWith(ctx, peer.Addr, e.takesWordOf(peer)) // The next attempt shows whether it helped.
 	}
 }
 

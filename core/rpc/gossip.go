@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -34,7 +36,8 @@ import (
 //   - A node asks for amendments only while it cannot reach the ledger, unless it is a checker. When it is
 //     the one that is dialled, it takes them only while it is not ready.
 //
-// A node sends amendments only to a key that is in its accord, or that was until its node was retired.
+// A node sends amendments only to a key that is in its accord, or that was until its node was retired, or that a
+// connected checker names as its replayers'.
 //
 // The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". They also
 // adopt what another of the operator's nodes sends, ready or not (current.go). For a replayer, read "its checker".
@@ -50,10 +53,7 @@ const (
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known, role := e.config.Accord(), e.node().Role
-	if role == wire.Replayer {
-		return e.LearnFrom(ctx, e.node().Addr)
-	}
-	if e.gossipWithReplicas(ctx, known, true) {
+	if e.gossipWithReplicas(ctx, known) {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n wire.Node) bool {
@@ -61,26 +61,8 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return count(others[:min(hints, len(others))], func(n wire.Node) bool {
-		hint, _, err := e.gossipWith(ctx, n.Addr, true)
-		return err == nil && hint.AmendmentCount() > known.AmendmentCount() && e.gossipWithReplicas(ctx, hint, true)
-	}) > 0
-}
-
-// LearnFrom asks for amendments at an address, and reports whether a replica, or a replayer's checker, answered.
-func (e *Endpoint) LearnFrom(ctx context.Context, addr string) bool {
-	_, upstream, err := e.gossipWith(ctx, addr, true)
-	return err == nil && upstream
-}
-
-// IsBehind reports whether a node of the given role shows amendments that this one lacks.
-func (e *Endpoint) IsBehind(ctx context.Context, role wire.Role) bool {
-	known := e.config.Accord()
-	return count(known.Nodes, func(n wire.Node) bool {
-		if n.Role != role {
-			return false
-		}
-		hint, _, err := e.gossipWith(ctx, n.Addr, true)
-		return err == nil && hint.AmendmentCount() > known.AmendmentCount()
+		hint, _, err := e.GossipWith(ctx, n.Addr, true)
+		return err == nil && hint.AmendmentCount() > known.AmendmentCount() && e.gossipWithReplicas(ctx, hint)
 	}) > 0
 }
 
@@ -91,7 +73,7 @@ var errWithheld = errors.New("the peer withholds its amendments")
 // node's key. That is only the replica's word, so use it to explain a failure, and for nothing else.
 func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
 	return count(e.upstreamIn(e.config.Accord()), func(n wire.Node) bool {
-		_, _, err := e.gossipWith(ctx, n.Addr, true)
+		_, _, err := e.GossipWith(ctx, n.Addr, true)
 		return errors.Is(err, errWithheld)
 	}) > 0
 }
@@ -107,33 +89,11 @@ func (e *Endpoint) upstreamIn(a *wire.Accord) []wire.Node {
 	return nodes[:min(most, len(nodes))]
 }
 
-// OfferAmendments sends each other replica the amendments that it lacks. Replicas call this regularly,
-// because a replica that missed the move of all its peers has nobody to ask.
-func (e *Endpoint) OfferAmendments(ctx context.Context) {
-	a := e.config.Accord()
-	mayLack := func(n wire.Node) bool {
-		at, ok := e.level.Load(n.Name)
-		return n.Name != e.config.Name && (!ok || time.Since(at.(time.Time)) > connectTimeout/2)
-	}
-	if a.AmendmentCount() > 0 && slices.ContainsFunc(e.upstreamIn(a), mayLack) {
-		e.gossipWithReplicas(ctx, a, false)
-	}
-}
-
-// NoteAmendments takes a replica's word for how many amendments it has. That spares the handshakes of an offer.
-func (e *Endpoint) NoteAmendments(replica string, count uint64) {
-	if count >= e.config.Accord().AmendmentCount() {
-		e.level.Store(replica, time.Now())
-	} else {
-		e.level.Delete(replica)
-	}
-}
-
 // gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether enough
-// answered to vouch for an amendment. If learn is false, it only offers amendments, and takes none.
-func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *wire.Accord, learn bool) bool {
+// answered to vouch for an amendment.
+func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *wire.Accord) bool {
 	return count(e.upstreamIn(a), func(n wire.Node) bool {
-		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
+		_, fromReplica, err := e.GossipWith(ctx, n.Addr, true)
 		return err == nil && fromReplica
 	}) >= e.witnesses(Upstream(e.node().Role))
 }
@@ -153,9 +113,9 @@ func count(nodes []wire.Node, try func(wire.Node) bool) int {
 	return int(succeeded.Load())
 }
 
-// gossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
+// GossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
 // and the results.
-func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
+func (e *Endpoint) GossipWith(ctx context.Context, addr string, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	config := e.TLS("")
@@ -190,7 +150,7 @@ func admitGossip(config *tls.Config) {
 	}
 }
 
-// serveGossip answers gossipWith. A known caller's connection counts against its quota.
+// serveGossip answers GossipWith. A known caller's connection counts against its quota.
 func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
 	defer cancel()
@@ -199,7 +159,10 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 		conn.Close()
 		return
 	}
-	if err == nil {
+	if err != nil {
+		caller = srv.endpoint.replayerAt(state)
+	}
+	if caller.Name != "" {
 		if metered := srv.endpoint.meter(conn, caller); metered != nil {
 			conn = metered
 		}
@@ -207,6 +170,21 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 	// Outside the operator's site, a node that is ready gets its amendments from the ledger.
 	learn := srv.endpoint.node().Role.Inside() || srv.endpoint.config.Ready() != nil
 	srv.endpoint.gossip(ctx, conn, state, learn) // after an error, the caller tries again
+}
+
+// replayerAt returns a connection's peer, if a connected checker names its key, and otherwise the zero Node. Its name
+// is not the checker's, so that it cannot use up that one's quota.
+func (e *Endpoint) replayerAt(state tls.ConnectionState) wire.Node {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	named := hex.EncodeToString(key)
+	for conn := range e.peers.Range {
+		if other := conn.(*peerConn).state; slices.Contains(other.PeerCertificates[0].Subject.OrganizationalUnit, named) {
+			if n, _ := e.Peer(other); n.Role == wire.Checker {
+				return wire.Node{Name: "the replayers of " + n.Name, Role: wire.Replayer}
+			}
+		}
+	}
+	return wire.Node{}
 }
 
 // gossip runs either end of the comparison of amendments, and closes conn. It reads the peer's extra
@@ -230,7 +208,7 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	}
 	peer, err := e.peerIn(a, state)
 	switch known := err == nil; {
-	case theirs < mine && known:
+	case theirs < mine && (known || e.replayerAt(state).Name != ""):
 		err = WriteAmendments(conn, a.AmendmentsAfter(uint64(theirs)))
 	case theirs > mine && learn:
 		limit := uint32(wire.MaxAmendment)

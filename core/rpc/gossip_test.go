@@ -102,12 +102,13 @@ func TestAReplicaThatMovedOffersAmendmentsToOneThatIsNotServing(t *testing.T) {
 		moved, stale := h.start("replica-1", h.latest), h.start("replica-0", h.Accord)
 
 		stale.SetReady(func() error { return nil })
-		moved.RPC.OfferAmendments(t.Context())
+		offer := func(ctx context.Context) { moved.RPC.GossipWith(ctx, stale.Node().Addr, false) }
+		offer(t.Context())
 		if stale.RPC.LearnAmendments(t.Context()) || stale.Accord() != h.Accord {
 			t.Fatal("a replica that the ledger serves took a stranger's word")
 		}
 		stale.SetReady(func() error { return errors.New("starting") })
-		h.wantLearnt(stale, moved.RPC.OfferAmendments)
+		h.wantLearnt(stale, offer)
 	})
 }
 
@@ -127,7 +128,7 @@ func TestAnotherRolesAmendmentsAreOnlyAHintOfWhereTheReplicasAre(t *testing.T) {
 	t.Run("nor does a replica take the office's", func(t *testing.T) {
 		replica := (&history{h.Cluster, t, h.latest}).start("replica-0", h.Accord)
 		for range 20 {
-			office.RPC.OfferAmendments(t.Context())
+			office.RPC.GossipWith(t.Context(), replica.Node().Addr, false)
 		}
 		if replica.Accord() != h.Accord {
 			t.Fatal("it did")
@@ -146,6 +147,34 @@ func TestARetiredKeyIsGivenNoAmendments(t *testing.T) {
 		h.start("replica-0", h.latest)
 		if retired.RPC.LearnAmendments(t.Context()) || retired.Accord() != h.Accord {
 			t.Error("a key that is not in the accord was answered")
+		}
+	})
+}
+
+func TestAReplicaGivesHintsOnlyToTheReplayersOfAConnectedChecker(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t)
+		own, other := h.Replayer("checker-0"), h.Replayer("checker-1")
+		h.replace("tap-0", true)
+		replica := h.start("replica-0", h.latest)
+		isHinted := func(replayer *node.Self) bool {
+			hint, _, err := replayer.RPC.GossipWith(t.Context(), replica.Node().Addr, true)
+			return err == nil && hint.AmendmentCount() > 0
+		}
+		checker := h.start("checker-0", h.latest)
+		defer checker.Close()
+		checker.RPC.Dial("replica-0")
+		nodetest.Eventually(t, "the hint", func() bool { return isHinted(own) })
+		if own.Accord() != h.Accord {
+			t.Error("a replayer adopted an amendment on a replica's word")
+		}
+		if isHinted(other) {
+			t.Error("a key that no checker named was answered")
+		}
+		h.replace("checker-0", false)
+		replica.SetAccord(h.latest)
+		if isHinted(own) {
+			t.Error("the replayer of a replaced key was answered")
 		}
 	})
 }

@@ -9,7 +9,7 @@
 // gateway to vault, and tap to replica. Those use a cheaper protocol, the framed stream, which sends
 // length-prefixed messages on a TLS connection of its own (stream.go). One port serves both kinds.
 //
-// The operator's nodes may connect only to taps and to each other, and a replayer only to its checker (tls.go).
+// The operator's nodes may connect only to taps and to each other, and a replayer calls only its checker (tls.go).
 //
 // Nodes belong to parties that distrust each other, so a server protects itself in two ways. Each
 // method lists the roles that may call it, and a method that lists none cannot be called
@@ -72,7 +72,6 @@ type Endpoint struct {
 	versions  versionChecks
 	ahead     sync.Map // from a peer's name to its last statement that may show this node to be behind; see Behind
 	heard     sync.Map // from a peer's name to the last *wire.Accord that it was found to hold; see Hear
-	level     sync.Map // from a replica's name to when it last had every amendment; see NoteAmendments
 
 	vaultThrottled atomic.Bool // see VaultThrottled
 
@@ -90,7 +89,7 @@ type Hooks struct {
 
 // NewEndpoint returns an endpoint that has no connections yet.
 func NewEndpoint(config Config) (*Endpoint, error) {
-	cert, err := selfSigned(config.Key, config.Accord().ID())
+	cert, err := selfSigned(config.Key, config.Accord().ID(), config.ReplayerKey)
 	if err != nil {
 		return nil, err
 	}

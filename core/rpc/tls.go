@@ -6,16 +6,20 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// selfSigned wraps a key in a certificate. Peers read nothing from it but the key, the protocol versions and the
-// accord's identity (version.go).
-func selfSigned(key ed25519.PrivateKey, accord wire.Hash) (tls.Certificate, error) {
+// selfSigned wraps a key in a certificate. Peers read nothing from it but the key, the protocol versions, the
+// accord's identity (version.go), and the key of a checker's replayers (gossip.go).
+func selfSigned(key ed25519.PrivateKey, accord wire.Hash, replayers wire.Key) (tls.Certificate, error) {
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: spoken.commonName(), SerialNumber: accord.String()}}
+	if replayers != (wire.Key{}) {
+		template.Subject.OrganizationalUnit = []string{hex.EncodeToString(replayers[:])}
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }

@@ -167,7 +167,7 @@ func (c *checker) checkOpeningKey() error {
 }
 
 // serve answers the replayers until ctx ends. If an amendment has moved the checker, it goes on until they have had time to
-// ask for that. They may call nobody else, so they could not hear of it later.
+// ask for that. A firewall may keep them from the replicas, which would tell them later.
 func (c *checker) serve(ctx context.Context) error {
 	began := c.self.Node()
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -108,7 +108,7 @@ func TestAReplayerLearnsOfAmendmentsFromItsCheckerAlone(t *testing.T) {
 		if _, err := p.self.Adopt([]wire.Amendment{*m}); err != nil {
 			t.Fatal(err)
 		}
-		b.background(func(ctx context.Context) error { quorum.Follow(ctx, replayer); return nil })
+		b.background(func(ctx context.Context) error { ledger.Follow(ctx, replayer); return nil })
 		nodetest.Eventually(t, "the amendment", func() bool { return len(replayer.Accord().Amendments()) == 1 })
 	})
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
@@ -57,16 +56,6 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*wire.Model)
 	r := &replayer{self: self, engines: engines, worker: worker, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
 	r.run(ctx)
 	return nil
-}
-
-// FindChecker asks for amendments at an address whenever a replayer is not ready, until ctx ends. One that was down
-// while its checker moved knows only a dead address, and may call nobody else. It believes only its checker's key.
-func FindChecker(ctx context.Context, self *node.Self, addr string) {
-	for sleep.For(ctx, quorum.PollHold) {
-		if self.Ready() != nil {
-			self.RPC.LearnFrom(ctx, addr)
-		}
-	}
 }
 
 // A replayer offers slots to its checker.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -95,7 +94,7 @@ func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
 			}
 			cancel()
 		}()
-		quorum.Follow(ctx, checker)
+		Follow(ctx, checker)
 		if len(checker.Accord().Amendments()) == 0 {
 			t.Error("the checker still has the old terms")
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/typed"
 )
@@ -36,7 +37,7 @@ var Stores = map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"}
 // Run runs a role as the node that the flags name, and follows amendments meanwhile: see [daemon.Following].
 func (f Flags) Run(ctx context.Context, role daemon.Role) error {
 	given, _ := os.ReadFile(f.Accord) // RunAlone reports an error.
-	err := f.RunAlone(ctx, daemon.Tuned(daemon.Following(role)))
+	err := f.RunAlone(ctx, daemon.Tuned(daemon.Following(ledger.Follow, role)))
 	if !f.IdleIfRetired || !errors.Is(err, node.ErrRetired) {
 		return err
 	}

@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strings"
 
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
@@ -39,7 +37,6 @@ type Flags struct {
 	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
 	Roster   string   `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
-	Checker  string   `placeholder:"HOST:PORT" help:"Replayer: a lasting name at which to find its checker after a move."`
 	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 }
 
@@ -93,12 +90,6 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		worker, err := f.replayerWorker(self)
 		if err != nil {
 			return err
-		}
-		if f.Checker != "" {
-			if _, _, err := net.SplitHostPort(f.Checker); err != nil || strings.Contains(f.Checker, "/") {
-				return fmt.Errorf("--checker should be like host:port, not %q", f.Checker)
-			}
-			go checker.FindChecker(ctx, self, f.Checker)
 		}
 		return checker.RunReplayer(ctx, self, engines, worker)
 	case wire.Tap:

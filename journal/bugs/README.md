@@ -9,7 +9,7 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
 - [A soak saw third votes go (open)](soak-saw-third-votes-go.md)
-- [An office or a replayer that knew no current address waited for a person (open in part)](nobody-calls-a-stranded-node.md)
+- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 
 ## Not bugs, but limits
 

@@ -6,8 +6,10 @@
 
 **Cause.** Such a node had no address left to call, and nobody called it.
 
-**Fix.** Once a replica has ever moved, replicas post the amendments to the console of an office that has been silent for ten seconds. A signed amendment may have been refused, so the office uses only its addresses, and adopts what enough replicas there hold. A replayer reads samples, so it still listens nowhere and trusts only its checker. `--checker` gives it a name that outlasts a move.
+**Fix.** Once a replica has ever moved, replicas post the amendments to the console of an office that has been silent for ten seconds. A signed amendment may have been refused, so the office uses only its addresses, and adopts what enough replicas there hold. A replayer reads samples, so it still listens nowhere and trusts only its checker. While that is silent, it asks one replica a second for the amendments, as a hint of where its checker is. A checker names its replayers' key in its TLS certificate, so a replica knows that key for as long as the checker is connected, and gives it a quota of its own.
 
-**Cost.** A new public route, and a new way out for the replicas. If a firewall closes that, or a replayer lacks the flag, a person must still bring the accord.
+Our first fix was a flag, `--checker HOST:PORT`. It left the default stranded, and is gone. We did not build three others: the console's public copy of the accord, since a console may serve only its own machine; a signed pass in the replayer's key file, which existing files lack; and amendments for any key, which would let strangers draw on a replica with no quota.
 
-**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` now restarts the real office, since its stand-in had no console. The fake clock's administrator no longer helps a stranded office, in the explorer either. Also `TestAReplayerThatMissedItsCheckersMoveFindsItByItsLastingName` and `TestAnOfficeAdoptsNoHintThatTheReplicasDoNotHold`. `TestAReplayerThatMissedItsCheckersMoveFindsItUnaided` is expected to fail.
+**Cost.** A new public route, and a new way out for the replicas. A stolen replayer's key can read the amendments, which are public. A person must still bring the accord if a firewall closes either way, or if every replica moved too while the replayer was down.
+
+**Test.** `TestAnOfficeWhosePeersHaveAllMovedFindsThem` now restarts the real office, since its stand-in had no console. The fake clock's administrator no longer helps a stranded office, in the explorer either. Nor does it help a replayer that knows some replica's address. Also `TestAnOfficeAdoptsNoHintThatTheReplicasDoNotHold`, `TestAReplayerThatMissedItsCheckersMoveFindsItUnaided` and `TestAReplicaGivesHintsOnlyToTheReplayersOfAConnectedChecker`.

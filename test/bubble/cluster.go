@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/allkeys"
@@ -268,7 +269,8 @@ func (c *Cluster) start(h *host) {
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
 	was, _ := lastEntry(h.accord, h.Name)
-	if slices.ContainsFunc(h.flags, func(flag string) bool { return strings.HasPrefix(flag, "--checker=") }) {
+	role, _ := site.SplitName(h.Name)
+	if role == string(wire.Replayer) && hasUnmovedReplica(h.accord, c.latest()) {
 		was.Addr = entry.Addr // This replayer finds its checker by itself.
 	}
 	if !samePlace(was, entry) {
@@ -280,7 +282,6 @@ func (c *Cluster) start(h *host) {
 	h.run = r
 	h.SetOff(false)
 
-	role, _ := site.SplitName(h.Name)
 	var flags nodeFlags
 	var cheats cheat.Set
 	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.Name], h.flags))
@@ -306,7 +307,7 @@ func (c *Cluster) start(h *host) {
 	c.running.Go(func() {
 		if err == nil {
 			log.Info("starting")
-			err = daemon.Following(work)(ctx, r.self)
+			err = daemon.Following(ledger.Follow, work)(ctx, r.self)
 			r.self.Close()
 		}
 		_, killed := r.State() // which happens before ctx ends
@@ -322,6 +323,13 @@ func (c *Cluster) start(h *host) {
 			time.Sleep(sim.LastTimeout)
 			r.self.Close()
 		}
+	})
+}
+
+func hasUnmovedReplica(old, latest *wire.Accord) bool {
+	return slices.ContainsFunc(old.Nodes, func(was wire.Node) bool {
+		is, _ := latest.Node(was.Name)
+		return was.Role == wire.Replica && is.Addr == was.Addr
 	})
 }
 
@@ -355,7 +363,9 @@ func (c *Cluster) replaceStale() {
 			continue
 		}
 		now, _ := lastEntry(c.latest(), h.Name)
-		if samePlace(h.run.entry, now) {
+		self := h.run.self
+		stranded := self != nil && self.Node().Addr != now.Addr && !hasUnmovedReplica(self.Accord(), c.latest())
+		if samePlace(h.run.entry, now) && !stranded {
 			continue
 		}
 		if paused, _ := h.run.State(); paused {

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -59,13 +60,14 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer self.Close()
-	return f.Serve(ctx, self, self.Monitor(), daemon.Tuned(daemon.Following(func(ctx context.Context, self *node.Self) (err error) {
+	role := daemon.Following(quorum.Follow, func(ctx context.Context, self *node.Self) (err error) {
 		options.TLS, err = certificate.PublicTLS(ctx, self)
 		if err != nil {
 			return err
 		}
 		return tap.Run(ctx, self, options)
-	})))
+	})
+	return f.Serve(ctx, self, self.Monitor(), daemon.Tuned(role))
 }
 
 // once sets a flag that a later one must not override, since it says which node this is.

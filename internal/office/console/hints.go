@@ -31,7 +31,7 @@ func (q *query) takeHint() (any, error) {
 	var asking sync.WaitGroup
 	for _, n := range hint.Nodes {
 		if n.Role == wire.Replica {
-			asking.Go(func() { self.RPC.LearnFrom(q.Context(), n.Addr) })
+			asking.Go(func() { self.RPC.GossipWith(q.Context(), n.Addr, true) })
 		}
 	}
 	asking.Wait()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -15,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -68,12 +71,12 @@ func LearnNodes(ctx context.Context, self *node.Self) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	// Both calls retry, since a tap that is briefly out of touch with the replicas does not answer.
-	taps := quorum.New(self)
+	taps := ledger.New(self)
 	if _, err := taps.Await(ctx, func(quorum.Status) bool { return true }); err != nil {
 		return err
 	}
 	self.RPC.LearnAmendments(ctx)
-	if self.RPC.IsBehind(ctx, wire.Vault) {
+	if anyVaultIsAhead(ctx, self) {
 		return errors.New("a vault has an amendment that no tap gives: check that every tap runs, and try again")
 	}
 	progress, err := quorum.Retry(ctx, func() (wire.Progress, error) { return taps.ProvedProgress(ctx) })
@@ -81,6 +84,24 @@ func LearnNodes(ctx context.Context, self *node.Self) error {
 		self.Advance(progress)
 	}
 	return err
+}
+
+// anyVaultIsAhead reports whether a vault shows amendments that self lacks.
+func anyVaultIsAhead(ctx context.Context, self *node.Self) bool {
+	var ahead atomic.Bool
+	var asking sync.WaitGroup
+	known := self.Accord()
+	for _, name := range known.Names(wire.Vault) {
+		asking.Go(func() {
+			vault, _ := known.Node(name)
+			theirs, _, err := self.RPC.GossipWith(ctx, vault.Addr, true)
+			if err == nil && theirs.AmendmentCount() > known.AmendmentCount() {
+				ahead.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return ahead.Load()
 }
 
 // CheckRotation returns nil if the operator's nodes may have the retention keys that are in after, the result of
