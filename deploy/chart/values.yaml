@@ -48,7 +48,12 @@ defaults:
   env: [] # an office with no TAPSEAL_CONSOLE_TOKEN here gets one in the Secret RELEASE-console-token
   volumes: []
   volumeMounts: []
-  resources: {}
+  resources: {} # size these for your traffic: see docs/operate/policy.md, under "Sizing"
+  # What a pod requests while "resources" is empty. Kubernetes first evicts the pods that request nothing.
+  requests: {cpu: 500m, memory: 1Gi}
+  # How long a tap or a gateway lets answers end when it is stopped, or 0 for 15 minutes. Use this and not --drain,
+  # so that Kubernetes waits as long.
+  drainSeconds: 0
   nodeSelector: {}
   tolerations: []
   # If true, no two nodes of the role share a machine. Otherwise that is only preferred.

@@ -83,11 +83,55 @@ func TestTheChartSpreadsVaultsAndCanTieEachToItsZone(t *testing.T) {
 	}
 }
 
+const everyRole = "podMonitor=true,roles.replica.count=1,roles.tap.count=2,roles.vault.count=9," +
+	"roles.gateway.count=2,roles.office.count=1,roles.checker.count=1,roles.replayer.count=2"
+
+func TestEachOfTheChartsSetsHasItsHeadlessService(t *testing.T) {
+	t.Parallel()
+	objects := render(t, write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3"), everyRole)
+	for _, role := range site.Roles {
+		service := objects["Service/"+objects["StatefulSet/"+role].Spec.ServiceName].Spec
+		if service.ClusterIP != "None" || service.Selector["app.kubernetes.io/component"] != role {
+			t.Errorf("the set %s names no headless Service of its pods", role)
+		}
+	}
+}
+
+// Kubernetes first evicts the pods that request nothing.
+func TestTheChartsPodsRequestResourcesUnlessTheValuesGiveTheirOwn(t *testing.T) {
+	t.Parallel()
+	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")
+	plain := render(t, accordFile, everyRole)
+	limited := render(t, accordFile, everyRole+",defaults.resources.limits.memory=100Mi")
+	for _, role := range site.Roles {
+		got := plain["StatefulSet/"+role].Spec.Template.Spec.Containers[0].Resources
+		if got.Requests["cpu"] == "" || got.Requests["memory"] == "" {
+			t.Errorf("by default, %s has %+v", role, got)
+		}
+		// Kubernetes refuses a request that is above its limit.
+		got = limited["StatefulSet/"+role].Spec.Template.Spec.Containers[0].Resources
+		if len(got.Requests) > 0 || got.Limits["memory"] != "100Mi" {
+			t.Errorf("given a limit, %s has %+v", role, got)
+		}
+	}
+}
+
+func TestTheChartsPodsAreNotKilledWhileTheyDrain(t *testing.T) {
+	t.Parallel()
+	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")
+	objects := render(t, accordFile, everyRole+",roles.tap.drainSeconds=3600")
+	tap, gateway := objects["StatefulSet/tap"].Spec.Template.Spec, objects["StatefulSet/gateway"].Spec.Template.Spec
+	if args := tap.Containers[0].Args; !slices.Contains(args, "--drain=3600s") || tap.Grace <= 3600 {
+		t.Errorf("a tap with %q is killed after %d s", args, tap.Grace)
+	}
+	if gateway.Grace <= 15*60 {
+		t.Errorf("a gateway with the default drain is killed after %d s", gateway.Grace)
+	}
+}
+
 func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 	t.Parallel()
 	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")
-	const everyRole = "podMonitor=true,roles.replica.count=1,roles.tap.count=2,roles.vault.count=9,roles.gateway.count=2," +
-		"roles.office.count=1,roles.checker.count=1,roles.replayer.count=2"
 	output(t, helm(t, "lint", accordFile, everyRole, "--strict"))
 	output(t, helm(t, "lint", accordFile, everyRole+",genesis=true", "--strict"))
 

@@ -27,12 +27,14 @@ type object struct {
 	Spec     struct {
 		// Of a StatefulSet or a Job.
 		Replicas       int
+		ServiceName    string `yaml:"serviceName"`
 		Ordinals       struct{ Start int }
 		UpdateStrategy struct{ Type string } `yaml:"updateStrategy"`
 		Claims         []object              `yaml:"volumeClaimTemplates"`
 		Template       struct{ Spec podSpec }
 
 		// Of a Service.
+		ClusterIP       string `yaml:"clusterIP"`
 		Selector        map[string]any
 		Ports           []struct{ Port int }
 		PublishNotReady bool `yaml:"publishNotReadyAddresses"`
@@ -54,6 +56,7 @@ type podSpec struct {
 		} `yaml:"persistentVolumeClaim"`
 	}
 	Containers []container
+	Grace      int `yaml:"terminationGracePeriodSeconds"`
 }
 
 type container struct {
@@ -78,6 +81,7 @@ type container struct {
 		Name   string
 		Number int `yaml:"containerPort"`
 	}
+	Resources struct{ Requests, Limits map[string]string }
 	Readiness probe `yaml:"readinessProbe"`
 	Liveness  probe `yaml:"livenessProbe"`
 }

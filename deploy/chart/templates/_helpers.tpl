@@ -41,6 +41,11 @@ storageClassName: {{ . }}
 {{- end }}
 {{- end -}}
 
+{{/* A container's resources. It takes a role. */}}
+{{- define "tapseal.resources" -}}
+{{- .resources | default (dict "requests" .requests) | toJson -}}
+{{- end -}}
+
 {{/* What every pod's spec has, ending with the start of its list of volumes. It takes the root context and a role. */}}
 {{- define "tapseal.pod" -}}
 {{- $root := index . 0 -}}

@@ -38,6 +38,7 @@ spec:
             {{- include "tapseal.files" . | nindent 12 }}
           env:
             - {name: NODE, value: replica-{{ $number }}}
+          resources: {{ include "tapseal.resources" $role }}
           {{- include "tapseal.container" "$(NODE)" | nindent 10 }}
 {{- end }}
 {{- end }}

@@ -27,7 +27,7 @@ spec:
     metadata:
       labels: {{- include "tapseal.labels" $name | nindent 8 }}
     spec:
-      terminationGracePeriodSeconds: 960 # longer than --drain
+      terminationGracePeriodSeconds: {{ add (int $role.drainSeconds | default 900) 60 }} # longer than --drain
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: {{ $.Values.zoneLabel }}
@@ -58,6 +58,9 @@ spec:
           args:
             {{- include "tapseal.files" . | nindent 12 }}
             - --monitor=:{{ $role.monitorPort }}
+            {{- with int $role.drainSeconds }}
+            - --drain={{ . }}s
+            {{- end }}
             {{- if eq $name "tap" }}
             - --linger=10s # longer than the readiness probe takes to fail
             {{- end }}
@@ -96,7 +99,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
-          resources: {{ toJson $role.resources }}
+          resources: {{ include "tapseal.resources" $role }}
           {{- include "tapseal.container" (ternary "replayer" "$(NODE)" (eq $name "replayer")) | nindent 10 }}
             {{- if $role.tlsSecret }}
             - {name: tls, mountPath: /etc/tapseal/tls, readOnly: true}
@@ -104,6 +107,17 @@ spec:
             {{- range $role.volumeMounts }}
             - {{ toJson . }}
             {{- end }}
+---
+# A StatefulSet must have a headless Service, which gives its pods their names in DNS.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{- include "tapseal.labels" $name | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "tapseal.labels" $name | nindent 4 }}
 ---
 # A drain may take one node of the role, and only while all the others are ready.
 apiVersion: policy/v1
