@@ -60,15 +60,20 @@ func (m *Metrics) Counter(name, help string, read func() float64) {
 }
 
 // CounterBy registers a counter with one label, and returns a function that adds one to it. The label's values must be few.
-func (m *Metrics) CounterBy(label, name, help string) func(value string) {
+// Those that are given here are listed from the start, since Prometheus misses the first event of a new series.
+func (m *Metrics) CounterBy(label, name, help string, values ...string) func(value string) {
 	var counts sync.Map // from a value to its *atomic.Int64
-	return func(value string) {
+	add := func(value string, n int64) {
 		count, known := counts.LoadOrStore(value, new(atomic.Int64))
 		if !known {
 			m.Counter(fmt.Sprintf("%s{%s=%q}", name, label, value), help, Of(count.(*atomic.Int64).Load))
 		}
-		count.(*atomic.Int64).Add(1)
+		count.(*atomic.Int64).Add(n)
 	}
+	for _, value := range values {
+		add(value, 0)
+	}
+	return func(value string) { add(value, 1) }
 }
 
 // Of adapts a function that reads an integer.
@@ -77,7 +82,7 @@ func Of(read func() int64) func() float64 { return func() float64 { return float
 // Stage registers a histogram named <name>_seconds, for one stage of a request's path. It returns a
 // function to call when the stage ends, with the time at which it began.
 func (m *Metrics) Stage(name, help string) func(began time.Time) {
-	const shortest, last = 125 * time.Microsecond, 16 // each bucket's bound is twice the one before, and the last has none
+	const shortest, last = 125 * time.Microsecond, 22 // each bucket's bound is twice the one before, and the last has none
 	var counts [last + 1]atomic.Int64
 	var total atomic.Int64
 	upTo := func(bucket int) func() float64 {

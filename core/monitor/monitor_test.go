@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -42,11 +43,23 @@ func TestAStageCountsInEveryBucketThatHoldsIt(t *testing.T) {
 		m.Write(&got)
 		for _, line := range []string{
 			`_bucket{le="0.000125"} 1`, `_bucket{le="0.0005"} 1`, `_bucket{le="0.001"} 2`, `_bucket{le="0.002"} 3`,
-			`_bucket{le="4.096"} 3`, `_bucket{le="+Inf"} 4`, `_sum 60.002000001`, `_count 4`, ` histogram`,
+			`_bucket{le="4.096"} 3`, `_bucket{le="32.768"} 3`, `_bucket{le="65.536"} 4`, `_bucket{le="262.144"} 4`,
+			`_bucket{le="+Inf"} 4`, `_sum 60.002000001`, `_count 4`, ` histogram`,
 		} {
 			if !strings.Contains(got.String(), "tapseal_commit_seconds"+line+"\n") {
 				t.Errorf("%s is not in\n%s", line, &got)
 			}
 		}
 	})
+}
+
+func TestTheProcessSaysWhenItStarted(t *testing.T) {
+	var page strings.Builder
+	WriteProcess(&page)
+	_, rest, _ := strings.Cut(page.String(), "\nprocess_start_time_seconds ")
+	var start int64
+	_, err := fmt.Sscan(rest, &start)
+	if age := time.Since(time.Unix(start, 0)); err != nil || age < 0 || age > time.Hour {
+		t.Errorf("it started %v ago (%v):\n%s", age, err, &page)
+	}
 }

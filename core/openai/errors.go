@@ -22,6 +22,15 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+// ErrorCodes has every Code that the tap gives, in order.
+var ErrorCodes = []string{
+	"context_length_exceeded", "invalid_api_key", "invalid_body", "invalid_header", "invalid_json", "invalid_value",
+	"method_not_allowed", "missing_required_parameter", "model_not_attested", "model_not_found", "over_age",
+	"overloaded", "payment_required", "permission_denied", "rate_limit_exceeded", "rejected_by_engine",
+	"request_timeout", "request_too_large", "slow_reader", "unavailable", "unknown_parameter", "unknown_url",
+	"unsupported_by_model", "unsupported_parameter", "unsupported_value",
+}
+
 // These are the errors with which a Backend may refuse or fail a call.
 var (
 	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity, or could not finish this answer. Try again shortly.", RetryAfter: "1"}

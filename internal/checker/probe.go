@@ -95,7 +95,8 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
 			MaxResponseHeaderBytes: probeCost,
 		}},
-		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found."),
+		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found.", "interrupted",
+			string(receipted), string(rerouted), string(dark), string(unreceipted), string(odd), string(broken)),
 	}
 	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.counters.failingLinks)
 	p.links.Store(new(linkStatus))

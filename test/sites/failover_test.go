@@ -62,7 +62,7 @@ func TestAFailoverIsNoBypassOnlyIfASiblingHasItOnRecord(t *testing.T) {
 				bridge(own, own.Node("tap-0").Public, other, other.Node("tap-0").Public)
 
 				found := func(checker, what string) bool {
-					return strings.Contains(must(own.Monitor(checker, "/metrics")), `found="`+what+`"`)
+					return own.Metric(checker, `checker_probes_total{found="`+what+`"}`) > 0
 				}
 				bubble.Eventually(t, "a probe", func() bool { return found("checker-0", c.found) })
 				time.Sleep(10 * time.Second)
