@@ -3,6 +3,7 @@
 One entry for each decision that shaped Tapseal: the problem, the options with their numbers, the choice, and what we guessed wrong.
 A figure here is as it was when the decision was made, often on a busy machine, and its entry says so.
 [The architecture](../docs/internals/architecture.md) has the result without the history. [The bugs](bugs/README.md) have entries of their own.
+Every review, attack, reading and independent check that these pages mention was made by a language model, and none by a person.
 
 ## The twelve that matter most
 
@@ -186,7 +187,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [drains](drains.md) | How can a tap restart and fail no request? | It closes its port, signs that it is draining, and waits for its answers |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
-| [operator-attacks](operator-attacks.md) | Could a fresh attacker, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |
+| [operator-attacks](operator-attacks.md) | Could a fresh attack, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |
 | [tap-counts](tap-counts.md) | What could the operator still do at a tap without its being counted? | Refuse, stall, send frames without limit, and rewrite ids. Each is now counted or stopped, at no cost that we can measure |
 | [rations](rations.md) | Can one key exhaust a replica? | Not once it is charged for all that it sent since its oldest open call |
 | **Checking** | | |
@@ -196,12 +197,12 @@ Where a later entry replaced all or part of one, the answer says so.
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side. **Replaced by [fake-clock](fake-clock.md)** |
 | [fake-clock](fake-clock.md) | Can the real roles run without real time? | Yes, in one process, at about a second of one core for a short scenario |
-| [explorer](explorer.md) | Can a program find what only people had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
+| [explorer](explorer.md) | Can a program find what only aimed checks had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
 | [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but ways to end honest processes, to lose a checker's counts, and to spoil an honest replica's seal |
 | [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
 | [attacking-the-engines](attacking-the-engines.md) | What does a fresh attack on the engines find? | A failed batch passed for a rejection, and a client could choose the grammar library |
-| [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
-| [stranger](stranger.md) | What does a new reader get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
+| [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
+| [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
 
 ## Where the system departs from the first plan
 

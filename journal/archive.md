@@ -1,5 +1,7 @@
 # Archiving the evidence
 
+**Its bucket was [removed](office.md).**
+
 **The problem.** Bundles lived only on the replicas, and `tapseal export` fetched one at a time, by hand. An inspection's evidence must outlast its machines.
 
 **What we built.** The office lists the archive, and writes what is missing. It has the key that may read bundles, and knows which roots it has accepted.

@@ -1,6 +1,6 @@
 # A fresh attack on facts and certificates
 
-Somebody who wrote none of [the new ledger](certificates.md) read it for the checks that it needs, and wrote a test for each that seemed to be missing. The slots held. Six holes were around them. Each test failed before its fix; most are in [`attacks_test.go`](../internal/replica/attacks_test.go).
+[The new ledger](certificates.md) was read afresh for the checks that it needs, and each that seemed to be missing got a test. The slots held. Six holes were around them. Each test failed before its fix; most are in [`attacks_test.go`](../internal/replica/attacks_test.go).
 
 ## What broke
 

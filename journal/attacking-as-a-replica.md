@@ -2,8 +2,8 @@
 
 **Its defences were replaced by [certificates](certificates.md).**
 
-A reviewer who wrote none of the code attacked P9 and P10, as one lying replica of four, then as the office and as one checker.
-It was one short sitting on a busy machine. Some attacks ran against whole replicas in one process, with real disks and gRPC, and the rest
+A separate check attacked P9 and P10, as one lying replica of four, then as the office and as one checker.
+It was one short pass on a busy machine. Some attacks ran against whole replicas in one process, with real disks and gRPC, and the rest
 against the rules or a fake replica. None ran against a cluster of separate processes.
 
 The pattern in what worked: everything is signed, so a liar can forge almost nothing. But it can **erase**, and an honest node that keeps its memory only in the ledger then signs a second story.

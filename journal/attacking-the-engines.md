@@ -1,6 +1,6 @@
 # Attacking the newest features
 
-Somebody who wrote none of it attacked rejections as mismatches, the new sampling settings, model updates, the one HTTP/1 server, explanations, refusals, the Python package and the idle worker.
+A separate check attacked rejections as mismatches, the new sampling settings, model updates, the one HTTP/1 server, explanations, refusals, the Python package and the idle worker.
 
 ## What broke
 

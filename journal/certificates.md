@@ -25,7 +25,7 @@ After [findings became facts](facts.md), draws, reveals, votes and seals still l
 There is one store on each replica, and nothing leaves it on another's word. [`copy.go`](../internal/replica/copy.go) has its three rules: write twice to a majority, copy from a majority before answering, and catch up before counting.
 Whatever can have valid rivals gets a slot. [`slots.go`](../internal/replica/rules/slots.go) has the four steps. A test kept Raft out of everything else.
 
-These choices differ from the reviewer's design.
+These choices differ from the review's design.
 
 - **Reveals are certified in batches, and not once for each epoch.** Checkers then vote only on certified reveals, and need not wait for the slowest opening. Bundles keep their format.
 - **Nothing freezes an epoch.** An archive lists the votes that its bundle lacks, and those stay as facts. Endorsers refuse a bundle with missing votes until the grace is over.

@@ -1,5 +1,7 @@
 # How the office learns a challenge's model
 
+**The console's counts by model were [removed](office.md), and came back with [cases](cases.md).**
+
 **The problem.** Told of a mismatch, an inspector first asks which model was swapped. Nothing that the office held said so. A record has hashes and sizes, and the model's name is in the opening, which only checkers read.
 
 | Option | |

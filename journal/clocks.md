@@ -55,5 +55,5 @@ It failed on its first story before the change. Each of five rules, taken out ag
 
 On a host that stole half of the processor time, a test's past period turned from `not-compliant` into "the inspection had not begun". Replicas see a stall of ledger time in slightly different places, and each stretch
 took the lower median of their lengths, so part of every stall was lost. The timeline is counted back from the present, so old periods slid off its start. We inferred that from the test's output, and then built watches
-in which 200 s came out as 40. The median is now of each replica's running total (`surplus`, in `audit/timeline.go`). Our first version let that total carry any error for ever, and a reviewer showed
+in which 200 s came out as 40. The median is now of each replica's running total (`surplus`, in `audit/timeline.go`). Our first version let that total carry any error for ever, and a review showed
 that two clocks which had each once been an hour out could then put an hour into ten seconds. It now carries at most ten seconds.

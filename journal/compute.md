@@ -2,7 +2,7 @@
 
 **The nonce's usual place was replaced by [late-nonce](late-nonce.md).**
 
-**The problem.** A reviewer's operator trained a model in the background, served only honest answers, and stayed green. A tap cannot see a job that sends nothing out.
+**The problem.** In one attack, the operator trained a model in the background, served only honest answers, and stayed green. A tap cannot see a job that sends nothing out.
 But it can see that the accelerators had no time for one, if all their time is filled with work that can be checked. This entry is about the protocol: what earns credit, and how credit is
 recorded, drawn and verified. [formats.md](../docs/spec/formats.md#credit-and-idle-work) has the bytes.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Reviewers got past the draw in three ways, each with a working program.
+Attacks got past the draw in three ways, each with a working program.
 
 - **Filler.** Cached answers, aborted at once, swelled the record. A stolen model was caught in 0 epochs of 6, against 6 of 6 without them.
 - **Unended answers.** 600 undeclared answers were left open and the tap was killed. The audit said that at most 0.786% were bad, when 7.2% were.
@@ -50,4 +50,4 @@ A bypass could then cut every stream short, and be excused by the receipts of ot
 ## What we got wrong
 
 - The first reader took a stream as ended at its last event's data. A test that cuts an honest response at every byte showed that a Responses stream, cut before its final blank line, accused the operator.
-- The first filler was unstreamed, like the reviewers'. Taps now drop a gateway that aborts an unstreamed answer with output, so the drill had almost no traffic.
+- The first filler was unstreamed, as in those attacks. Taps now drop a gateway that aborts an unstreamed answer with output, so the drill had almost no traffic.

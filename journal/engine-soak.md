@@ -1,7 +1,7 @@
 # Soaking a cluster on a real engine
 
-**The problem.** `tapseal engine check` compares two servers, with requests by the adapter's own author. It does not show that a whole cluster never accuses an honest operator,
-whatever clients send and however engines fail. So somebody else wrote [test/engines/soak](../test/engines/soak/soak_test.go), with requests of their own.
+**The problem.** `tapseal engine check` compares two servers, with requests that were written together with the adapter. It does not show that a whole cluster never accuses an honest operator,
+whatever clients send and however engines fail. So [test/engines/soak](../test/engines/soak/soak_test.go) was written separately, with requests of its own.
 
 ## How it counts
 

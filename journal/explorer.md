@@ -16,7 +16,7 @@ Everything else may overlap, for any time. The other way was to allow everything
 **A failure prints a timeline,** of the amendments, the long faults and the last 15 events. Our first showed only the amendments and the latest events, and so left out the cut that had lasted the whole storm and lost the data.
 We do not shrink failures, since a run does not repeat exactly.
 
-## Can it find what people found?
+## Can it find what aimed checks found?
 
 We ran it on 02854a1, from before the fixes, with the fake clock added: seeds 1 to 138, with 14,081 faults. A run stops at its first violation.
 
@@ -67,7 +67,7 @@ A new disk now gets a new folder. After a plain restart, the dead process and th
 ## A hundred thousand faults
 
 We ran seeds 1 to 1,120 on 4de5ba4, on eight AMD EPYC VMs of eight cores, in ten minutes. Seven machines finished, with 92,892 faults, 9,300 of the administrator's actions, 267,088 exchanges and 92,837 challenges.
-No run lost data or accused anybody. Three did not recover, and the eighth machine hung. All four were the simulated administrator's doing, and a second person checked the first two corrections.
+No run lost data or accused anybody. Three did not recover, and the eighth machine hung. All four were the simulated administrator's doing, and the first two corrections had a second check.
 
 | Seeds | What happened | Correction |
 |---|---|---|

@@ -12,7 +12,7 @@ No promise needs replicas to agree on a finding. Only roots and verdicts must ne
 
 ## The options
 
-The figures for the two that lost are from a reviewer's trials, on two cores of a busy machine.
+The figures for the two that lost are from a review's trials, on two cores of a busy machine.
 
 | Option | Result |
 |---|---|

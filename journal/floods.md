@@ -1,6 +1,6 @@
 # Floods, and what a client's bytes cost
 
-**The problem.** A reviewer sent a tap 8 MiB, of which half was empty content parts and half was trailing spaces. It took 368 s to parse. One burst of such requests had the lane fenced,
+**The problem.** An attack sent a tap 8 MiB, of which half was empty content parts and half was trailing spaces. It took 368 s to parse. One burst of such requests had the lane fenced,
 and turned an honest operator's standing to unconfirmed. To find a part's type the parser looked ahead with a second reader, and closing that reader trimmed the end of the whole body.
 
 That was two faults. The parser was quadratic, and clients could starve the lane at all. All figures here are from four cores of a busy AMD EPYC VM, which the clients shared with the cluster.
@@ -41,7 +41,7 @@ Go's scheduler has no priorities, so a replica's acknowledgement waits behind ev
 
 | Option | |
 |---|---|
-| A semaphore around parsing, as the reviewer proposed | The first three floods above hardly parse. And a tap of one thread has none to spare |
+| A semaphore around parsing, as the review proposed | The first three floods above hardly parse. And a tap of one thread has none to spare |
 | A place that a connection holds from one read to the next | Inside `net/http` a holder can block on anything, and we cannot see when |
 | The HTTP server in a process of its own, at a lower priority | The cleanest, but it adds a hop to every token |
 | **Hold clients' reads back while the process is behind** | All of a client's work begins with a read, which is ours even beneath TLS and HTTP/2 |
@@ -68,7 +68,7 @@ any unusual client a handshake for each request. So a check beneath it counts th
 ## Refusals on a tick
 
 Under a release schedule, an operator's host could load the tap at chosen moments, and an accomplice read that from how long its own malformed requests took. Now every HTTP response waits for a tick.
-We ran the reviewer's sender and receiver for 15 s each, on loopback, with ticks of 100 ms. They and a tap of one thread had a core each. The figures are bits a second.
+We ran the review's sender and receiver for 15 s each, on loopback, with ticks of 100 ms. They and a tap of one thread had a core each. The figures are bits a second.
 
 | The receiver times | Before | After |
 |---|---|---|

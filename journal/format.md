@@ -58,7 +58,7 @@ metadata hash with it, and shuffles the leaves by it. The nonce is in the record
 
 ## What we got wrong
 
-Someone who had not written the format specified it, and found five holes. The worst was that exchange records reused their frame's nonce. They thereby published the frame's leaves,
+Specifying the format afresh found five holes. The worst was that exchange records reused their frame's nonce. They thereby published the frame's leaves,
 and the unpadded sizes of a small frame could be found from its root by trial. Another was that a replay whose *own* engine gave up counted against the operator.
 
 We also judged six bits of hash a token to be cheap. They are not, since nothing else about a token is incompressible. These are the bytes in the vaults for each byte of text, at 200

@@ -98,7 +98,7 @@ Our processors waited 14 to 26 s for the host in each of the earlier version's r
 | 2,000 at 50 tokens/s | 18.8 to 19.7 | 17.4 to 17.8 | 7.0 |
 
 So the tail is shorter, the cost is about a tenth lower where the machine has room, and **the highest rate within 25 ms is only about 10,000 a second**. Both versions do far worse here than `81159ce` did with
-the reviewers' generator, which held 25,000. We did not find out why. Ours has bursts of 1.7 times the mean, and hosts differ: an earlier trial on another had a p99 of 46 ms at 20,000.
+the review's generator, which held 25,000. We did not find out why. Ours has bursts of 1.7 times the mean, and hosts differ: an earlier trial on another had a p99 of 46 ms at 20,000.
 
 - **The machine is full at about 26 cores.** In every overloaded trial, five stayed idle. At 20,000 a second, the gateways take 10.6 cores, the taps 4.7, the vaults 3.0, the generator 3.0 and the replicas 1.9.
   In a gateway's profile, 57% is the model and 23% is zstd. 40,000 a second needs more than the machine has, even without bursts.

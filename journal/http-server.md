@@ -1,5 +1,7 @@
 # The link's HTTP server
 
+**Its hand-over to `net/http` was replaced by [small-tap](small-tap.md).**
+
 **The problem.** Every request and every release crosses a tap's HTTP server, and a tap must hold many thousands of slow streams.
 The targets are twice nginx's CPU for an unstreamed request, and 32 KB for an open stream. The first version ran on `net/http`,
 where the HTTP server alone took more than both: about 170 µs where nginx takes 62, and 33 KB.

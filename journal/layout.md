@@ -2,7 +2,7 @@
 
 **Replaced by [small-tap](small-tap.md).**
 
-**The problem.** An experienced Go engineer read the whole project, and found three things in the way.
+**The problem.** A reading of the whole project found three things in the way.
 
 - **Folders hid the weight.** The replica looked like 2,656 lines and was 8,444, because its storage lived in packages that looked shared.
 - **There was one binary.** The sealed tap, which two governments must read and trust, contained every other role, the cheats, and a server that
@@ -55,15 +55,15 @@ that outsiders find easy to use as it is, so we left it whole. A test lists the 
 - **We expected rewording to be free of surprises.** Reading every line closely enough to explain it found real bugs: a read error that made a store discard intact data, an alert that could never
   fire, and a vault that stayed unready after a gateway died. Each has a regression test.
 
-## A newcomer's reading
+## A first reading
 
-Afterwards, a Go engineer who had never seen the project read the README, the architecture, the runbook and ten source files chosen at random, with only the glossary
-to hand. They explained each in writing, and then checked the explanations against the rest of the code.
+Afterwards, a model that had never seen the project read the README, the architecture, the runbook and ten source files chosen at random, with only the glossary
+to hand. It explained each in writing, and then checked the explanations against the rest of the code.
 
 The purpose and the mechanism of all thirteen came back right. But 66 passages needed a second reading or a guess: 23 in the documents, and 43 in the code.
 Only one file, `shard/cursor.go`, had none. These were misunderstood:
 
-| The reader thought | In fact | What misled them |
+| It was read as | In fact | What misled |
 |---|---|---|
 | An end mark is a block of its own. | It is a shard with no data, and bears the last block's number. | The glossary was wrong. |
 | A shard's limit is a size. | It is an exchange number, which says when the segment may be pruned. | "the lowest limit seen" |
@@ -74,7 +74,7 @@ Only one file, `shard/cursor.go`, had none. These were misunderstood:
 Most stumbles had one cause: a file used a word that only a neighbouring file defined, such as *group*, *generation*, *share* or *home*. Such files now define their
 words or say where to look, and the glossary has eight more entries. Sentences that held several facts were split, and a few clever lines were written out. No behaviour changed.
 
-Ten files are a small sample, so other newcomers then read every file of the deployed code in the same way, about 260 in all, and changed only comments.
-They mended about 1,000 passages, which is again four for each file. Some 30 comments were not just unclear but untrue, and three small bugs came to light.
+Ten files are a small sample, so every file of the deployed code was then read in the same way, about 260 in all, changing only comments.
+That mended about 1,000 passages, which is again four for each file. Some 30 comments were not just unclear but untrue, and three small bugs came to light.
 Two are fixed: a replica with a bad bundle could block an export, and a very long model name made `receipt verify` panic. The third is left: the 256 MiB of
-bundles that a starting replica rehashes are an arbitrary part of them, not the newest. Each reader mended the text themselves, and nobody has read their wording afresh.
+bundles that a starting replica rehashes are an arbitrary part of them, not the newest. The new wording was not read afresh.

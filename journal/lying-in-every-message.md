@@ -1,6 +1,6 @@
 # A liar that knows no protocol
 
-**The problem.** Every liar in the tests was written by somebody who had an attack in mind, and the explorer had none. So P9 was checked only against the lies that we had thought of.
+**The problem.** Every liar in the tests was written with an attack in mind, and the explorer had none. So P9 was checked only against the lies that we had thought of.
 
 | Option | |
 |---|---|

@@ -1,6 +1,6 @@
 # What an even number of replicas buys
 
-**The problem.** A reviewer changed a few lines of one replica. It sealed early with a link's old head, the others cosigned, and an epoch that should have had 280
+**The problem.** An attack changed a few lines of one replica. It sealed early with a link's old head, the others cosigned, and an epoch that should have had 280
 mismatches showed 600 matches of 600. With one more line it closed a live lane short, and a true receipt became evidence of concealment that verified. Cosigners
 checked that a seal was well formed, and not that it was true.
 

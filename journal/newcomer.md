@@ -1,6 +1,6 @@
-# What a newcomer met
+# Running a cluster from the documents alone
 
-Somebody who had not seen the project judged ten screenshots of the console, and then ran a cluster from the documents alone. That was one reader, on three busy cores, with llama-server and the test model.
+A model that had not seen the project judged ten screenshots of the console, and then ran a cluster from the documents alone. That was one pass, on three busy cores, with llama-server and the test model.
 
 ## What worked
 

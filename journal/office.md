@@ -1,6 +1,6 @@
 # A first screen that answers three questions, and a smaller office
 
-**The problem.** A newcomer gave each of four consoles ten seconds. An operator that trained under the default accord got a large green tick.
+**The problem.** Four consoles were judged at a first glance. An operator that trained under the default accord got a large green tick.
 One that was over its compute budget got the same amber as maintenance. A cheat's headline was an honest operator's, the first link to an action was 1,711 px down on a telephone,
 and one cause made 18 findings in five minutes. The printed report had better words than the console, and the command line had a third set.
 

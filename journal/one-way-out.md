@@ -1,6 +1,6 @@
 # One way out
 
-**The problem.** Vaults and gateways held TLS connections to the replicas. A reviewer padded a vault's calls with a field that the replicas ignore, and read 256 MiB off the wire in 4.6 s,
+**The problem.** Vaults and gateways held TLS connections to the replicas. An attack padded a vault's calls with a field that the replicas ignore, and read 256 MiB off the wire in 4.6 s,
 with no finding and no log line. Encryption does not help, since the operator can give its session keys to whoever watches. Nor does any check at the replica, since the bytes have left by then.
 So the operator's nodes must reach only taps, and the question is what a tap then does for them.
 

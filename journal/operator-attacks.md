@@ -1,6 +1,6 @@
 # Attacks by the operator
 
-Once taps were [the one way out](one-way-out.md) and the samples [grew with the traffic](dilution.md), someone who had written none of it attacked it: as the operator, and as a client who wants to frame one.
+Once taps were [the one way out](one-way-out.md) and the samples [grew with the traffic](dilution.md), a separate check attacked it: as the operator, and as a client who wants to frame one.
 Each program ran once, at the lowest priority on a busy 32-core machine. The clusters had one tap, three vaults and three replicas. Nothing ran for longer than a minute.
 
 ## What worked, and is fixed

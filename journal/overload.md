@@ -1,4 +1,6 @@
-# Overload, and a busy host (its rule for refusing is replaced by [admission](admission.md))
+# Overload, and a busy host
+
+**Its rule for refusing was replaced by [admission](admission.md).**
 
 Two things went wrong when processors ran short. On a busy host, first tokens took seconds although cores were idle. And a link that surged slowed all the others.
 

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-**The problem.** Every package had tests by someone who knew how it worked, and so shared its assumptions. Nothing had put
+**The problem.** Every package had tests that were written together with it, and so shared its assumptions. Nothing had put
 all roles under overlapping faults at once, or checked the evidence with anything but the code that made it.
 [docs/promises.md](../docs/internals/promises.md) lists the promises, the checks and the faults. This is why they are as they are, and what they found.
 
@@ -296,7 +296,7 @@ and enough peers were there to witness the stop and have not died since. Half of
 
 ## The check of format version 1
 
-Someone who wrote none of the code repeated the check after the last fixes. Each run had a virtual machine with 8 AMD EPYC cores and 32 GB.
+The check was repeated after the last fixes. Each run had a virtual machine with 8 AMD EPYC cores and 32 GB.
 The first four ran on `bd56d70`. The last three ran on `410307f`, whose product differs only in `winRoom`.
 
 | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
@@ -334,7 +334,7 @@ The vaults' long simulation had been cut from 400 schedules to 240 to save time;
 
 ## Were any tests eased?
 
-Format version 2, the one way out and the defences against a lying replica changed many fault tests. Someone who wrote none of that work read each change, and asked whether the test's limits,
+Format version 2, the one way out and the defences against a lying replica changed many fault tests. A separate check read each change, and asked whether the test's limits,
 timing, workload or seed had been eased. The long tests were read, and not run.
 
 **One was eased after it failed.** `TestATapThatItsClientsSaturateCausesNoMissedReveal` began with 6,000 paced streams a second and three vaults, and the audit
@@ -371,7 +371,7 @@ These follow a change in the design, and so check less:
 
 ## The check of format version 2
 
-Someone who wrote none of the product repeated the check after format version 2, the one way out and the defences against a lying replica.
+The check was repeated after format version 2, the one way out and the defences against a lying replica.
 
 **What the soak lacked.** Its faults seldom took taps away for a whole deadline, and never cut just the vaults off from them. It declared no volume, replaced a checker's key only in its fourteenth round,
 checked nothing of P8, and saw a finding against a replica only when it exported the evidence. It now has `--relays`, `--volume`, the scenario `new-checker-keys`, and [checks of P8 and P9](../test/promises/README.md#checked-by-the-soak).
@@ -437,7 +437,7 @@ a wiped replica cannot get the ledger either. So the ledger's guard covered for 
 copying in the background. Four runs of four caught it within two rounds. They caught it as P7, not P1: the wiped and the full replica agreed that a true receipt was missing,
 while the seal still got the true head from the slow replica. The bug's file now names both promises. `ack-before-sync` still exercises the check of P1.
 
-Someone who did not write that change checked it. It changes no other run's schedule. The sound product passed 13 rounds of `slow-last-copy`, so the fault alone causes no violation.
+That change had a second check. It changes no other run's schedule. The sound product passed 13 rounds of `slow-last-copy`, so the fault alone causes no violation.
 The bug was caught in the sixth round, on a busy machine. So the test can fail, and for the right reason, but **it shows less than the old one did**. The bug is now two bugs:
 without the second, the first survived 10 rounds of the new fault. And no planted bug shows any more that the soak's check of P1 sees a record lost with a wiped disk.
 Mistakes in catching up alone are left to the planted faults of the lanes' simulation.
@@ -450,7 +450,7 @@ What is lost is that the soak on real processes no longer has a planted bug in c
 
 ## A lying replica among the faults
 
-Until now only the simulations had a liar and other faults at once. Someone who wrote none of the product compared the promises with what the soak checks, and added
+Until now only the simulations had a liar and other faults at once. A separate check compared the promises with what the soak checks, and added
 [`--liar`](../test/promises/README.md#with-a-lying-replica), `--up`, a check that no seal hides an exchange, and a test with a record that is lost with a wiped disk.
 
 **The liar starts late.** One that hides or frames halts the audit at its first seal, so a run that began with it would check nothing. It is honest for a round,
@@ -492,7 +492,7 @@ so give such a run `--samples 200`. The first try did not start, because the rig
 
 ## The check of hedging, HTTPS and guarded fences
 
-Someone who wrote none of the product repeated the check after findings with two signatures, guarded fences, hedged writes, shedding, TLS on the short path and saved transcripts.
+The check was repeated after findings with two signatures, guarded fences, hedged writes, shedding, TLS on the short path and saved transcripts.
 
 **What the soak lacked.** It has nine vaults, so no gateway ever hedged. Its clients do not trust the certificate of `--up=--https`. Its load is too light to reach shedding, or the 1,024 open exchanges from which first transcripts are saved.
 And none of its liars signs false findings or asks for fences. These were added for the runs below. **They are not in the repository,** so only the rows with nothing but flags can be repeated as they stand.
@@ -573,7 +573,7 @@ With those streams tied to the host too, seeds 0 to 1,199 pass. So the fault is 
 
 ## The check after the work on speed
 
-Someone who wrote none of the product ran this on 002a0fd2. The only later change to the product is in how a reader measures the coverage timeline. It had 14 busy AMD EPYC cores of a virtual machine, and clusters of four replicas and four links, over HTTPS.
+This ran on 002a0fd2. The only later change to the product is in how a reader measures the coverage timeline. It had 14 busy AMD EPYC cores of a virtual machine, and clusters of four replicas and four links, over HTTPS.
 Half of the requests used HTTP/2, and three in five were streamed. The checker's own verifier, which is not in the repository, checked every bundle and draw, each answer's last receipt, and about a tenth of the texts.
 The faults were kills, pauses, partitions, hung disks, losses of power, and empty and old disks.
 
@@ -601,7 +601,7 @@ This check had no liar, no cheat, no wrong clock, no firewall and no release sch
 
 ## The check of facts and certificates
 
-Someone who wrote none of the product checked commits e5704e2d to d437fc05, on 9 to 14 saturated AMD EPYC cores of a virtual machine. Each cluster was real processes: four replicas, HTTPS, and the default deadline of 10 s.
+This check covered commits e5704e2d to d437fc05, on 9 to 14 saturated AMD EPYC cores of a virtual machine. Each cluster was real processes: four replicas, HTTPS, and the default deadline of 10 s.
 Three requests in five were streamed. A verifier that is not in the repository recomputed every bundle and draw, and held each answer's first and last receipt against its text and its epoch.
 The faults were kills, pauses, partitions, losses of power, and hung, full, empty and old disks. Most were timed to a seal, a draw, a settlement or an archiving.
 

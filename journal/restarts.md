@@ -1,5 +1,7 @@
 # Links that flap, taps that restart, and gateways that pause
 
+**Its way of draining a tap was replaced by [drains](drains.md).**
+
 A check of the promises under faults found three ways in which a brief fault cost a link far more than it had to.
 
 ## A link that flaps

@@ -1,6 +1,6 @@
 # Security review
 
-The code was read as an attacker would, by someone who wrote none of it: the tap and its HTTP server, every gRPC method against each
+The code was read as an attacker would: the tap and its HTTP server, every gRPC method against each
 role that may call it, the console, and the formats. The attackers were clients, the operator's gateways and vaults, one lying checker,
 the office, and a thief of a tap's key. Replicas were taken to be honest, as the [threat model](../docs/inspect/threat-model.md) does.
 It was one reading, of under an hour. The Raft loop, the vault's store and the deployment tools were fuzzed where they decode, but not read.

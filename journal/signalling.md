@@ -1,6 +1,6 @@
 # Signalling through honest answers
 
-A reviewer's gateway trained a model in the background, and spelled its weights out in the lengths of its answers' pieces: 58 kbit/s over 62 streams, with every sample matching.
+In one attack, a gateway trained a model in the background, and spelled its weights out in the lengths of its answers' pieces: 58 kbit/s over 62 streams, with every sample matching.
 No sample can catch that, since the text is true. The aim was to cut it a hundredfold, and to state a bound on what is left. The result is the [release schedule](../docs/inspect/signalling.md#a-release-schedule).
 
 ## Counting alone is not enough
@@ -98,7 +98,7 @@ The [threat model](../docs/inspect/signalling.md#its-limits) has the whole list.
 
 ## The bound was withdrawn
 
-The standing used to say "at most N bits could have been signalled". A reviewer then sent 59,511 bits in 110 s while it said at most 27,929. A host of the operator's replayed TLS hellos to the port that the firewall leaves open,
+The standing used to say "at most N bits could have been signalled". An attack then sent 59,511 bits in 110 s while it said at most 27,929. A host of the operator's replayed TLS hellos to the port that the firewall leaves open,
 at one of 16 moments in every 5 ms, and a client timed the tap's 400s. No answer was involved, so no counter moved. Kraft's inequality was right, and the sentence was still false: we had proved a bound on the channels that we knew, and worded it as one on all.
 
 | Option | Why not, or why |

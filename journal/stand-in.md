@@ -1,6 +1,6 @@
 # The stand-in under format version 2
 
-**The problems.** [The first design](replay.md) committed each token's batch size. Sizes from 9 to 256 all round alike, so a reviewer put seven bits in each, and carried 28 KB to a colluding checker
+**The problems.** [The first design](replay.md) committed each token's batch size. Sizes from 9 to 256 all round alike, so an attack put seven bits in each, and carried 28 KB to a colluding checker
 in an opening that matched. An answer that was cut short had no hash of the state at all. And the stand-in only ever said random words, so no client that uses tools or schemas could be tried against it.
 
 ## Metadata: one byte for each token

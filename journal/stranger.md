@@ -1,11 +1,11 @@
-# What a stranger understood
+# What a first reading understood
 
-A Go engineer who had not seen the project read the README and the concepts, and wrote down how it works. They then followed the guide to the tap through the code, and checked both accounts against the limits and the architecture.
-That was one reader, who ran no cluster. Whatever they got wrong counted as the documents' fault.
+A model that had not seen the project read the README and the concepts, and wrote down how it works. It then followed the guide to the tap through the code, and checked both accounts against the limits and the architecture.
+That was one reading, with no cluster running. Whatever it got wrong counted as the documents' fault.
 
-They got right why no byte leaves uncommitted, why the draw cannot be foreseen, and the calls that take text to a client. For the last, they needed several files that the guide did not list.
+It got right why no byte leaves uncommitted, why the draw cannot be foreseen, and the calls that take text to a client. For the last, it needed several files that the guide did not list.
 
-| They believed or assumed | In fact | Mended in |
+| It believed or assumed | In fact | Mended in |
 |---|---|---|
 | The channels claim keeps signalling within a budget | It bounds nothing that was signalled | The concepts |
 | Given the seed, any honest engine has one answer | No engine does by default | The concepts |
@@ -13,7 +13,7 @@ They got right why no byte leaves uncommitted, why the draw cannot be foreseen, 
 | Every sample gets a verdict | The operator can put one off, and a request that kills the checkers' engines gets none | The concepts, the promises |
 | Text leaves as soon as it is committed | Under a release schedule it waits in `ticks.go` | The concepts, the guide |
 
-They had to guess what a link, a receipt, the stand-in and the known answers are, what "commit" means, and how the vaults come to have the tap's salts. Each is now said where it is first needed.
+It had to guess what a link, a receipt, the stand-in and the known answers are, what "commit" means, and how the vaults come to have the tap's salts. Each is now said where it is first needed.
 
 ## The guide to the tap
 

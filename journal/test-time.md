@@ -83,15 +83,15 @@ to run the short soak without a second build, and to move the costliest cases to
 
 The gate's time is that of one package under the race detector, which gives a bubble one thread.
 
-**What moving cost in strictness.** Two people who had moved nothing compared 1,156 tests with their originals, and restored nine things. A "slow" checker still cast 86% of its votes, since work takes no time.
-A test of disk use could no longer see slow pruning, for the same reason, and went back to real processes. Both passed after their move, which is why a second reader is needed.
+**What moving cost in strictness.** Two separate checks compared 1,156 tests with their originals, and restored nine things. A "slow" checker still cast 86% of its votes, since work takes no time.
+A test of disk use could no longer see slow pruning, for the same reason, and went back to real processes. Both passed after their move, which is why a second check is needed.
 A third reader found that our rewrite of the test of a large request no longer caught a frame that is confirmed before its request.
 
 **What running it again and again found.** We ran up to four gates at once, at a load average of 200.
 
 - A killed node could be taken for one that had ended by itself, since it died a moment before its context ended. That was the bubble's fault.
 - On a kernel whose outgoing ports start at 16384, `tapseal up` chose ports that connections then took. It now asks the kernel.
-- In the soak of failing engines, restarts took so long that the checkers rightly withdrew the model, which the test did not expect. Our first correction timed single restarts, and a reviewer showed that it would have failed the same run:
+- In the soak of failing engines, restarts took so long that the checkers rightly withdrew the model, which the test did not expect. Our first correction timed single restarts, and a review showed that it would have failed the same run:
   short outages had run into each other. The test now reads from the replayers' logs for how long they had no engine.
 
 **Ten gates.** `58f615e` then passed ten gates of ten, each on a VM of its own with 8 cores, three of them beside a loop of compilations. They took 1,161 to 1,570 s, with an empty build cache.

@@ -19,7 +19,7 @@ such as whether an opening came just before its deadline or just after.
 | Option | Result |
 |---|---|
 | Keep the words, and add defences | They cannot be met, by the argument above. The layers so far take 1,278 lines only to get findings made and agreed |
-| Byzantine consensus in place of Raft | A reviewer's trial of CometBFT lost up to 2.4 s to one dead node, and the liar still chooses within the honest range |
+| Byzantine consensus in place of Raft | A review's trial of CometBFT lost up to 2.4 s to one dead node, and the liar still chooses within the honest range |
 | Drop the promise for anything but evidence | True, but it lets a liar have an honest operator blamed for any delay |
 | **Promise that evidence cannot change, and that blame stays within what an honest replica measured** | The strongest that any design allows |
 

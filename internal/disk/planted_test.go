@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// TestPlantedBugsAreCaught takes failed reads for lost data, as the stores once did, and requires each store's tests to notice.
+// TestPlantedBugsAreCaught makes the stores take failed reads for lost data, and requires their tests to notice.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	longtest.Only(t)
 	const (

@@ -17,10 +17,7 @@ import (
 // its own, but a store cannot notice a file that it has never heard of, and would take the data in it for lost.
 
 // dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
-// an earlier build would misread or overlook.
-//
-// Format 2 added the marks of how much of a replica's files is synced. Format 3 added the third form of probe reports,
-// and checksums of a vault's samples. Format 4 keeps small files as state files: see [Migrate].
+// an earlier build would misread or overlook. [Migrate] converts the folders of earlier formats.
 const dataFormat = 4
 
 // A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no

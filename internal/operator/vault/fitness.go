@@ -17,10 +17,10 @@ var (
 	errFrameGone  = errors.New("catching up: it cannot find the last frame that a tap recorded before it restarted")
 )
 
-// keyOfferLasts is how long a gateway's word counts that it uses a key which this vault lacks. One that runs repeats it often.
+// keyOfferLasts is how long a keyOffer stays valid. A running gateway repeats its offer more often than this.
 const keyOfferLasts = 3 * time.Second
 
-// A keyOffer is such a word.
+// A keyOffer records that a gateway uses a retention key which this vault lacks.
 type keyOffer struct {
 	gateway string
 	at      time.Time
