@@ -89,7 +89,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
-| [restarts](restarts.md) | What should a flapping link, a tap's restart or a paused gateway cost? | No more than the fault: an early seal, a tap that serves while it drains, and a limit on silence |
+| [restarts](restarts.md) | What should a flapping link, a tap's restart or a paused gateway cost? | No more than the fault: an early seal, a tap that serves while it drains, and a limit on silence. **Its drain was replaced by [drains](drains.md)** |
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server. **Its store was replaced by [certificates](certificates.md)** |
 | [reminders](reminders.md) | Whose word shows that the replicas' disks are old copies? | Only a majority's signed milestones, which every role keeps in one way |
 | [kept-lanes](kept-lanes.md) | May a seal close a lane while a replica is absent? | Not for a day, unless the link is over its restart budget |
@@ -145,7 +145,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [lone-bypass-report](lone-bypass-report.md) | May two checkers overrule a third that saw a bypass? | No: most brief bypasses are seen by only one |
 | [dilution](dilution.md) | What if the operator floods the draw, or keeps answers out of it? | Samples grow with the traffic, taps share a ceiling by the last seal, and what cannot be drawn counts as bad |
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer's committed tokens earn if the tap's nonce entered their arithmetic, and only up to a cap. **The nonce's usual place was replaced by [late-nonce](late-nonce.md)** |
-| [late-nonce](late-nonce.md) | How do answers earn credit without defeating the prefix cache? | The nonce ends the last input, and the prompt earns nothing |
+| [late-nonce](late-nonce.md) | How do answers earn credit without defeating the prefix cache? | The nonce ends the last input, and the prompt earns nothing. **Replaced in part by [format-rates](format-rates.md)** |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |
 | [bands](bands.md) | How can a core check a GPU's idle work? | A bit for each band of rows, of which the draw picks one |
 | [format-rates](format-rates.md) | What is an answer's arithmetic worth? | Its time at the best measured rate of its number format, whatever the batch |
@@ -155,11 +155,11 @@ Where a later entry replaced all or part of one, the answer says so.
 | [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by. At 40,000 requests a second, 3,000 verdicts take 23 s |
 | [signalling](signalling.md) | How much can correct answers spell out? | Only the choices that the tap counts, once it releases on its own clock |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
-| [attestation](attestation.md) | What if the checkers cannot replay a model, or one input to it? | Taps wait for three attestations; a failed replay is set aside |
+| [attestation](attestation.md) | What if the checkers cannot replay a model, or one input to it? | Taps wait for three attestations; a failed replay is set aside. **[Two are now enough](bugs/absent-checker-stops-a-model.md)** |
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [batch-invariance](batch-invariance.md) | And on a server that is not ours? | Require that its bits do not depend on the batch, which cost a third of its throughput. **Its recipe was replaced by [engines-at-full-speed](engines-at-full-speed.md)** |
 | [engine-soak](engine-soak.md) | Can a client or a failing engine get an honest operator accused? | Not in any run. But two kinds of schema hung llama.cpp, and are now rejected |
-| [vllm](vllm.md) | Does vLLM replay a real model? | On processors, only in batches of one. An answer that the engine rejects is a mismatch |
+| [vllm](vllm.md) | Does vLLM replay a real model? | On processors, only in batches of one. An answer that the engine rejects is a mismatch. **Its batches of one were replaced by [vllm-plugin](vllm-plugin.md)** |
 | [vllm-plugin](vllm-plugin.md) | Can vLLM replay in batches, with its cache? | Yes, with four fixes in a plugin that tests itself at each start. **Replaced in part by [engines-at-full-speed](engines-at-full-speed.md)** |
 | [engines-at-full-speed](engines-at-full-speed.md) | What does replay cost a real engine, with long prompts and adapters? | Little, with our own attention for vLLM and one changed line of llama.cpp |
 | [placement](placement.md) | Which server gets a call? | The one that has its conversation, which gateways tell each other: 1.01 times the pinned prompt tokens, against 2.7 |
@@ -178,14 +178,14 @@ Where a later entry replaced all or part of one, the answer says so.
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard. **Its rule was replaced by [standing](standing.md)** |
 | [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes. **The console's counts by model have since been removed** |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
-| [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough |
+| [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough. **Replaced by [timesheets](timesheets.md) and [chapters](chapters.md)** |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [clocks](clocks.md) | How can no wrong clock make a finding, or spoil a period? | Monotonic lengths, counted back from the present; a date only adds precision. **Replaced by [timesheets](timesheets.md)** |
 | [timesheets](timesheets.md) | How can the past stand still? | Replicas certify each epoch's time and each finding's date once, and a period is a range of epochs |
 | [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |
 | [probes](probes.md) | Did a broken answer come from the tap? | The tap signs each TLS connection, or else each release |
 | [drains](drains.md) | How can a tap restart and fail no request? | It closes its port, signs that it is draining, and waits for its answers |
-| [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
+| [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was. **Its timeline was replaced by [timesheets](timesheets.md)** |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
 | [operator-attacks](operator-attacks.md) | Could a fresh attack, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |
 | [tap-counts](tap-counts.md) | What could the operator still do at a tap without its being counted? | Refuse, stall, send frames without limit, and rewrite ids. Each is now counted or stopped, at no cost that we can measure |

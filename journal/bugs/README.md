@@ -6,307 +6,74 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
+- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
 - [A soak saw third votes go (open)](soak-saw-third-votes-go.md)
-- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 
 ## Not bugs, but limits
 
-- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
 - [A client can crash an engine after every restart](client-keeps-an-engine-down.md)
 - [A few requests from anybody make the answers claim hold](few-requests-pass-for-customers.md)
+- [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
 - [A server that is wrong only where no check looks gives mismatches](server-wrong-between-checks.md)
 
 ## Fixed, or not reproduced
 
-- [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
-- [On SGLang a batch-mate's settings changed an answer, and its flags and rejections were not understood](sglang-sampler-by-batch.md)
-- [Servers that decode speculatively passed every check](speculation-passed-the-checks.md)
+Each is listed under the mechanism that bred it. The grouping is model-labelled.
+
+### Amendments, keys, moves and retirements
+
 - [One checker that was down at an update took the model out of service](absent-checker-stops-a-model.md)
 - [An office that was cut off served an old `/accord.toml`](accord-file-served-stale.md)
-- [Large amendments stopped healthy links](amendments-stop-a-link.md)
-- [A lying replica could have the others archive a bundle with all its amendments](unpacked-bundle-archived.md)
-- [Taps sent requests to a gateway that lacked over 1,024 profiles](gateway-lacks-many-profiles.md)
-- [Nodes would not pass on a large amendment that an older ledger had taken](large-old-amendment-not-passed-on.md)
-- [A proposal could reorder models unseen, and the stated cap on samples was too low](terms-shown-incompletely.md)
-- [One answer that was larger than a link's quota left the answers claim unconfirmed](answer-larger-than-the-quota.md)
-- [`accord assemble` made unsafe accords without a word](assemble-made-unsafe-accords.md)
-- [The 95% bound was false, at some look, in up to 40% of months](bound-false-under-repeated-looks.md)
-- [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
-- [One tap's key could stop every link, or make the vaults prune early](far-permit-stops-every-link.md)
-- [Files and flags as people write them were misread](files-as-people-save-them.md)
-- [For a forged bundle, `verify` said that the ledger never took a true amendment](forged-bundle-blames-the-ledger.md)
-- [An operator that revealed late shortened the time for a replay](late-reveal-shortens-give-up.md)
-- [A link passed a ceiling that an amendment had lowered](lowered-ceiling-passed.md)
-- [With 50 samples an epoch, an honest operator never passed](few-samples-never-clear.md)
-- [Two clocks that were set back hid an outage beside a seal](set-back-clocks-hide-an-outage-at-a-seal.md)
-- [A lying replica could move an epoch's time into the next](backdated-seal-moves-an-epoch.md)
-- [A liar that held a seal up could make an honest operator look over budget](held-up-seal-moves-time.md)
-- [An epoch that had just been sealed counted the next one's first moments too](fresh-epoch-runs-on.md)
-- [Concealment with no certified date could move between past periods](undated-concealment-moves.md)
-- [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
-- [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
-- [Concealment was not listed once timesheets had been held up for long](held-up-timesheets-hide-concealment.md)
-- [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
-- [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
-- [An acknowledgement covered what came while it was being typed](acknowledgement-covers-the-unseen.md)
-- [A damaged token file stopped the office](damaged-token-stops-the-office.md)
-- [With many profiles, most were never attested](many-profiles-get-no-slots.md)
-- [With many new profiles, models were refused after their terms had begun](many-profiles-attested-late.md)
-- [Replicas on old copies can publish second roots before the vaults are heard](old-copies-known-only-to-vaults.md)
-- [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
-- [One outage was three findings, with three lengths](one-outage-three-findings.md)
-- [Nine refused posts starved a webhook with a rate limit](refused-posts-starve-the-webhook.md)
-- [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
-- [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
-- [An amendment that old copies lacked kept a later seal from stopping them](amendment-hides-old-copies.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
-- [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
-- [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
-- [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
-- [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
-- [The test of a backlog could hang a replay that nothing ended](backlog-test-hung-its-own-replay.md)
-- [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
-- [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
-- [Behind a bind mount, vaults ran without their disk and lost what they confirmed](bind-mount-hides-a-missing-disk.md)
-- [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
+- [Large amendments stopped healthy links](amendments-stop-a-link.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
-- [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
-- [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
-- [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
-- [The channels claim was green under a known attack](channels-green-under-attack.md)
-- [Under Helm, taps and checkers forgot at each upgrade what they must remember](chart-wipes-taps-and-checkers.md)
-- [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)
 - [A checker that lacked the new opening key said that it was ready](checker-without-the-opening-key-is-ready.md)
-- [Coverage held although no checker had run for most of two epochs](checkers-away.md)
-- [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
-- [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
-- [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
-- [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
-- [A client's crashes of an engine were charged to the operator](clients-crashes-charged-to-the-operator.md)
-- [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
-- [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
-- [By default, clients could pass a false receipt or check none](clients-unsafe-defaults.md)
-- [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
-- [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
-- [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
-- [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
-- [Replacing disks one at a time made the replicas forget that their history was in doubt](cold-start-forgotten.md)
 - [A change of a tap's key voided true complaints](complaint-refused-after-rekey.md)
-- [A complete stream that was rewritten to end with an error passed](complete-answer-passes-as-aborted.md)
-- [The console and the command disagreed about compute](console-and-command-disagree.md)
-- [A deployed console with no token was open to whoever a local proxy passed in](console-with-no-token.md)
-- [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
-- [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
-- [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
-- [A crash during a failover left coverage unconfirmed](crash-during-a-failover.md)
-- [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
-- [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
-- [A checker that was cut off during a gap made its own probes pass for customers](cut-off-checker-passes-for-customers.md)
 - [An office that was cut off called true receipts invalid](cut-off-office-calls-receipt-invalid.md)
-- [Damage to a replica's files passed for a crash](damage-passes-for-a-crash.md)
-- [A vault on damaged files said that it was ready, and confirmed text was then lost](damaged-vault-says-ready.md)
-- [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
-- [Deeply nested tool arguments got an honest operator mismatches on vLLM](deep-arguments-convicted-on-vllm.md)
-- [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
-- [A server that had been replaced was believed if it then stopped listening](drain-excused-a-replaced-server.md)
-- [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
-- [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
-- [An operator could have its budgets afresh every four seconds](early-seals-reset-budgets.md)
 - [`enact` took out a replica that the others needed, and then hid that it had](enact-lost-the-majority.md)
-- [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
-- [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
-- [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
-- [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [After an amendment shortened `probe`, checkers slept on](faster-probes-begin-late.md)
 - [An amendment to faster probes left an honest operator unconfirmed](faster-probes-blame-an-old-wait.md)
-- [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
-- [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
-- [Too few samples gave an honest operator findings of unexplained compute](few-samples-look-like-training.md)
-- [A finding's date can move after it was listed](finding-date-moves.md)
-- [A period passed once its finding of concealment was dated a moment earlier](finding-leaves-its-period.md)
-- [An accord with no capacity got a finding of unexplained compute](finding-of-compute-with-no-capacity.md)
 - [`verify` called a true finding unsound under the accord as it was signed](finding-unsound-after-amendment.md)
-- [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
-- [Training in the first epoch gave no finding](first-epoch-has-no-account.md)
-- [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
 - [One vault with other terms made every gateway unready, even after it had stopped](foreign-vault-makes-gateways-unready.md)
-- [`receipt verify` passed a line whose `response` was forged](forged-member-passes.md)
-- [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
+- [For a forged bundle, `verify` said that the ledger never took a true amendment](forged-bundle-blames-the-ledger.md)
 - [A tap committed frames that only vaults which had been moved away held](frames-confirmed-by-moved-vaults.md)
-- [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
 - [`fsck` called a sound folder damaged after a tap's key was replaced](fsck-ignores-saved-amendments.md)
-- [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
-- [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
-- [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
-- [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
 - [An amendment that lowered the volume from a far epoch throttled the links at once](future-volume-throttles-now.md)
-- [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)
-- [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
-- [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
-- [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
-- [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
-- [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
-- [A successor's first state belonged to root, and its replicas could not start](genesis-belonged-to-root.md)
-- [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
-- [The banner stayed green after the accelerators were withdrawn](green-with-no-accelerators.md)
-- [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
-- [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
-- [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
-- [`receipt verify` called a line invalid that was still being written](half-line-called-invalid.md)
-- [The vaults could still be blamed for a hang of the replicas' disks](hang-charged-at-the-next-look.md)
-- [A client that hung up before the last event was not billed](hanging-up-is-free.md)
-- [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
-- [Strangers could run the office out of memory](headers-exhaust-the-office.md)
-- [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
-- [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
-- [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
-- [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
-- [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
-- [A tap that hung during streamed probes left coverage unconfirmed](hung-tap-breaks-young-probes.md)
-- [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
-- [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
-- [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
-- [One lagging replica made a tap say that the replicas' disks had gone back](lagging-replica-called-a-rollback.md)
-- [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
-- [A receipt from a lost lane looked like concealment](lane-number-used-again.md)
-- [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
-- [After a quiet spell, vaults whose disk came late lost what they had confirmed](late-disk-after-a-quiet-spell.md)
-- [Vaults that started before their disk was mounted confirmed answers, and lost them](late-disk-loses-new-answers.md)
-- [A dissent in late votes never reached the console](late-dissent.md)
-- [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
-- [A late sync spoiled a clean stop](late-sync-spoils-a-clean-stop.md)
-- [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
-- [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
-- [Taps went on serving while ledger time stood still, so no deadline ran](ledger-time-stops.md)
-- [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
+- [Taps sent requests to a gateway that lacked over 1,024 profiles](gateway-lacks-many-profiles.md)
+- [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
+- [Nodes would not pass on a large amendment that an older ledger had taken](large-old-amendment-not-passed-on.md)
 - [A lying replica could keep withdrawn weights in service](liar-keeps-withdrawn-weights.md)
-- [One lying replica could spoil an exported bundle](liar-spoils-export.md)
-- [A lying replica could stop the audit for good, even once it was turned off](liar-stops-the-audit-for-good.md)
-- [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
-- [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
-- [Refusals during a gateway's first check counted against the operator](long-first-check-charged-to-the-operator.md)
-- [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
-- [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
-- [Fixes had outdated three long tests](long-tests-outdated-by-fixes.md)
-- [The lab's cheat served an amended model honestly](cheat-spared-an-amended-model.md)
-- [`loss declare` with a wrong folder signed that the office had accepted nothing](loss-declared-from-a-wrong-folder.md)
-- [With every vault's and gateway's disk gone and the tap restarted, `status` did not know of the loss](loss-of-every-operators-disk-unreported.md)
-- [After any amendment, `loss resume` failed on the hosts that had lost their disks](loss-resume-after-an-amendment.md)
-- [`loss resume` with a wrong `--data` claimed success, and could not be run again](loss-resume-in-a-wrong-folder.md)
-- [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [Two checkers' lost key files ended all verdicts, although the third had the key](lost-checker-keys-end-verdicts.md)
-- [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
-- [After a declared loss, the lost period was called compliant](lost-period-compliant.md)
 - [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
-- [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
-- [Later faults moved a period's mismatches out of it](mismatch-slides.md)
+- [A link passed a ceiling that an amendment had lowered](lowered-ceiling-passed.md)
+- [With many new profiles, models were refused after their terms had begun](many-profiles-attested-late.md)
+- [With many profiles, most were never attested](many-profiles-get-no-slots.md)
 - [A checker that had missed a shorter receipt window reported a bypass](missed-window-makes-a-bypass.md)
-- [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
-- [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
 - [A moved office ran on at its old host](moved-office-runs-on.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
-- [A request in a lane's first moments was counted as the operator's refusal](new-lane-charges-the-operator.md)
-- [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [With every tap gone, no amendment could bring one back](no-amendment-without-a-tap.md)
 - [Gateways did no idle work after an amendment declared a capacity](no-idle-work-after-amendment.md)
 - [The limit of 90 days could refuse every amendment](notice-limit-refused-every-amendment.md)
-- [A bypass whose answers ended oddly was called an outage](odd-ending-hides-bypass.md)
-- [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
-- [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)
-- [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
 - [An office that had never moved exited for good when its proxy got a new address](office-exits-behind-a-new-proxy.md)
-- [An office that was once started with a wrong accord forgot its last accepted root](office-forgets-last-root.md)
 - [An office key that lacked the old draw key passed every check, and stopped the draws](office-key-lacked-the-old-draw-key.md)
-- [With the office's clock fast, the console said that healthy checkers' votes were overdue](offices-clock-makes-votes-overdue.md)
-- [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
-- [The runbook's remedy for lost data lost what had been confirmed meanwhile](old-disks-lose-newer-data.md)
-- [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)
-- [One crash of a gateway left coverage unconfirmed for good](one-crash-breaks-many-probes.md)
-- [One cut link between two replicas made a tap refuse 40% of its requests](one-cut-link-stops-service.md)
-- [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
-- [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
-- [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
-- [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)
-- [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
-- [Offline, true lines from before or after a successor accord read `invalid`](other-accords-lines-invalid-offline.md)
-- [With wrong clocks, a period's standing named an outage and left out a bypass](outage-hid-odd-probes.md)
-- [The console said "may be training" of a known outage](outage-looks-like-training.md)
-- [An outage of every tap can take a finding of unexplained compute off the list](outage-withdraws-a-compute-finding.md)
-- [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
-- [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
-- [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
-- [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
 - [A tap that had been paused served a withdrawn model](paused-tap-served-a-withdrawn-model.md)
 - [Gateways' frames and checkers' readiness went by terms that did not apply yet](pending-terms-in-frames-and-keys.md)
 - [While an update was pending, checkers that could not replay the present weights were ready](pending-update-hides-a-dead-engine.md)
-- [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
-- [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
-- [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
-- [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
-- [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
-- [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
-- [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
-- [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
-- [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
-- [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
-- [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
-- [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
-- [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
-- [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
-- [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
-- [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
-- [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
-- [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
-- [Replicas left committed records under a mount](records-left-under-a-mount.md)
-- [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
-- [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
-- [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)
-- [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
 - [Running programs took a tap for retired after it had been listed again](relisted-tap-needs-the-console.md)
-- [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
-- [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
+- [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
 - [Clients passed new answers under a tap's key that had been replaced](replaced-key-passes-for-new-answers.md)
-- [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
-- [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
-- [One replica could run the others out of memory](replica-exhausts-replica.md)
-- [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
 - [Once a vault had been retired, a replica on an empty disk could not start](replica-panics-after-a-retired-vault.md)
-- [Two replicas that are restored with their memory can lose committed records](replica-restored-with-its-memory.md)
-- [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
-- [After one restart of everything, no forged receipt convicted until the tap had a new key](restart-ends-conviction-by-receipt.md)
-- [A second genesis silently lost committed records](second-genesis-loses-records.md)
-- [With short epochs, a brief stall at a seal gives a finding of unexplained compute](stall-at-a-seal-looks-like-training.md)
-- [One tap could keep the vaults from revealing, and so stop every link](tap-misleads-the-vaults.md)
-- [One tap could stop a retiring link, and send a retiring vault away early](tap-ends-a-retirement-early.md)
-- [A vault that was slow to read a draw never revealed it](slow-draw-never-read.md)
-- [After a cold start, three dead vaults stopped the audit for a day](cold-start-needs-seven-vaults.md)
-- [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
-- [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)
-- [One false reminder from a tap's key ended the accord](taps-word-ends-the-accord.md)
-- [Nodes went by terms that were not yet in force](terms-not-yet-in-force.md)
-- [Three files were not synced as they should be](three-files-not-synced.md)
-- [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
-- [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)
-- [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
-- [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
-- [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
-- [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
-- [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
-- [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
 - [A tap that restarted before a change of its gateways had begun dropped the old ones](restarted-tap-forgets-its-gateways.md)
-- [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
-- [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
-- [Replicas that restart before a lane is fenced understated its gap](restarts-shorten-unfenced-gaps.md)
 - [`keys retention add` from an old copy of the key folder destroyed the key in use](retention-add-from-old-key-files.md)
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)
@@ -316,6 +83,408 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
 - [Programs could pass made-up answers under a retired tap's key for as long as they ran](retirement-goes-unheard.md)
 - [A half-delivered claim to a lane, and a new key, made true receipts `missing`](rival-claim-by-a-replaced-key.md)
+- [A replaced key's claim on one replica kept a tap from its lane while another was down](stale-claim-and-a-dead-replica.md)
+- [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
+- [A tap and a checker's replayers were stranded by changes of address](stranded-by-a-change-of-address.md)
+- [Nodes went by terms that were not yet in force](terms-not-yet-in-force.md)
+- [A proposal could reorder models unseen, and the stated cap on samples was too low](terms-shown-incompletely.md)
+- [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
+- [An amendment that the ledger never took could crash a replica at every start](undecided-amendment-crashes-a-replica.md)
+- [A link read as not recording for good once its next lane was claimed and not used](unused-claim-stops-recording.md)
+- [A vault that lacked the retention key in use said that it was ready](vault-ready-without-the-key.md)
+- [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)
+- [Outside witnesses stopped signing when the office's key was replaced](witness-after-a-new-office-key.md)
+- [One wrong paste for the draw key ended the accord](wrong-draw-key-ended-the-accord.md)
+
+### Old, empty or unmounted disks
+
+- [An amendment that old copies lacked kept a later seal from stopping them](amendment-hides-old-copies.md)
+- [Behind a bind mount, vaults ran without their disk and lost what they confirmed](bind-mount-hides-a-missing-disk.md)
+- [Under Helm, taps and checkers forgot at each upgrade what they must remember](chart-wipes-taps-and-checkers.md)
+- [Replacing disks one at a time made the replicas forget that their history was in doubt](cold-start-forgotten.md)
+- [After a cold start, three dead vaults stopped the audit for a day](cold-start-needs-seven-vaults.md)
+- [A copy under the mount point passed for the disk](copy-under-the-mount-point.md)
+- [One lagging replica made a tap say that the replicas' disks had gone back](lagging-replica-called-a-rollback.md)
+- [A receipt from a lost lane looked like concealment](lane-number-used-again.md)
+- [After a quiet spell, vaults whose disk came late lost what they had confirmed](late-disk-after-a-quiet-spell.md)
+- [Vaults that started before their disk was mounted confirmed answers, and lost them](late-disk-loses-new-answers.md)
+- [A late sync spoiled a clean stop](late-sync-spoils-a-clean-stop.md)
+- [With every vault's and gateway's disk gone and the tap restarted, `status` did not know of the loss](loss-of-every-operators-disk-unreported.md)
+- [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
+- [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
+- [Replicas on old copies can publish second roots before the vaults are heard](old-copies-known-only-to-vaults.md)
+- [The runbook's remedy for lost data lost what had been confirmed meanwhile](old-disks-lose-newer-data.md)
+- [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
+- [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
+- [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
+- [Replicas left committed records under a mount](records-left-under-a-mount.md)
+- [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
+- [Two replicas that are restored with their memory can lose committed records](replica-restored-with-its-memory.md)
+- [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
+- [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
+- [After one restart of everything, no forged receipt convicted until the tap had a new key](restart-ends-conviction-by-receipt.md)
+- [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
+- [A second genesis silently lost committed records](second-genesis-loses-records.md)
+- [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
+- [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
+- [After a power cut, vaults without their disks went on confirming writes](stand-in-disks-after-a-power-cut.md)
+- [Storage that was away for twenty seconds under running vaults gave final misses](storage-away-for-a-while.md)
+- [Two lost disks lost confirmed text while `status` said three, and ruined later answers too](two-disks-lost-while-status-says-three.md)
+- [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
+- [Epochs that were never settled got second roots from old copies, unnoticed](unsettled-epochs-get-second-roots.md)
+- [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)
+- [Vaults said that all was well after confirmed text was gone](vault-loss-unreported.md)
+- [A vault started on a copy of another vault's folder](vault-starts-on-a-peers-folder.md)
+- [A vault did not notice that its folder had been swapped for another of its own](vaults-folder-swapped.md)
+- [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
+- [Running vaults confirmed writes on bare mount points](writes-on-a-bare-mount-point.md)
+
+### Losses and successor accords
+
+- [A successor's first state belonged to root, and its replicas could not start](genesis-belonged-to-root.md)
+- [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
+- [`loss declare` with a wrong folder signed that the office had accepted nothing](loss-declared-from-a-wrong-folder.md)
+- [`tapseal loss` migrated the office's folder](loss-migrated-the-office.md)
+- [After any amendment, `loss resume` failed on the hosts that had lost their disks](loss-resume-after-an-amendment.md)
+- [`loss resume` with a wrong `--data` claimed success, and could not be run again](loss-resume-in-a-wrong-folder.md)
+- [After a declared loss, the lost period was called compliant](lost-period-compliant.md)
+- [An office that was once started with a wrong accord forgot its last accepted root](office-forgets-last-root.md)
+- [Offline, true lines from before or after a successor accord read `invalid`](other-accords-lines-invalid-offline.md)
+- [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
+- [A successor applies amendments that were not yet in force](successor-applies-later-amendments.md)
+- [`loss resume` gave the new folders to root, and took nodes off their disks](successor-folders-lose-owner-and-disk.md)
+- [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
+- [Nodes of an accord and of its successor worked together](two-accords-work-together.md)
+- [With two replicas' hosts lost, no loss could be declared](two-replica-hosts-lost.md)
+- [Under a successor accord, new violations were posted under the ids of old ones](webhook-reuses-ids.md)
+
+### Damaged or unsynced files
+
+- [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
+- [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
+- [Damage to a replica's files passed for a crash](damage-passes-for-a-crash.md)
+- [One changed bit kept a vault from ever saving another seal](damaged-seal-never-replaced.md)
+- [A damaged token file stopped the office](damaged-token-stops-the-office.md)
+- [A vault on damaged files said that it was ready, and confirmed text was then lost](damaged-vault-says-ready.md)
+- [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
+- [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
+- [`status` never showed a damaged file at the office](office-damage-unseen.md)
+- [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
+- [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
+- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
+- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
+- [Three files were not synced as they should be](three-files-not-synced.md)
+- [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
+
+### Measuring time, and assigning blame
+
+- [A lying replica could move an epoch's time into the next](backdated-seal-moves-an-epoch.md)
+- [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
+- [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
+- [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
+- [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
+- [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
+- [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
+- [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
+- [A finding's date can move after it was listed](finding-date-moves.md)
+- [A period passed once its finding of concealment was dated a moment earlier](finding-leaves-its-period.md)
+- [An epoch that had just been sealed counted the next one's first moments too](fresh-epoch-runs-on.md)
+- [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
+- [The vaults could still be blamed for a hang of the replicas' disks](hang-charged-at-the-next-look.md)
+- [A liar that held a seal up could make an honest operator look over budget](held-up-seal-moves-time.md)
+- [Concealment was not listed once timesheets had been held up for long](held-up-timesheets-hide-concealment.md)
+- [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
+- [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
+- [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
+- [Taps went on serving while ledger time stood still, so no deadline ran](ledger-time-stops.md)
+- [Later faults moved a period's mismatches out of it](mismatch-slides.md)
+- [A request in a lane's first moments was counted as the operator's refusal](new-lane-charges-the-operator.md)
+- [With the office's clock fast, the console said that healthy checkers' votes were overdue](offices-clock-makes-votes-overdue.md)
+- [One outage was three findings, with three lengths](one-outage-three-findings.md)
+- [With wrong clocks, a period's standing named an outage and left out a bypass](outage-hid-odd-probes.md)
+- [The console said "may be training" of a known outage](outage-looks-like-training.md)
+- [An outage could vanish between two epochs](outage-lost-between-epochs.md)
+- [An outage of every tap can take a finding of unexplained compute off the list](outage-withdraws-a-compute-finding.md)
+- [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
+- [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
+- [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
+- [Replicas that restart before a lane is fenced understated its gap](restarts-shorten-unfenced-gaps.md)
+- [Two paused replicas of six made a false finding of seal-overdue](seal-seen-late.md)
+- [A second suspension of the replicas within a minute counted as recorded time](second-suspension-hidden.md)
+- [Two clocks that were set back hid an outage beside a seal](set-back-clocks-hide-an-outage-at-a-seal.md)
+- [With short epochs, a brief stall at a seal gives a finding of unexplained compute](stall-at-a-seal-looks-like-training.md)
+- [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)
+- [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
+- [Pauses and restarts of replicas moved the past, and lengthened gaps](timeline-drifts.md)
+- [Two clocks that stepped forwards invented an outage and training](two-clock-steps.md)
+- [Concealment with no certified date could move between past periods](undated-concealment-moves.md)
+- [`tapseal verify` printed OVER BUDGET because of wrong clocks](verify-over-budget-by-a-clock.md)
+- [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
+- [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
+
+### Probes and coverage
+
+- [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
+- [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
+- [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
+- [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
+- [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
+- [Coverage held although no checker had run for most of two epochs](checkers-away.md)
+- [A crash during a failover left coverage unconfirmed](crash-during-a-failover.md)
+- [A checker that was cut off during a gap made its own probes pass for customers](cut-off-checker-passes-for-customers.md)
+- [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
+- [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
+- [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
+- [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
+- [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
+- [A tap that hung during streamed probes left coverage unconfirmed](hung-tap-breaks-young-probes.md)
+- [A bypass whose answers ended oddly was called an outage](odd-ending-hides-bypass.md)
+- [One crash of a gateway left coverage unconfirmed for good](one-crash-breaks-many-probes.md)
+- [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
+- [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
+- [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
+- [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
+- [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
+- [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
+- [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
+- [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
+- [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
+- [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
+- [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
+- [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
+- [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
+- [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
+- [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
+- [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
+- [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)
+- [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
+- [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
+
+### Claims, bounds and budgets
+
+- [One answer that was larger than a link's quota left the answers claim unconfirmed](answer-larger-than-the-quota.md)
+- [The 95% bound was false, at some look, in up to 40% of months](bound-false-under-repeated-looks.md)
+- [The channels claim was green under a known attack](channels-green-under-attack.md)
+- [The console and the command disagreed about compute](console-and-command-disagree.md)
+- [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
+- [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
+- [An operator could have its budgets afresh every four seconds](early-seals-reset-budgets.md)
+- [Too few samples gave an honest operator findings of unexplained compute](few-samples-look-like-training.md)
+- [An accord with no capacity got a finding of unexplained compute](finding-of-compute-with-no-capacity.md)
+- [Training in the first epoch gave no finding](first-epoch-has-no-account.md)
+- [The banner stayed green after the accelerators were withdrawn](green-with-no-accelerators.md)
+- [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
+- [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
+- [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
+- [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
+- [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
+- [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
+- [The standing called verdicts overdue before the reveals were due](standing-ignores-longer-deadline.md)
+- [The standing gave a share of a period that had hardly been inspected](standing-omits-its-period.md)
+- [To a program, an operator whose compute was never checked looked like one that passed](unchecked-looks-like-passed.md)
+- [A violation had only an upper bound](violation-has-only-an-upper-bound.md)
+- [A violation could leave the roster with its site](violation-leaves-with-its-site.md)
+
+### Accounting for compute
+
+- [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
+- [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
+- [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
+- [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
+- [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
+- [With 50 samples an epoch, an honest operator never passed](few-samples-never-clear.md)
+- [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
+- [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
+- [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
+- [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
+- [`verify` exited with 0 for an epoch that was over its budget](verify-passes-over-budget.md)
+
+### Lanes, facts and lying replicas
+
+- [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
+- [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)
+- [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
+- [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
+- [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
+- [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
+- [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
+- [A dissent in late votes never reached the console](late-dissent.md)
+- [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
+- [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
+- [One lying replica could spoil an exported bundle](liar-spoils-export.md)
+- [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
+- [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
+- [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
+- [Padding held a record back for longer than an exchange may last](record-held-beyond-max-age.md)
+- [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
+- [One replica could run the others out of memory](replica-exhausts-replica.md)
+- [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
+- [`export --saved` needed a majority after a restart](saved-export-needs-a-majority.md)
+- [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
+- [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
+- [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
+- [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
+- [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
+- [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
+- [A lying replica could have the others archive a bundle with all its amendments](unpacked-bundle-archived.md)
+
+### Raft
+
+- [A lying replica could stop the audit for good, even once it was turned off](liar-stops-the-audit-for-good.md)
+- [One cut link between two replicas made a tap refuse 40% of its requests](one-cut-link-stops-service.md)
+- [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
+- [A slow leader kept trying to hand over to a replica that could not hear it](slow-leader-hands-over-to-a-deaf-peer.md)
+- [One slow disk under Raft's leader halved the audit's pace](slow-leader-slows-the-audit.md)
+- [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
+- [On slow disks, split votes could keep Raft without a leader for half a minute](split-votes-on-slow-disks.md)
+
+### Trusting one tap's word
+
+- [One tap's key could stop every link, or make the vaults prune early](far-permit-stops-every-link.md)
+- [One tap's key could stop every link](one-tap-holds-the-replicas-loop.md)
+- [One tap could stop a retiring link, and send a retiring vault away early](tap-ends-a-retirement-early.md)
+- [One tap could keep the vaults from revealing, and so stop every link](tap-misleads-the-vaults.md)
+- [One tap could make the vaults forget a sample, or lose a retention key](taps-word-drops-samples-and-keys.md)
+- [One false reminder from a tap's key ended the accord](taps-word-ends-the-accord.md)
+
+### Openings, votes and verdicts
+
+- [Another stand-in's count of tokens matched](another-models-count-matched.md)
+- [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
+- [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
+- [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
+- [A bundle lost an honest checker's first vote when all three differed](first-vote-dropped.md)
+- [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
+- [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
+- [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
+- [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
+- [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
+- [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
+- [An operator that revealed late shortened the time for a replay](late-reveal-shortens-give-up.md)
+- [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
+- [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
+- [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
+- [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
+- [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
+- [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)
+- [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
+- [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
+- [A checker that restarted gave up before its term was over](restart-shortens-give-up.md)
+- [A vault that was slow to read a draw never revealed it](slow-draw-never-read.md)
+- [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
+- [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
+- [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
+- [A challenge with three different votes never ended](three-votes-never-end.md)
+
+### Retaining and pruning text
+
+- [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
+- [A vault that kept crashing never freed text](crashes-kept-text.md)
+- [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
+- [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
+- [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
+- [An old source could be lost with no alarm](old-source-lost-in-silence.md)
+- [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
+- [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
+- [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
+- [An upgrade would have erased old failed samples within seconds](upgrade-erases-failed-samples.md)
+
+### Leaks of users' data
+
+- [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
+- [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
+- [Above eight answers a second, a frame's size singled out prompts](lone-frames-not-padded.md)
+- [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
+
+### Engines, seen from outside
+
+- [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
+- [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
+- [A client's crashes of an engine were charged to the operator](clients-crashes-charged-to-the-operator.md)
+- [An engine's crashes were counted against the wrong client](crash-strikes-hit-the-wrong-client.md)
+- [Deeply nested tool arguments got an honest operator mismatches on vLLM](deep-arguments-convicted-on-vllm.md)
+- [A server that had been replaced was believed if it then stopped listening](drain-excused-a-replaced-server.md)
+- [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
+- [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
+- [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
+- [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
+- [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
+- [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
+- [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
+- [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
+- [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
+- [Refusals during a gateway's first check counted against the operator](long-first-check-charged-to-the-operator.md)
+- [A long prefill got 429, or 504 behind a proxy](long-prefill-gets-429.md)
+- [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
+- [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
+- [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
+- [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
+- [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
+- [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
+- [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
+- [Nodes used a server that was not set up as in the recipe](server-right-only-while-idle.md)
+- [A server with another chat template was taken for the declared one](server-taken-for-another-profile.md)
+- [A llama-server's own stop string reached answers](servers-stop-string-reached-answers.md)
+- [On SGLang a batch-mate's settings changed an answer, and its flags and rejections were not understood](sglang-sampler-by-batch.md)
+- [A short request that waited behind a long prefill got 429](short-request-behind-a-prefill-gets-429.md)
+- [Servers that decode speculatively passed every check](speculation-passed-the-checks.md)
+- [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
+- [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
+- [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
+- [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
+
+### The tap's server: overload and drains
+
+- [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
+- [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
+- [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
+- [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
+- [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
+- [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
+- [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
+- [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)
+- [A starved tap kept to one thread](starved-tap-keeps-one-thread.md)
+- [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
+
+### APIs and billing
+
+- [Hints and Codex's tools were refused](agents-hints-refused.md)
+- [An answer stopped at 4,096 tokens though nobody asked](answers-cut-at-4096.md)
+- [Clients could not act on our errors](errors-in-unknown-words.md)
+- [A client that hung up before the last event was not billed](hanging-up-is-free.md)
+- [The server broke rules of HTTP](http-mismatches.md)
+- [A Response failed OpenAI's schema](responses-failed-the-schema.md)
+- [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
+- [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
+- [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
+
+### Verifiers of receipts
+
+- [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
+- [By default, clients could pass a false receipt or check none](clients-unsafe-defaults.md)
+- [A complete stream that was rewritten to end with an error passed](complete-answer-passes-as-aborted.md)
+- [`receipt verify` passed a line whose `response` was forged](forged-member-passes.md)
+- [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
+- [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
+- [The JavaScript package could not read a proof from a lane with credit](javascript-misread-entries.md)
+- [JavaScript could not read a proof from a lane that had shed a request](javascript-missed-a-counter.md)
+- [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
+- [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
+- [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
+- [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)
+- [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)
+- [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
+- [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
+- [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
+- [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
+- [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
+
+### Saving proofs into a file that is in use
+
+- [`receipt verify` called a line invalid that was still being written](half-line-called-invalid.md)
+- [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
 - [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)
@@ -324,184 +493,86 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Saving to another file kept half lines in it for good](save-keeps-half-lines.md)
 - [Saving to another file failed on a file system with no hard links](save-needs-hard-links.md)
 - [`--save FILE FILE` deleted new lines if the file was rotated while it ran](save-over-a-rotated-file.md)
+- [`--save` could split a line that a program began while it ran](save-split-a-line-begun-meanwhile.md)
 - [Beside a reader, `--save` could write into the middle of a line](save-splits-a-line.md)
 - [`receipt verify --save FILE FILE` split a line that was half written](save-splits-unfinished-line.md)
 - [`--save FILE FILE` left lines in a file that nothing read](save-strands-lines.md)
 - [`--save FILE FILE` by root took the file away from the program](save-takes-file-from-its-owner.md)
 - [With no hard links, saving what came through a pipe could lose a line](save-through-a-pipe-without-links.md)
 - [`--save OUT FILE` deleted the proofs of earlier runs](save-to-another-file-drops-proofs.md)
-- [`export --saved` needed a majority after a restart](saved-export-needs-a-majority.md)
-- [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
 - [Saving in place dropped the file's access control list](saving-drops-the-acl.md)
-- [Two paused replicas of six made a false finding of seal-overdue](seal-seen-late.md)
-- [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
-- [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
-- [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
-- [A second suspension of the replicas within a minute counted as recorded time](second-suspension-hidden.md)
-- [Nodes used a server that was not set up as in the recipe](server-right-only-while-idle.md)
-- [A server with another chat template was taken for the declared one](server-taken-for-another-profile.md)
-- [A llama-server's own stop string reached answers](servers-stop-string-reached-answers.md)
-- [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
-- [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
-- [Taps refused everything while the audit was slow but moving](slow-audit-stops-taps.md)
-- [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
-- [A slow leader kept trying to hand over to a replica that could not hear it](slow-leader-hands-over-to-a-deaf-peer.md)
-- [One slow disk under Raft's leader halved the audit's pace](slow-leader-slows-the-audit.md)
-- [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
-- [With syncs of 0.3 s Raft kept no leader, and the audit all but stopped](slow-syncs-leave-raft-no-leader.md)
-- [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
-- [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
-- [On slow disks, split votes could keep Raft without a leader for half a minute](split-votes-on-slow-disks.md)
-- [A replaced key's claim on one replica kept a tap from its lane while another was down](stale-claim-and-a-dead-replica.md)
-- [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
-- [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
-- [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)
-- [After a power cut, vaults without their disks went on confirming writes](stand-in-disks-after-a-power-cut.md)
-- [The standing called verdicts overdue before the reveals were due](standing-ignores-longer-deadline.md)
-- [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
-- [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
-- [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
-- [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
-- [Storage that was away for twenty seconds under running vaults gave final misses](storage-away-for-a-while.md)
-- [A tap and a checker's replayers were stranded by changes of address](stranded-by-a-change-of-address.md)
-- [A stranger with 512 addresses had the inspectors' connections closed](strangers-evict-inspectors.md)
-- [A successor applies amendments that were not yet in force](successor-applies-later-amendments.md)
-- [`loss resume` gave the new folders to root, and took nodes off their disks](successor-folders-lose-owner-and-disk.md)
-- [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
-- [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
-- [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
-- [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
-- [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
-- [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
-- [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
-- [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
-- [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)
-- [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
-- [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
-- [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)
-- [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
-- [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
-- [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
-- [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
-- [A vault that kept crashing never freed text](crashes-kept-text.md)
-- [An old source could be lost with no alarm](old-source-lost-in-silence.md)
-- [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
-- [A challenge with three different votes never ended](three-votes-never-end.md)
-- [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
-- [One tap could make the vaults forget a sample, or lose a retention key](taps-word-drops-samples-and-keys.md)
-- [A bundle lost an honest checker's first vote when all three differed](first-vote-dropped.md)
-- [A checker that restarted gave up before its term was over](restart-shortens-give-up.md)
-- [Pauses and restarts of replicas moved the past, and lengthened gaps](timeline-drifts.md)
-- [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
-- [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
-- [Above eight answers a second, a frame's size singled out prompts](lone-frames-not-padded.md)
-- [Padding held a record back for longer than an exchange may last](record-held-beyond-max-age.md)
-- [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
-- [An amendment could apply before a real model's engines had been checked](too-little-time-to-attest.md)
-- [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
-- [Nodes of an accord and of its successor worked together](two-accords-work-together.md)
-- [Two clocks that stepped forwards invented an outage and training](two-clock-steps.md)
-- [Two lost disks lost confirmed text while `status` said three, and ruined later answers too](two-disks-lost-while-status-says-three.md)
-- [With two replicas' hosts lost, no loss could be declared](two-replica-hosts-lost.md)
 - [After a successor accord, `receipt verify --save OUT` could put a damaged proof over a good one](unchecked-proof-displaces-a-saved-one.md)
-- [An amendment that the ledger never took could crash a replica at every start](undecided-amendment-crashes-a-replica.md)
-- [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
-- [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
-- [Epochs that were never settled got second roots from old copies, unnoticed](unsettled-epochs-get-second-roots.md)
-- [A link read as not recording for good once its next lane was claimed and not used](unused-claim-stops-recording.md)
-- [An upgrade would have erased old failed samples within seconds](upgrade-erases-failed-samples.md)
-- [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
-- [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)
-- [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
-- [Vaults said that all was well after confirmed text was gone](vault-loss-unreported.md)
-- [A vault that lacked the retention key in use said that it was ready](vault-ready-without-the-key.md)
-- [A vault started on a copy of another vault's folder](vault-starts-on-a-peers-folder.md)
-- [A vault did not notice that its folder had been swapped for another of its own](vaults-folder-swapped.md)
-- [One changed bit kept a vault from ever saving another seal](damaged-seal-never-replaced.md)
+
+### The console, reports and the webhook
+
+- [An acknowledgement covered what came while it was being typed](acknowledgement-covers-the-unseen.md)
+- [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
+- [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
+- [The third command in a row about a case failed](case-commands-give-up-on-429.md)
+- [A deployed console with no token was open to whoever a local proxy passed in](console-with-no-token.md)
+- [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
+- [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
 - [The receipt of an answer that was proved false got a green tick](green-tick-for-a-false-answer.md)
+- [Strangers could run the office out of memory](headers-exhaust-the-office.md)
+- [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
 - [New violations arrived already acknowledged](new-violations-arrive-acknowledged.md)
-- [The standing gave a share of a period that had hardly been inspected](standing-omits-its-period.md)
+- [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)
+- [Nine refused posts starved a webhook with a rate limit](refused-posts-starve-the-webhook.md)
+- [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
+- [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)
+- [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
+- [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
+- [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
+- [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
+- [A stranger with 512 addresses had the inspectors' connections closed](strangers-evict-inspectors.md)
+- [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
 - [The command's report hid violations that the console's mentioned](two-reports-differ.md)
-- [To a program, an operator whose compute was never checked looked like one that passed](unchecked-looks-like-passed.md)
-- [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
-- [`tapseal verify` printed OVER BUDGET because of wrong clocks](verify-over-budget-by-a-clock.md)
-- [`verify` exited with 0 for an epoch that was over its budget](verify-passes-over-budget.md)
-- [A violation had only an upper bound](violation-has-only-an-upper-bound.md)
-- [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)
-- [`bench-engine` gave the audited side no prefix cache](bench-engine-sent-no-key.md)
-- [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
-- [Three waits in tests hid no wrong answer, and one skip was too wide](waits-that-hid-nothing.md)
-- [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
 - [The webhook said that a tap had returned, and then that it was silent](webhook-ends-on-a-settled-gap.md)
 - [A restarted office posted findings newest first](webhook-out-of-order.md)
-- [Under a successor accord, new violations were posted under the ids of old ones](webhook-reuses-ids.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
 - [After a power cut at the office, the webhook's last word stayed compliant](webhook-stale-after-restore.md)
 - [After a restore with a change waiting, the webhook's last word stayed compliant](webhook-stale-with-a-queue.md)
 - [A webhook with a rate limit got one finding a minute, and never the standing](webhook-with-a-rate-limit.md)
-- [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
-- [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
-- [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)
-- [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
-- [Outside witnesses stopped signing when the office's key was replaced](witness-after-a-new-office-key.md)
 - [A restart made the office report that its witness had seen another history](witness-conflict-after-restart.md)
 - [A post about a witness made the webhook give up a standing](witness-post-discards-the-standing.md)
-- [Running vaults confirmed writes on bare mount points](writes-on-a-bare-mount-point.md)
-- [One wrong paste for the draw key ended the accord](wrong-draw-key-ended-the-accord.md)
-- [A copy under the mount point passed for the disk](copy-under-the-mount-point.md)
-- [`tapseal loss` migrated the office's folder](loss-migrated-the-office.md)
-- [Terms could get around the checks of `accord assemble`](ways-around-the-checks-of-terms.md)
-- [`status` never showed a damaged file at the office](office-damage-unseen.md)
+
+### Files, flags and terms that people write
+
+- [`accord assemble` made unsafe accords without a word](assemble-made-unsafe-accords.md)
+- [Files and flags as people write them were misread](files-as-people-save-them.md)
 - [`tapseal-tap` misread two kinds of flag](tap-flags-misread.md)
-- [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
-- [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
-- [The JavaScript package could not read a proof from a lane with credit](javascript-misread-entries.md)
-- [An answer stopped at 4,096 tokens though nobody asked](answers-cut-at-4096.md)
-- [Hints and Codex's tools were refused](agents-hints-refused.md)
-- [Clients could not act on our errors](errors-in-unknown-words.md)
-- [A Response failed OpenAI's schema](responses-failed-the-schema.md)
-- [The server broke rules of HTTP](http-mismatches.md)
-- [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
-- [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
-- [An engine's crashes were counted against the wrong client](crash-strikes-hit-the-wrong-client.md)
-- [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
-- [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
-- [A long prefill got 429, or 504 behind a proxy](long-prefill-gets-429.md)
-- [A short request that waited behind a long prefill got 429](short-request-behind-a-prefill-gets-429.md)
-- [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
-- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
-- [JavaScript could not read a proof from a lane that had shed a request](javascript-missed-a-counter.md)
-- [`--save` could split a line that a program began while it ran](save-split-a-line-begun-meanwhile.md)
-- [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
-- [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
-- [Another stand-in's count of tokens matched](another-models-count-matched.md)
-- [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
-- [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
-- [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
-- [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
-- [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
-- [One tap's key could stop every link](one-tap-holds-the-replicas-loop.md)
-- [A starved tap kept to one thread](starved-tap-keeps-one-thread.md)
-- [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
-- [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
-- [An outage could vanish between two epochs](outage-lost-between-epochs.md)
-- [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
-- [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
-- [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
-- [A violation could leave the roster with its site](violation-leaves-with-its-site.md)
-- [The third command in a row about a case failed](case-commands-give-up-on-429.md)
-- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
-- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
-- [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
-- [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
-- [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
-- [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
-- [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
-- [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
-- [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
-- [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
-- [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
-- [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
-- [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
-- [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
+- [Terms could get around the checks of `accord assemble`](ways-around-the-checks-of-terms.md)
+
+### Tests and the lab
+
+- [The test of a backlog could hang a replay that nothing ended](backlog-test-hung-its-own-replay.md)
+- [`bench-engine` gave the audited side no prefix cache](bench-engine-sent-no-key.md)
+- [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
+- [The lab's cheat served an amended model honestly](cheat-spared-an-amended-model.md)
+- [Two fuzzers failed on a busy machine, with nothing wrong](fuzzers-failed-on-a-busy-machine.md)
+- [The vaults' simulation failed on seed 1000259, by its own fault](hedged-simulation-seed-1000259.md)
+- [Fixes had outdated three long tests](long-tests-outdated-by-fixes.md)
+- [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
+- [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)
+- [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
+- [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
+- [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
+- [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)
+- [Three waits in tests hid no wrong answer, and one skip was too wide](waits-that-hid-nothing.md)
+
+### Others
+
+- [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
+- [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
+- [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
+- [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
+- [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
+- [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
+- [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
+- [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
+- [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
+- [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
+- [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
+- [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)

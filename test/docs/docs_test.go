@@ -138,6 +138,29 @@ func TestEveryTestThatADocumentNamesExists(t *testing.T) {
 	}
 }
 
+func TestEveryEntryOfTheJournalIsIndexedOnce(t *testing.T) {
+	for _, folder := range []string{root + "/journal", root + "/journal/bugs"} {
+		listed := map[string]int{"README.md": 1}
+		line := regexp.MustCompile(`(?m)^[-|] \[.*?\]\(([^)]+)\)`)
+		index := read(t, folder+"/README.md")
+		if _, rest, found := strings.Cut(index, "\n## Every entry\n"); found {
+			index = rest
+		}
+		for _, match := range line.FindAllStringSubmatch(index, -1) {
+			listed[match[1]]++
+		}
+		entries, err := filepath.Glob(folder + "/*.md")
+		if len(entries) == 0 {
+			t.Fatal(folder, "has no entries:", err)
+		}
+		for _, entry := range entries {
+			if n := listed[filepath.Base(entry)]; n != 1 {
+				t.Errorf("%s is in its folder's README.md %d times", entry, n)
+			}
+		}
+	}
+}
+
 const knownIssues = root + "/docs/known-issues.md"
 
 func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
