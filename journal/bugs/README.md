@@ -9,7 +9,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
-- [A soak saw third votes go (open)](soak-saw-third-votes-go.md)
 
 ## Not bugs, but limits
 
@@ -20,6 +19,7 @@ These are among [the known issues](../../docs/known-issues.md).
 
 ## Fixed, or not reproduced
 
+- [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements

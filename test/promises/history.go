@@ -48,6 +48,15 @@ type epoch struct {
 	root               string
 	closed             epochRow
 	challenges         []challenge
+
+	archived      map[vote]bool // the votes of a bundle that lacked some, which only the archived one may
+	heardArchived time.Time
+	doubted       time.Time // when a bundle last lacked votes, unless they have been listed since
+}
+
+type vote struct {
+	challenge int
+	checker   string
 }
 
 type challenge struct {
@@ -243,10 +252,50 @@ func (h *history) summary(who string, asked time.Time, row epochRow) {
 // sawChallenges takes all the challenges of a published epoch, or none if it is not drawn.
 func (h *history) sawChallenges(asked time.Time, n uint64, rows []challengeRow) {
 	defer h.lock()()
-	h.challenges(asked, n, rows)
+	for _, v := range h.challenges(asked, n, rows) {
+		h.violate("P4", "the vote of %s on challenge %d/%d is gone", v.checker, n, v.challenge)
+	}
+	if e := h.epochs[n]; !asked.Before(e.doubted) {
+		e.doubted = time.Time{}
+	}
 }
 
-func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) {
+// bundleVotes takes a bundle's challenges. The archived bundle leaves out third votes that came too late for it, and
+// never changes. Those votes must still be listed with the challenges, so their epoch is doubted until they are.
+func (h *history) bundleVotes(asked time.Time, n uint64, rows []challengeRow) {
+	e, has, lacking := h.epochs[n], map[vote]bool{}, h.challenges(asked, n, rows)
+	for i, row := range rows {
+		for checker := range row.Votes {
+			has[vote{i, checker}] = true
+		}
+	}
+	if e.archived != nil && e.heardArchived.Before(asked) && !maps.Equal(has, e.archived) {
+		h.violate("P4", "epoch %d's archived bundle had %d votes, and now has other %d", n, len(e.archived), len(has))
+	}
+	if len(lacking) == 0 {
+		return
+	}
+	e.doubted = time.Now()
+	if e.archived == nil {
+		e.archived, e.heardArchived = has, time.Now()
+		h.count("votes that came too late for their bundle", len(lacking))
+		h.note("the bundle of epoch %d lacks %d votes", n, len(lacking))
+	}
+}
+
+// doubted returns the epochs whose challenges must be listed again, to show that no vote is lost.
+func (h *history) doubted() (epochs []uint64) {
+	defer h.lock()()
+	for n, e := range h.epochs {
+		if !e.doubted.IsZero() {
+			epochs = append(epochs, n)
+		}
+	}
+	return epochs
+}
+
+// challenges returns the votes that the rows lack, though they were known before the rows were asked for.
+func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) (lacking []vote) {
 	e := h.epochs[n]
 	if e.challenges == nil {
 		for _, row := range rows {
@@ -257,7 +306,7 @@ func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) {
 		if len(rows) > 0 || e.challenges[0].verdict.when.Before(asked) {
 			h.violate("P3", "epoch %d has %d challenges, and had %d", n, len(rows), len(e.challenges))
 		}
-		return
+		return nil
 	}
 	for i, row := range rows {
 		c, agreeing := &e.challenges[i], 0
@@ -273,8 +322,10 @@ func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) {
 			}
 		}
 		for checker, was := range c.votes {
-			if vote, has := row.Votes[checker]; vote != was.what && (has || was.when.Before(asked)) {
-				h.violate("P4", "the vote of %s on challenge %d/%d is %q, and was %q", checker, n, i, vote, was.what)
+			if now, has := row.Votes[checker]; has && now != was.what {
+				h.violate("P4", "the vote of %s on challenge %d/%d is %q, and was %q", checker, n, i, now, was.what)
+			} else if !has && was.when.Before(asked) {
+				lacking = append(lacking, vote{i, checker})
 			}
 		}
 		switch decided := row.Verdict != "pending"; {
@@ -286,6 +337,7 @@ func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) {
 			c.verdict = heard{row.Verdict, time.Now()}
 		}
 	}
+	return lacking
 }
 
 // sawBundle takes a sound bundle, of the next epoch to be audited or of an earlier one.
@@ -303,7 +355,7 @@ func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
 	}
 	h.summary("the bundle", asked, row)
 	h.logRoot("the bundle", b.Epoch, b.LogRoot)
-	h.challenges(asked, b.Epoch, rows)
+	h.bundleVotes(asked, b.Epoch, rows)
 	if b.Epoch <= h.last.Epoch {
 		h.count("bundles checked again later", 1)
 		return

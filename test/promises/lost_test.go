@@ -144,3 +144,40 @@ func TestASealThatLeavesOutAnEarlierRecordBreaksP9(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoteThatItsBundleLacksMustStillBeListed(t *testing.T) {
+	list := func(h *history, checkers ...string) {
+		time.Sleep(time.Millisecond) // so that it is asked for later, by any clock
+		row := challengeRow{"request", "match", map[string]string{}}
+		for _, name := range checkers {
+			row.Votes[name] = "match"
+		}
+		h.sawChallenges(time.Now(), 1, []challengeRow{row})
+	}
+	export := func(h *history, votes map[string]verify.Reason) {
+		time.Sleep(time.Millisecond)
+		c := verify.Challenge{Blob: verify.Hash{1}, Verdict: 1, Votes: votes}
+		h.sawBundle(time.Now(), &verify.Bundle{Seal: verify.Seal{Epoch: 1}, Challenges: []verify.Challenge{c}})
+	}
+	for name, test := range map[string]struct {
+		then               func(*history)
+		violations, doubts int
+	}{
+		"nobody asks":        {func(*history) {}, 0, 1},
+		"an earlier list":    {func(h *history) { h.sawChallenges(time.Time{}, 1, nil) }, 0, 1},
+		"it is listed":       {func(h *history) { list(h, "a", "b", "c") }, 0, 0},
+		"it is gone":         {func(h *history) { list(h, "a", "b") }, 1, 0},
+		"the bundle changes": {func(h *history) { export(h, map[string]verify.Reason{"a": 1, "c": 1}) }, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory(t)
+			export(h, map[string]verify.Reason{"a": 1, "b": 1, "c": 1})
+			export(h, map[string]verify.Reason{"a": 1, "b": 1})
+			test.then(h)
+			wantViolations(t, h, "P4", test.violations)
+			if len(h.doubted()) != test.doubts {
+				t.Errorf("the epochs in doubt are %v", h.doubted())
+			}
+		})
+	}
+}

@@ -119,6 +119,14 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
+func TestPromisesHoldWithBandsOfIdleWork(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	const idle = "--up=--policy=compute.idle."
+	wantKept(t, "--seed=23", "--duration=1m", "--storm=10s", "--up=--accelerators=1", "--up=--policy=compute.budget=1.0",
+		idle+"bands=128", idle+"rows=128", idle+"width=64", idle+"steps=1")
+}
+
 func TestPromisesHoldWhileReservesAreOpened(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

@@ -131,15 +131,17 @@ func (r *run) askChallenges(ctx context.Context) {
 // loneVotes counts the reports that could have shown a verdict from one vote.
 const loneVotes = "reports of a challenge with one vote"
 
-func (r *run) askChallengesOf(ctx context.Context, n uint64) {
+func (r *run) askChallengesOf(ctx context.Context, n uint64) bool {
 	asked := time.Now()
-	if rows, ok := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", fmt.Sprint(n)); ok {
+	rows, ok := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", fmt.Sprint(n))
+	if ok {
 		r.count("reports of challenges", 1)
 		r.history.sawChallenges(asked, n, rows)
 		if slices.ContainsFunc(rows, func(row challengeRow) bool { return len(row.Votes) == 1 }) {
 			r.count(loneVotes, 1)
 		}
 	}
+	return ok
 }
 
 // askUnpublished looks for challenges of an epoch that is still not published afterwards.
@@ -301,6 +303,7 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 	for range min(5, r.history.audited()) {
 		r.auditAgain(ctx, 1+rand.N(r.history.audited()))
 	}
+	r.checkLateVotes(ctx)
 	kept, epochs := r.history.takeKept()
 	var lines bytes.Buffer
 	for _, x := range kept {
@@ -327,6 +330,15 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 	}
 }
 
+// checkLateVotes asks, in a calm, for the votes that bundles lacked.
+func (r *run) checkLateVotes(ctx context.Context) {
+	for _, n := range r.history.doubted() {
+		r.await(ctx, "challenges can be listed", func() error {
+			return unless(r.askChallengesOf(ctx, n), "those of epoch %d cannot", n)
+		})
+	}
+}
+
 func (r *run) auditAgain(ctx context.Context, n uint64) bool {
 	return r.await(ctx, "evidence is kept", func() error { return unless(r.audit(ctx, n), "epoch %d cannot be exported", n) })
 }
@@ -342,6 +354,7 @@ func (r *run) checkEnding(ctx context.Context) {
 	}
 	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {
 	}
+	r.checkLateVotes(ctx)
 	if r.Liar != "" {
 		r.checkAllIsKept(ctx)
 	}
