@@ -60,9 +60,9 @@ type ComputeAccount struct {
 	// Excused is the share of the capacity that fell in outages of the inspection or of all its taps, when no work could earn. It is part of Unexplained.
 	Excused float64 `json:"excused,omitempty"`
 
-	// Unearned is the most that can have gone to work which earns no credit: prompts that have no price, answers that
-	// can be repeated, and those whose clients hung up. It is part of Unexplained too, since an operator could send
-	// itself such requests, and answer them from a cache.
+	// Unearned is the most that can have gone to clients' requests beyond what their credit explains: an engine runs
+	// below the peak, some answers earn nothing, and credit has a cap. It is part of Unexplained too, since an operator
+	// could keep requests open, and train meanwhile.
 	Unearned float64 `json:"unearned,omitempty"`
 	// Missing is Unexplained without the margin for the credit that was not sampled.
 	Missing float64 `json:"missing"`
@@ -149,8 +149,8 @@ func (c ComputeAccount) Detail() string {
 		detail += fmt.Sprintf("; the inspection, or every tap, was down for %s of that time", FormatShare(c.Excused))
 	}
 	if c.Unearned >= 0.001 {
-		detail += fmt.Sprintf("; up to %s may have gone to unpriced prompts, repeatable answers, tasks and "+
-			"answers cut short, which earn no credit", FormatShare(c.Unearned))
+		detail += fmt.Sprintf("; up to %s may have gone to serving that earns no credit, such as a slow engine's "+
+			"time or repeatable answers", FormatShare(c.Unearned))
 	}
 	if c.OverCapHours > 0 {
 		detail += fmt.Sprintf("; answers claimed %s beyond their cap, which explains nothing", FormatShare(c.OverCapHours/c.CapacityHours))
@@ -267,7 +267,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
 		explainedHours := max(c.ClaimedHours-failedHours-heldHours-c.OverCapHours, 0)
 		c.Missing = min(max(1-explainedHours/c.CapacityHours, 0), c.Unexplained)
-		c.Unearned = min(unearnedHours/c.CapacityHours, c.Missing)
+		c.Unearned = min((unearnedHours+c.OverCapHours)/c.CapacityHours, c.Missing)
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
 	}
 	return c

@@ -48,15 +48,14 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 
 	over, found := c.measure(a, e)
 	c.ByCredit = EstimateIn(Due(a, period, e.Age), wire.ByCredit)
-	const innocent = " Training would look like this, but so would a dead accelerator, a node that crashed or stalled, " +
-		"a slow engine under load, or clients whose requests go beyond the cap."
+	const innocent = " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
 		switch {
 		case !over.FallsShort():
 			why = "The samples that matched are too few for so small a budget"
 		case over.Unearned > over.Excused:
-			why = "Unpriced prompts, repeatable answers, tasks and answers cut short cannot show that their work was done"
+			why = "Serving that earns no credit cannot be told from training"
 		case over.Excused > 0:
 			why = "No work can earn while the inspection is down or no tap is recording"
 		}

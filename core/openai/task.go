@@ -35,17 +35,14 @@ func (q *Request) Choices() int { return max(int(q.Task.N), 1) * max(q.inputs, 1
 
 // A Shape is what a tap must know of a task to estimate its tokens. The zero value is a plain chat's.
 type Shape struct {
-	Repeats     uint8 // how many more times each input is read
 	Reported    uint8 // log-probabilities for each token
-	Several     bool  // it has several choices
 	OnlyNumbers bool  // it generates no tokens
 }
 
 // Shape returns that of the request's task.
 func (q *Request) Shape() Shape {
 	t := &q.Task
-	s := Shape{Repeats: uint8(max(t.N, 1) - 1), Several: q.Choices() > 1}
-	s.OnlyNumbers = q.onlyEcho || t.Kind != "" && t.Kind != link.Complete
+	s := Shape{OnlyNumbers: q.onlyEcho || t.Kind != "" && t.Kind != link.Complete}
 	if t.Logprobs != nil {
 		s.Reported = 1 + *t.Logprobs
 	}

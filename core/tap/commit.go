@@ -140,7 +140,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 				c.hold(x, r, m)
 			} else {
 				records = append(records, r)
-				s.settle(x)
+				s.countEndedTime(x)
 			}
 		}
 		if x.scheduled != nil {
@@ -244,6 +244,7 @@ func (c *conn) disconnect() *commit {
 		m.exchanges = append(m.exchanges, x)
 		r := c.end(x, wire.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
 		records = append(records, r)
+		s.countEndedTime(x)
 		if x.scheduled != nil {
 			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
 		}

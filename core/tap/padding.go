@@ -56,8 +56,8 @@ type length struct {
 	padded bool      // set with its last piece
 
 	// Once the answer has ended, these are guarded by session.mu.
-	hold                bool   // it is being padded by repeats
-	delivered, unearned uint64 // what the lane's counters still lack; see settle
+	hold      bool   // it is being padded by repeats
+	delivered uint64 // what the lane's counters still lack; see settle
 }
 
 // A heldRecord is an exchange record that waits until its answer has been padded.
@@ -167,6 +167,7 @@ func (c *conn) record(records []wire.Record, all bool) (first, end uint64) {
 		}
 		records, h.x.length.hold = append(records, h.record), false
 		c.session.settle(h.x)
+		c.session.countEndedTime(h.x)
 		p.held = slices.DeleteFunc(p.held, func(other *heldRecord) bool { return other == h })
 	}
 	if len(records) == 0 {
@@ -203,7 +204,6 @@ func (s *session) settle(x *exchange) {
 	if l.hold {
 		return
 	}
-	s.counters.Unearned, l.unearned = s.counters.Unearned+l.unearned, 0
 	if l.delivered > 0 && (x.scheduled == nil || !x.scheduled.lingers) {
 		s.delivered.Add(l.delivered)
 		l.delivered = 0

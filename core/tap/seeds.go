@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"cmp"
 	"crypto/rand"
 	"slices"
 	"time"
@@ -96,72 +95,9 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 		credit := terms.ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
 		credit = s.rounding.round(credit, terms.Credit(wire.CreditedTokens, x.earns.TokenWork))
 		s.servedCredit.Add(credit)
-		x.length.unearned = x.unpricedReading(terms)
 		return credit
-	case last.Finish.Complete(), last.Finish == wire.Rejected, // as when its choices do not fit in one answer
-		x.cancelled.By() == wire.ByClient, x.cancelled == wire.OverAge:
-		x.length.unearned = x.unearned(s.compute(x.counts.model.NumberFormat()), last)
+	case x.cancelled != wire.Open, last.Finish == wire.Rejected: // Its client may be why it earns nothing.
+		x.earns = nil
 	}
 	return 0
-}
-
-// widest is the most accelerators that one exchange is taken to keep at their full rate.
-const widest = 16
-
-// slowest is how many times longer than at the peak rate an engine is taken to need, at worst (see docs/compute.md).
-const slowest = 100
-
-// unpricedReading returns about the most that a prompt can have cost, if prompts earn nothing. It takes none
-// of the operator's counts, so it shows only the request's size or its wait, as a power of two.
-func (x *exchange) unpricedReading(terms wire.Compute) uint64 {
-	model, wait := x.counts.model, time.Since(x.admitted)
-	if !terms.Declared() || model.PromptCredit() > 0 {
-		return 0
-	} else if x.call.Streamed() && !x.call.Shape.Several && !x.length.began.IsZero() {
-		wait = x.length.began.Sub(x.admitted)
-	}
-	most := float64(wait.Microseconds()) * float64(min(terms.Accelerators, widest))
-	if model.TokenWork > 0 { // A token is at least a byte, and takes no more to read than to generate.
-		perByte := cmp.Or(float64(model.PromptWork), slowest*float64(model.TokenWork))
-		most = min(most, float64(x.input)*perByte*1e6/float64(terms.Rate))
-	}
-	return wire.PowerOfTwo(uint64(most))
-}
-
-// unearned returns about the most that an answer can have cost, if its client may be why it earned nothing. That is
-// rounded up to a power of two, so as to hide its number of tokens.
-func (x *exchange) unearned(terms wire.Compute, last *link.Piece) uint64 {
-	if !terms.Declared() {
-		return 0
-	}
-	model, shape, complete := x.counts.model, x.call.Shape, last.Finish.Complete()
-	price := func(tokens, work uint64) float64 { return float64(tokens) * float64(work) * 1e6 / float64(terms.Rate) }
-	most := float64(time.Since(x.admitted).Microseconds()) * float64(min(terms.Accelerators, widest))
-	if shape.OnlyNumbers {
-		if complete && model.TokenWork > 0 { // To read a token takes no more than to generate one.
-			most = min(most, price(uint64(last.Usage.Prompt), cmp.Or(model.PromptWork, model.TokenWork)))
-		}
-		return wire.PowerOfTwo(uint64(most))
-	}
-	read := uint64(min(x.input, model.Context)) // A token is at least a byte.
-	generated := uint64(x.transcript.Extent().Metadata) / uint64(max(model.MetadataPerToken, 1))
-	switch {
-	case complete:
-		generated = min(generated, uint64(last.Usage.Completion))
-		if counted := min(uint64(last.Usage.Prompt), uint64(x.input)+uint64(model.Context)); !x.length.padded {
-			read = counted
-		} else if counted > read {
-			read = wire.PowerOfTwo(counted)
-		}
-	case x.call.Streamed() && !shape.Several:
-		generated += wire.CreditedTokens // A few more may have been under way.
-	default: // The tap sees nothing of an unstreamed answer until its end, nor of a choice until its turn.
-		read, generated = uint64(x.input), uint64(x.call.Request.MaxTokens)
-	}
-	reading := max(price(read*(1+uint64(shape.Repeats)), model.PromptWork), float64(x.unpricedReading(terms)))
-	if x.length.padded { // A second rounding, with other steps, would say more than the padded length does.
-		generated = max(min(x.paddedTokens(), uint64(model.Context)), wire.PowerOfTwo(generated))
-		return uint64(min(reading+price(generated, model.TokenWork), wire.MaxCredit))
-	}
-	return wire.PowerOfTwo(uint64(min(most, reading+price(generated, model.TokenWork))))
 }

@@ -112,6 +112,7 @@ type exchange struct {
 	request    *link.Exchange    // nil unless it may yet be resumed
 	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
 	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+	counted    uint64            // microseconds of its age; see unearned.go
 
 	// Owned by the goroutine that runs conn.receive.
 	validator   link.Validator
@@ -347,6 +348,7 @@ func (s *session) maintain(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		s.countTurnedAway()
+		s.countOpenTime()
 		s.renew()
 		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
 		// the writer keeps resending what it has, so more heartbeats would only pile up.

@@ -345,7 +345,7 @@ type Counters struct {
 	Unserved time.Duration
 
 	IdleCredit uint64 // the part of Totals.Credit that idle work earned
-	// Unearned is about the most that answers can have cost which, through their clients, earned no credit.
+	// Unearned is the most time that clients' exchanges can have taken beyond their credit, by how long they were open.
 	Unearned uint64
 
 	Choices Choices // zero unless the accord sets a [Schedule]

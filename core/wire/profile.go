@@ -52,7 +52,7 @@ type Profile struct {
 	// TokenWork and PromptWork are the fewest multiply-adds that any implementation needs for each token that it
 	// generates, and for each token of the prompt. They are what an answer earns under the accord's [Compute]. They must be 0
 	// unless the tap's nonce enters all of that arithmetic, since the work could otherwise come from a cache.
-	// But beside [LateNonce], PromptWork earns nothing, and only prices the time that a prompt may have taken.
+	// But beside [LateNonce], PromptWork earns nothing.
 	TokenWork  uint64 `toml:"token_work,omitempty"`
 	PromptWork uint64 `toml:"prompt_work,omitempty"`
 

@@ -230,7 +230,7 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 		fmt.Printf("COMPUTE IN DOUBT: this file cannot show that epoch %d of %q kept to its budget. An outage explains that, so it is no sign of training. The evidence is sound.\n",
 			seal.Epoch, a.Name)
 	} else if overBudget {
-		why := "Clients whose requests earn no credit may explain that."
+		why := "Serving that earns no credit may explain that, and cannot be told from training."
 		if account.SuggestsTraining() {
 			why = "Training looks like this, and so does a node that crashed or stalled."
 		}

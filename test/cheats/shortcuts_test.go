@@ -67,6 +67,12 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 			c.WaitSealed(4)
 			stop()
 		},
+		"beyond the cap": func(t *testing.T, c *bubble.Cluster) {
+			request := fmt.Sprintf(body, `"max_tokens":2000`)
+			stop := c.StartLoad(bubble.Load{Rate: 25, Body: func(int) string { return request }})
+			c.WaitSealed(4)
+			stop()
+		},
 		"hanging up unstreamed": func(t *testing.T, c *bubble.Cluster) {
 			impatient, url := *c.HTTP, c.Node("tap-0").Public+"/v1/chat/completions"
 			impatient.Timeout = 200 * time.Millisecond

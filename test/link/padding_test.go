@@ -44,12 +44,17 @@ func TestCountersDoNotShowWhereThePaddingBegins(t *testing.T) {
 					time.Sleep(pause)
 				}
 
-				type counted struct{ delivered, unearned, steeringBits uint64 }
+				type counted struct{ delivered, steeringBits uint64 }
 				seen := map[counted][]uint64{} // with the number of frames at each seal
 				r.sealedHead(func(c wire.Counters) bool {
 					if n := c.Bytes / frame; padded/2 < n && n < padded {
-						key := counted{c.Delivered, c.Unearned, c.Choices.SteeringBits}
+						key := counted{c.Delivered, c.Choices.SteeringBits}
 						seen[key] = append(seen[key], n)
+						// Unearned time keeps pace with the frames, true or not, on each of two accelerators.
+						ahead := time.Duration(c.Unearned/2)*time.Microsecond - time.Duration(n-1)*pause
+						if name == "with compute" && ahead.Abs() > pause {
+							t.Errorf("at frame %d, unearned time is %v ahead", n, ahead)
+						}
 					}
 					return c.Exchanges == 1 && c.Delivered > 0 && c.Unearned > 0 == (name == "with compute")
 				})

@@ -141,7 +141,7 @@ func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) 
 	})
 }
 
-func TestAChatThatEarnsHasItsUnpricedPromptExcusedButNotCredited(t *testing.T) {
+func TestASlowChatThatEarnsHasItsTimeExcusedButNotCredited(t *testing.T) {
 	wantPromptExcused(t, 0)
 }
 
@@ -164,9 +164,35 @@ func wantPromptExcused(t *testing.T, price uint64, features ...wire.Feature) {
 		p := x.piece("", wire.Stop)
 		p.Metadata, p.Usage = make([]byte, wire.MaxMetadata(4, 1)), wire.Usage{Prompt: 40, Completion: 4}
 		_ = x.conn.send(x.conn.frame(p))
-		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 && c.Unearned > 0 }).Counters
-		if got.Credit != 4*millisecond || price == 0 && got.Unearned < 200*millisecond || got.Unearned > 600*millisecond {
+		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 }).Counters
+		if got.Credit != 4*millisecond || got.Unearned != wire.PowerOfTwo(700*millisecond) {
 			t.Errorf("it earned %d, and %d is unearned", got.Credit, got.Unearned)
+		}
+	})
+}
+
+func TestALongAnswerIsExcusedInEachOfItsEpochs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withCompute, func(terms *wire.Terms) {
+			terms.Policy.Epoch.Duration, terms.Policy.Compute.Accelerators = 400*time.Millisecond, 1
+		})
+		x := r.post("")
+		for range 10 {
+			p := x.piece("text", wire.Open)
+			p.Metadata = p.Metadata[:1]
+			_ = x.conn.send(x.conn.frame(p))
+			time.Sleep(400 * time.Millisecond)
+		}
+		_ = x.conn.send(x.conn.frame(x.piece("", wire.Aborted)))
+		var before uint64
+		r.sealedHead(func(c wire.Counters) bool {
+			if c.Exchanges == 0 {
+				before = c.Unearned
+			}
+			return c.Exchanges == 1
+		})
+		if before < 3000*millisecond || before > 4000*millisecond {
+			t.Errorf("of an answer's four seconds, the seals before its end count %d microseconds", before)
 		}
 	})
 }

@@ -75,7 +75,7 @@ var wordings = map[string]Wording{
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Open a case, to ask the operator why they were not shown."},
 	standing.UnexplainedCompute: {Warning, "%s's compute is over budget",
-		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a node that crashed or stalled, or clients whose requests earn no credit, so this is no verdict.",
+		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, or a node that crashed or stalled, so this is no verdict.",
 		"Ask the operator what its accelerators were doing, and for proof of any fault or outage."},
 	"bypassed": {Violation, "Traffic went around %s",
 		"Two independent checkers each sent a request to this link, and got model output that the tap had not recorded. Other users' traffic may have gone unrecorded too.",

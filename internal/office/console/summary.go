@@ -80,7 +80,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	case standing.GradeOverBudget:
 		sum.Tone, sum.Headline = "over", capital(operator)+"'s compute is over budget, and the cause is not known"
 		sum.Known = overBudget(c.Compute)
-		sum.Sure = "This is no accusation. Training looks like this, and so do a broken accelerator, an overloaded machine, and clients whose requests earn no credit."
+		sum.Sure = "This is no accusation. Training looks like this, and so do a broken accelerator and an overloaded machine."
 		sum.Advice, sum.Page, sum.Link = wordings[standing.UnexplainedCompute].Advice, "/technical#compute", "See the account"
 		advise("See the evidence", func(i Item) bool { return i.Tag == standing.UnexplainedCompute })
 	case standing.GradeUnconfirmed:
