@@ -148,6 +148,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [late-nonce](late-nonce.md) | How do answers earn credit without defeating the prefix cache? | The nonce ends the last input, and the prompt earns nothing. **Replaced in part by [format-rates](format-rates.md)** |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |
 | [bands](bands.md) | How can a core check a GPU's idle work? | A bit for each band of rows, of which the draw picks one |
+| [open-time](open-time.md) | How much unexplained time may be the clients' doing? | All the time for which their requests were open, which earns nothing |
 | [format-rates](format-rates.md) | What is an answer's arithmetic worth? | Its time at the best measured rate of its number format, whatever the batch |
 | [idle-in-the-engine](idle-in-the-engine.md) | Where does a busy engine find time for idle work? | In its own loop, between steps that keep to a tick |
 | [real-cores](real-cores.md) | Does the compute claim hold on real processors? | The bound does. It is strong for spare capacity, and weak for capacity that serves |

@@ -1,6 +1,6 @@
 # A rate for each number format
 
-Partly replaced: [the price of prompts is no longer a default](bugs/default-price-blamed-slow-engines.md).
+Partly replaced: [unearned time no longer has prices](open-time.md).
 
 **The problem.** An answer's multiply-adds were divided by the int8 peak. A model in bf16 can reach only half of that, so half of even a perfect engine's time was unexplained. One core measured 3.67, 1.83 and 0.92 × 10¹¹ in int8, bf16 and fp32.
 

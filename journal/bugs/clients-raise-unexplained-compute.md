@@ -1,5 +1,7 @@
 # Clients can give an honest operator a finding of unexplained compute
 
+Partly replaced: [unearned time no longer has prices](../open-time.md).
+
 **Found by** a reading of the limits.
 
 **How it showed.** Ten long requests a second, each with a seed, left 37% unexplained. The same requests with no seed gave no finding. A temperature of 0 does the same, and so do clients that hang up.

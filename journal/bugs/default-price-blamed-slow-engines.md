@@ -1,5 +1,7 @@
 # The default price of a prompt could give a slow engine a finding
 
+Partly replaced: [unearned time no longer has prices](../open-time.md).
+
 **How it showed.** By arithmetic. `engine profile` set `prompt_work` to `token_work`, which excuses an engine that reads at a quarter of the peak. [A real one](../real-cores.md) ran at about 1%.
 
 **Fix.** The default is 0 again, which excuses a hundred times as much. The parties may still set the price. With neither does the claim hold over budget.

@@ -1,5 +1,7 @@
 # Embeddings and many choices counted as neither earned nor unearned
 
+Partly replaced: [unearned time no longer has prices](../open-time.md).
+
 **How it showed.** By reading. Their work stayed unexplained, so enough of them would have given a finding against an honest operator.
 
 **Cause.** The tap estimated unearned time with the rule for credit. That gives 0 for an answer with no generated token, or with more tokens than one context holds.
@@ -22,4 +24,4 @@ It counts for its wait until the first output, on up to 16 accelerators, and for
 
 The cost is that training beside much traffic may be unconfirmed with no finding. A cheat could already get that, by sending itself seeded requests. New profiles have since got [a price that earns nothing](../format-rates.md#a-price-for-prompts-that-earn-nothing).
 
-**Tests.** `TestUnearnedTimeCoversManyChoicesAndInputs`, `TestUnearnedTimeCoversAChatsPromptWithoutPromptWork` and `TestUnearnedTimeCoversWorkThatTheTapNeverSaw`, in `core/tap`. `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`.
+**Tests.** `TestUnearnedTimeCoversASlowEnginesTokens`, in `core/tap`. `TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains`, in `test/cheats`.
