@@ -34,7 +34,9 @@ const (
 )
 
 // redial is the backoff between attempts to connect, for both gRPC and framed streams.
-var redial = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond}
+var redial = backoff.Config{
+	BaseDelay: 25 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 250 * time.Millisecond,
+}
 
 // Dial returns the shared connection to the named node. It connects in the
 // background, and again whenever it breaks.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -79,10 +78,11 @@ type Stream struct {
 // Stream calls a two-way streaming method of the named node. It keeps trying to connect until ctx ends.
 // The end of ctx also ends the stream.
 func (e *Endpoint) Stream(ctx context.Context, name, method string) (*Stream, error) {
-	for pause := redial.BaseDelay; ; pause = min(time.Duration(float64(pause)*redial.Multiplier), redial.MaxDelay) {
+	for failures := 0; ; failures++ {
 		if s, err := e.dialStream(ctx, name, method); err == nil {
 			return s, nil
 		}
+		pause := sleep.Backoff(redial.BaseDelay, redial.MaxDelay, failures)
 		if !sleep.For(ctx, pause-rand.N(pause/5)) {
 			return nil, ctx.Err()
 		}

@@ -17,6 +17,14 @@ func For(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Backoff returns a wait that begins at first, and doubles with each of so many failures, up to most.
+func Backoff(first, most time.Duration, failures int) time.Duration {
+	if first > most>>failures {
+		return most
+	}
+	return first << failures
+}
+
 // phase keeps different processes' beats apart.
 var phase atomic.Int64
 

@@ -63,7 +63,7 @@ type blobID struct {
 type failedBlob struct {
 	reveals  []wire.Reveal
 	profile  wire.Hash
-	wait     time.Duration // before the attempt that is due next, if the last found no slot
+	retries  int // that have failed
 	due      time.Time
 	retrying bool
 	reruns   int // retries that a slot took, and that failed
@@ -88,7 +88,7 @@ func (l *asideList) add(reveal wire.Reveal, profile wire.Hash) {
 	defer l.mu.Unlock()
 	id := blobID{reveal.Epoch, reveal.Blob}
 	if l.blobs[id] == nil {
-		l.blobs[id] = &failedBlob{profile: profile, wait: firstRetry, due: time.Now().Add(firstRetry)}
+		l.blobs[id] = &failedBlob{profile: profile, due: time.Now().Add(firstRetry)}
 	}
 	l.blobs[id].reveals = append(l.blobs[id].reveals, reveal)
 }
@@ -128,11 +128,11 @@ func (l *asideList) failed(reveal wire.Reveal, ran bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
-	b.wait = min(2*b.wait, latestRetry)
-	wait := b.wait
+	b.retries++
+	wait := sleep.Backoff(firstRetry, latestRetry, b.retries)
 	if ran {
 		b.reruns++
-		wait = min(firstRetry<<min(b.reruns, 16), latestRerun)
+		wait = sleep.Backoff(firstRetry, latestRerun, b.reruns)
 		wait -= rand.N(wait / 2) // so that no replay always comes just after another, while that one's engine is dying
 	}
 	b.due, b.retrying = time.Now().Add(wait), false

@@ -444,7 +444,7 @@ func (c *checker) submit(ctx context.Context) {
 // retry calls do until it succeeds, with exponential backoff. It gives up only when ctx ends, the epoch
 // is frozen, or the ledger rejects the request.
 func retry[T any](ctx context.Context, c *checker, do func() (T, error)) (none T, ok bool) {
-	for pause := 20 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 2*time.Second) {
+	for failures := 0; ctx.Err() == nil; failures++ {
 		value, err := do()
 		if err == nil || ctx.Err() != nil || errors.Is(err, quorum.ErrFrozen) {
 			return value, err == nil
@@ -453,7 +453,7 @@ func retry[T any](ctx context.Context, c *checker, do func() (T, error)) (none T
 		if errors.Is(err, quorum.ErrRejected) {
 			break
 		}
-		sleep.For(ctx, pause)
+		sleep.For(ctx, sleep.Backoff(20*time.Millisecond, 2*time.Second, failures))
 	}
 	return none, false
 }

@@ -122,16 +122,16 @@ func (w *Witness) mark() {
 // Run submits the latest checkpoint whenever the log has grown, until ctx ends. A witness that is slow or
 // away skips checkpoints, which loses nothing, since a later one covers every epoch before it.
 func (w *Witness) Run(ctx context.Context) {
-	for pause := pollInterval; ctx.Err() == nil; sleep.For(ctx, pause) {
+	for failures := 0; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(pollInterval, longestBackoff, failures)) {
 		if w.Status().Cosigned == w.log.Size() {
 			continue
 		}
 		err := w.Submit(ctx)
 		if err == nil {
-			pause = pollInterval
+			failures = 0
 		} else if ctx.Err() == nil {
 			w.log.self.Log.Warn("a witness has not cosigned; it will be asked again", "witness", w.verifier.Name(), "error", err)
-			pause = min(2*pause, longestBackoff)
+			failures++
 		}
 	}
 }

@@ -19,8 +19,8 @@ const (
 	deliverEvery = 100 * time.Millisecond
 	// callBytes limits the openings in one call. One that is larger goes by itself.
 	callBytes = 4 << 20
-	// leastPatience is the shortest time that a tap gets to take some openings, and then to post them.
-	leastPatience = time.Second
+	// leastTapTimeout is the shortest time that a tap gets to take some openings, and then to post them.
+	leastTapTimeout = time.Second
 )
 
 // deliver hands postings to a tap until ctx ends.
@@ -30,8 +30,8 @@ const (
 // already has.
 func (w *epochWork) deliver(ctx context.Context) {
 	var held []posting // those that are due to be handed in come first
-	patience := max(2*w.step, leastPatience)
-	for timeout := patience; ; {
+	tapTimeout := max(2*w.step, leastTapTimeout)
+	for slow := 0; ; { // slow rises each time that a tap is too slow, and falls with each success
 		for len(w.ready) > 0 {
 			held = append(held, <-w.ready)
 		}
@@ -41,7 +41,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 		size := 0
 		for _, p := range held {
 			size += len(p.blob)
-			if time.Since(p.handedIn) < patience || len(blobs) > 0 && size > callBytes {
+			if time.Since(p.handedIn) < tapTimeout || len(blobs) > 0 && size > callBytes {
 				break
 			}
 			blobs = append(blobs, p.blob)
@@ -56,6 +56,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 
 		failpoint.At("reveal")
 		w.undelivered.Store(true)
+		timeout := sleep.Backoff(tapTimeout, max(tapTimeout, w.window), slow)
 		encrypted, err := w.courier.HandIn(ctx, w.epoch, timeout, blobs...)
 		w.undelivered.Store(err != nil && !errors.Is(err, quorum.ErrRejected))
 		switch {
@@ -69,13 +70,14 @@ func (w *epochWork) deliver(ctx context.Context) {
 			w.courier.AskAnother()
 		case err != nil:
 			w.self.Log.Warn("cannot hand in openings; retrying", "epoch", w.epoch, "err", err)
-			if errors.Is(err, ledger.ErrSlowTap) { // If every tap is slow, giving up on each in turn delivers nothing.
-				timeout = min(2*timeout, max(patience, w.window))
+			// If every tap is slow, giving up on each in turn delivers nothing.
+			if errors.Is(err, ledger.ErrSlowTap) && timeout < w.window {
+				slow++
 			}
 			sleep.For(ctx, ledgerRetry)
 			continue
 		}
-		timeout = max(timeout/2, patience)
+		slow = max(slow-1, 0)
 		w.keepPosted(held[:len(blobs)], encrypted)
 		w.noteHandedIn(held[:len(blobs)])
 		if len(blobs) == len(held) || size <= callBytes {
@@ -90,7 +92,7 @@ func (w *epochWork) noteHandedIn(postings []posting) {
 		p := &postings[i]
 		if p.handedIn.IsZero() {
 			w.posted.Add(int64(len(p.tasks)))
-			w.stayActive(time.Now().Add(w.step + leastPatience))
+			w.stayActive(time.Now().Add(w.step + leastTapTimeout))
 		}
 		p.handedIn = time.Now()
 	}

@@ -54,11 +54,13 @@ func (w *epochWork) timeout(attempt int) time.Duration {
 	if attempt == 0 {
 		return min(max(2*w.step, 2*time.Duration(w.attemptTime.Load())), w.window/2)
 	}
-	return w.window << min(attempt-1, 10)
+	return sleep.Backoff(w.window, 1024*w.window, attempt-1)
 }
 
 // retryPause returns how long to wait after an attempt has failed. It grows, because an outage can last for a day.
-func (w *epochWork) retryPause(attempt int) time.Duration { return w.step / 2 << min(attempt/2, 3) }
+func (w *epochWork) retryPause(attempt int) time.Duration {
+	return sleep.Backoff(w.step/2, 4*w.step, attempt/2)
+}
 
 // recordAttempt records how long an attempt took, and how much its opener fetched.
 func (w *epochWork) recordAttempt(opener *retention.Opener, began time.Time) {
