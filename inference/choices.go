@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -164,10 +165,7 @@ func (b *backlog) add(p *link.Piece) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.piece.Extend(p)
-	select {
-	case b.grown <- struct{}{}:
-	default:
-	}
+	sleep.Wake(b.grown)
 }
 
 // feed passes the choice to j as it comes, until either has ended.

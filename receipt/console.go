@@ -143,7 +143,6 @@ func (c *Console) Complain(ctx context.Context, release *wire.Release) (s Status
 const (
 	maxAnswer  = 64 << 20 // bytes from the console; far more than an accord with thousands of amendments
 	maxRetries = 30
-	retryDelay = time.Second
 )
 
 // call sends the request as JSON, unless it is nil, and decodes the answer.
@@ -156,7 +155,7 @@ func (c *Console) call(ctx context.Context, method, path string, request, answer
 	}
 	for retries := 0; ; retries++ {
 		status, err := c.callOnce(ctx, method, path, body, answer)
-		if status != http.StatusTooManyRequests || retries == maxRetries || !sleep.For(ctx, retryDelay) {
+		if status != http.StatusTooManyRequests || retries == maxRetries || !sleep.For(ctx, sleep.AfterFailure) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/receipt/bodies"
 )
 
@@ -54,10 +55,7 @@ func (s *stream) receive(body io.Reader) {
 		s.mu.Lock()
 		if receipt, ok := bodies.ReceiptIn(event); ok && receipt != "" {
 			s.first, s.receipt, s.covered = cmp.Or(s.first, receipt), receipt, len(s.received)
-			select {
-			case s.arrived <- struct{}{}:
-			default:
-			}
+			sleep.Wake(s.arrived)
 		} else if string(event) != openai.KeepAlive && !bytes.HasPrefix(event, []byte(openai.InterimComment)) {
 			s.received = append(s.received, event...)
 		}

@@ -13,8 +13,7 @@ import (
 // process is paused or behind, and the body may then have been waiting to be read.
 
 const (
-	stallInterval  = 250 * time.Millisecond // between looks at the process
-	toleratedStall = time.Second            // during one upload, before the client is no longer blamed
+	toleratedStall = time.Second // during one upload, before the client is no longer blamed
 )
 
 // A stallClock measures for how long the process has been unable to read from its clients. It is safe for concurrent use.
@@ -26,7 +25,7 @@ type stallClock struct {
 
 // run keeps the clock until ctx ends.
 func (c *stallClock) run(ctx context.Context, turns *turns) {
-	for c.look(false); sleep.Beat(ctx, stallInterval); {
+	for c.look(false); sleep.Beat(ctx, sleep.Tick); {
 		c.look(turns.queued() > 0)
 	}
 }
@@ -37,7 +36,7 @@ func (c *stallClock) look(behind bool) {
 	defer c.mu.Unlock()
 	c.stalled, c.looked = c.stalled+c.overdue(), time.Now()
 	if behind {
-		c.stalled += stallInterval
+		c.stalled += sleep.Tick
 	}
 }
 
@@ -46,7 +45,7 @@ func (c *stallClock) overdue() time.Duration {
 	if c.looked.IsZero() {
 		return 0
 	}
-	return max(time.Since(c.looked)-2*stallInterval, 0)
+	return max(time.Since(c.looked)-2*sleep.Tick, 0)
 }
 
 // read returns the sum of all the stalls so far. That includes one from which the process has only just woken.

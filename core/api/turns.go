@@ -163,8 +163,5 @@ func (t *largeTurns) begin(gone <-chan struct{}) bool {
 
 func (t *largeTurns) end() {
 	t.running.Add(-1)
-	select {
-	case t.ended <- struct{}{}:
-	default:
-	}
+	sleep.Wake(t.ended)
 }

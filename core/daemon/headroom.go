@@ -18,7 +18,6 @@ import (
 // of the memory of a tap whose streams are slow, so a tap's follows the rate at which it allocates.
 
 const (
-	headroomPoll = 250 * time.Millisecond
 
 	// A frugal node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
 	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.
@@ -36,10 +35,10 @@ func adjustHeadroom(ctx context.Context, frugal bool) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var allocated, rate float64
-	for current, running := 100, true; running; running = sleep.Beat(ctx, headroomPoll) {
+	for current, running := 100, true; running; running = sleep.Beat(ctx, sleep.Tick) {
 		metrics.Read(samples)
 		total, inUse := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
-		rate += ((total-allocated)/headroomPoll.Seconds() - rate) / 4 // a moving average over about a second
+		rate += ((total-allocated)/sleep.Tick.Seconds() - rate) / 4 // a moving average over about a second
 		allocated = total
 		next := gcPercent(math.Inf(1), inUse)
 		if frugal {

@@ -21,7 +21,7 @@ func (s *Self) Monitor() *http.ServeMux {
 		return 1
 	})
 	s.Gauge("epoch_seconds", "The length of an epoch, by the accord.", func() float64 {
-		return s.Accord().TermsAt(s.Epoch()).Policy.Epoch.Seconds()
+		return s.Policy().Epoch.Seconds()
 	})
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(s.Accord().AmendmentCount())

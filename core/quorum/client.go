@@ -81,10 +81,10 @@ const (
 
 	// RetryDelay separates further attempts, once every replica has been asked.
 	RetryDelay = 50 * time.Millisecond
-	// A call fails once no replica has passed a check for unresponsiveTimeout, and in any case after
-	// CallTimeout.
-	unresponsiveTimeout = 10 * time.Second
-	CallTimeout         = time.Minute
+	// A call fails once no replica has passed a check for GiveUpAfter, and in any case after CallTimeout.
+	// A command waits as long for any other node whose answer it needs.
+	GiveUpAfter = 10 * time.Second
+	CallTimeout = time.Minute
 )
 
 // A Client calls the replicas on behalf of one node. It is safe for concurrent use.
@@ -253,7 +253,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		switch {
 		case asked < min(n, FewTaps):
 			askNext.Reset(0)
-		case time.Since(*lastAlive.Load()) < unresponsiveTimeout:
+		case time.Since(*lastAlive.Load()) < GiveUpAfter:
 			askNext.Reset(RetryDelay)
 		default:
 			return none, unavailable(caller, errs)
@@ -367,13 +367,13 @@ func streamLimit(p wire.Policy) int64 {
 type epochStream func(context.Context, *replicapb.Epoch, ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error)
 
 // ReadEpoch makes such a call, and returns the concatenated data.
-func (c *Client) ReadEpoch(ctx context.Context, open epochStream, epoch uint64) ([]byte, error) {
-	limit := streamLimit(c.Self.Accord().TermsAt(epoch).Policy)
-	stream, err := open(ctx, &replicapb.Epoch{Epoch: epoch})
+func (c *Client) ReadEpoch(ctx context.Context, open epochStream, request *replicapb.Epoch) ([]byte, error) {
+	limit := streamLimit(c.Self.Accord().TermsAt(request.Epoch).Policy)
+	stream, err := open(ctx, request)
 	var all []byte
 	for err == nil {
 		if int64(len(all)) > limit {
-			return nil, fmt.Errorf("a replica sent more than %d bytes for epoch %d", limit, epoch)
+			return nil, fmt.Errorf("a replica sent more than %d bytes for epoch %d", limit, request.Epoch)
 		}
 		var part *replicapb.Data
 		part, err = stream.Recv()

@@ -160,7 +160,7 @@ type Challenges struct {
 // returns ErrNotYet before the draw, and ErrFrozen once the epoch is frozen.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
-		data, err := c.ReadEpoch(ctx, r.Proofs, epoch)
+		data, err := c.ReadEpoch(ctx, r.Proofs, &replicapb.Epoch{Epoch: epoch})
 		if err != nil {
 			return nil, err
 		}

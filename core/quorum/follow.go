@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,17 +106,11 @@ func (c *Client) FollowProgress(ctx context.Context, status Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, PollHold)
 	defer cancel()
-	answers, err := FromMajority(ctx, c, func(ctx context.Context, r *Client) (Status, error) { return r.Status(ctx) })
+	agreed, err := c.AgreedStatus(ctx)
 	if err != nil {
 		return
 	}
-	var sealed, released []uint64
-	for _, s := range answers {
-		sealed, released = append(sealed, s.Sealed), append(released, s.Released)
-	}
-	slices.Sort(sealed)
-	slices.Sort(released)
-	progress = wire.Progress{Sealed: sealed[len(answers)-2], Released: released[len(answers)-2]}
+	progress = agreed.Progress()
 	c.Self.SetSealed(progress.Sealed)
 	if awaited {
 		c.Self.Advance(progress)

@@ -12,50 +12,63 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// FromMajority calls ask with a client that is pinned to each replica, all at once, and returns the first majority's
-// answers. A replica that is unavailable is asked again for unresponsiveTimeout. If two replicas refuse, as with
-// ErrNotYet, it returns the refusal. A client that is pinned itself has only the one replica to ask.
-func FromMajority[T any](caller context.Context, c *Client, ask func(context.Context, *Client) (T, error)) ([]T, error) {
-	ctx, cancel := context.WithCancel(caller)
-	defer cancel()
-	type answer struct {
-		value T
-		err   error
-	}
-	started, answers := time.Now(), make(chan answer, len(c.Replicas))
-	for _, replica := range c.Replicas {
+// An Answer is what came of asking one replica.
+type Answer[T any] struct {
+	Value T
+	Err   error
+}
+
+// AskEach calls ask for all the replicas at once, and delivers one answer for each. Unless there is only one, a replica
+// that is unavailable is asked again for GiveUpAfter.
+func AskEach[T any](ctx context.Context, replicas []string, ask func(replica string) (T, error)) <-chan Answer[T] {
+	started, answers := time.Now(), make(chan Answer[T], len(replicas))
+	for _, replica := range replicas {
 		go func() {
 			for {
-				value, err := ask(ctx, c.Pinned(replica))
-				again := errors.Is(err, ErrUnavailable) && len(c.Replicas) > 1 && time.Since(started) < unresponsiveTimeout
-				if !again || !sleep.For(ctx, RetryDelay) {
-					answers <- answer{value, err}
+				value, err := ask(replica)
+				again := errors.Is(err, ErrUnavailable) && time.Since(started) < GiveUpAfter
+				if !again || len(replicas) == 1 || !sleep.For(ctx, RetryDelay) {
+					answers <- Answer[T]{value, err}
 					return
 				}
 			}
 		}()
 	}
+	return answers
+}
+
+// FromMajority is [AskEach] with a client that is pinned to each replica, and returns the first majority's answers.
+// If two replicas refuse, as with ErrNotYet, it returns the refusal. A pinned client has only the one replica to ask.
+func FromMajority[T any](caller context.Context, c *Client, ask func(context.Context, *Client) (T, error)) ([]T, error) {
+	ctx, cancel := context.WithCancel(caller)
+	defer cancel()
+	answers := AskEach(ctx, c.Replicas, func(replica string) (T, error) { return ask(ctx, c.Pinned(replica)) })
 	var values []T
 	var errs []error
 	majority, refusals := len(c.Replicas)/2+1, 0
 	for len(values) < majority {
 		a := <-answers
-		if a.err == nil {
-			values = append(values, a.value)
+		if a.Err == nil {
+			values = append(values, a.Value)
 			continue
 		}
-		if !errors.Is(a.err, ErrUnavailable) {
+		if !errors.Is(a.Err, ErrUnavailable) {
 			refusals++
 		}
 		if refusals == 2 || len(c.Replicas) == 1 {
-			return nil, a.err
+			return nil, a.Err
 		}
-		errs = append(errs, fmt.Errorf("%v", a.err)) // not wrapped, so that one replica's refusal does not count
+		errs = append(errs, fmt.Errorf("%v", a.Err)) // not wrapped, so that one replica's refusal does not count
 		if len(errs) > len(c.Replicas)-majority {
 			return nil, unavailable(caller, errs)
 		}
 	}
 	return values, nil
+}
+
+// CallMajority is [FromMajority] for one [Call] to each replica.
+func CallMajority[T any](ctx context.Context, c *Client, try attempt[T]) ([]T, error) {
+	return FromMajority(ctx, c, func(ctx context.Context, r *Client) (T, error) { return Call(ctx, r, try) })
 }
 
 // Twice writes something to a majority of the replicas, and returns their names. write must be idempotent, and return the run of
@@ -122,6 +135,22 @@ func Twice(ctx context.Context, replicas []string, write func(ctx context.Contex
 	return nil, unavailable(ctx, errs)
 }
 
+// AgreedStatus returns the Sealed, Published and Released that two of a majority of the replicas report.
+func (c *Client) AgreedStatus(ctx context.Context) (Status, error) {
+	all, err := FromMajority(ctx, c, func(ctx context.Context, r *Client) (Status, error) { return r.Status(ctx) })
+	if err != nil {
+		return Status{}, err
+	}
+	var sealed, published, released []uint64
+	for _, s := range all {
+		sealed, published = append(sealed, s.Sealed), append(published, s.Published)
+		released = append(released, s.Released)
+	}
+	return Status{
+		Sealed: wire.Seconded(sealed), Published: wire.Seconded(published), Released: wire.Seconded(released),
+	}, nil
+}
+
 // AgreedLinks is like [Client.Links], but asks a majority of the replicas: see [AgreeOnLinks].
 func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 	listings, err := FromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]Link, error) { return replica.Links(ctx) })
@@ -135,7 +164,6 @@ func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 // highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
 // A retired tap has a link for as long as two of the listings have it.
 func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
-	second := max(0, len(listings)-2)
 	for _, tap := range a.NamesSince(wire.Tap, 0) {
 		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
 		for i, listed := range listings {
@@ -150,9 +178,9 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 		if _, retired := a.Retirement(tap); retired && declared < min(2, len(listings)) {
 			continue
 		}
-		slices.Sort(lanes)
-		slices.Sort(silences)
-		links = append(links, Link{Tap: tap, Lane: lanes[second], Gap: gaps >= min(2, len(listings)), Silence: silences[second]})
+		links = append(links, Link{
+			Tap: tap, Lane: wire.Seconded(lanes), Gap: gaps >= min(2, len(listings)), Silence: wire.Seconded(silences),
+		})
 	}
 	return links
 }

@@ -33,7 +33,7 @@ func (c *Client) OpenVouchedLane(ctx context.Context) (VouchedLane, error) {
 
 // vouchers returns the first replicas' vouchers for a claim that a majority has saved.
 func (c *Client) vouchers(ctx context.Context, claim *wire.LaneClaim) (vouchers []wire.Signed, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, unresponsiveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, GiveUpAfter)
 	defer cancel()
 	answers := make(chan wire.Signed, len(c.Replicas))
 	for _, name := range c.Replicas {

@@ -48,7 +48,7 @@ type statement struct {
 }
 
 // statementLasts is how long a statement can keep a node unready. A peer that runs repeats it with each attempt at a stream.
-const statementLasts = 2 * connectTimeout
+const statementLasts = 2 * AnswerTimeout
 
 var errOtherTerms = errors.New("the two ends hold different amendments under one number")
 

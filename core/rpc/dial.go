@@ -25,12 +25,13 @@ const (
 	connWindow   = 32 << 20
 	ioBuffer     = 256 << 10
 
-	connectTimeout = 3 * time.Second
+	// AnswerTimeout is how long a node has to accept a connection, or to answer a small question, before it is
+	// taken to be down.
+	AnswerTimeout = 3 * time.Second
 
 	// A server applies these to every connection, whether or not the caller has a quota (quota.go).
-	maxStreams       = 1024
-	maxHeaders       = 8 << 10
-	handshakeTimeout = 15 * time.Second
+	maxStreams = 1024
+	maxHeaders = 8 << 10
 )
 
 // redial is the backoff between attempts to connect, for both gRPC and framed streams.
@@ -66,7 +67,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		grpc.WithContextDialer(e.dialTCP),
 		grpc.WithChainUnaryInterceptor(use.call), grpc.WithChainStreamInterceptor(use.stream),
 		grpc.WithTransportCredentials(handshake{credentials.NewTLS(e.TLS(name)), e, nil}),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: AnswerTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: never, Timeout: ackTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),

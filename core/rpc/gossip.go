@@ -11,10 +11,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -42,10 +42,7 @@ import (
 // The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". They also
 // adopt what another of the operator's nodes sends, ready or not (current.go). For a replayer, read "its checker".
 
-const (
-	gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
-	gossipTimeout  = 3 * time.Second
-)
+const gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
 
 // LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If too few
 // answer, the replicas may all have moved. It then asks a few other nodes for their amendments, and tries
@@ -101,22 +98,18 @@ func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *wire.Accord) bool 
 // count calls try for all the nodes at once, waits for every call, and returns how many succeeded.
 func count(nodes []wire.Node, try func(wire.Node) bool) int {
 	var succeeded atomic.Int32
-	var calls sync.WaitGroup
-	for _, n := range nodes {
-		calls.Go(func() {
-			if try(n) {
-				succeeded.Add(1)
-			}
-		})
-	}
-	calls.Wait()
+	parallel.Each(nodes, func(_ int, n wire.Node) {
+		if try(n) {
+			succeeded.Add(1)
+		}
+	})
 	return int(succeeded.Load())
 }
 
 // GossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
 // and the results.
 func (e *Endpoint) GossipWith(ctx context.Context, addr string, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
+	ctx, cancel := context.WithTimeout(ctx, AnswerTimeout)
 	defer cancel()
 	config := e.TLS("")
 	config.NextProtos = []string{gossipProtocol}
@@ -152,7 +145,7 @@ func admitGossip(config *tls.Config) {
 
 // serveGossip answers GossipWith. A known caller's connection counts against its quota.
 func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
-	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
+	ctx, cancel := context.WithTimeout(srv.running, AnswerTimeout)
 	defer cancel()
 	caller, err := srv.endpoint.Peer(state)
 	if errors.Is(err, ErrOtherSide) {

@@ -64,13 +64,13 @@ type account struct {
 	conns []*meteredConn // oldest first
 	read  int64          // bytes read so far, over all connections
 	open  list.List      // for each open call, oldest first: the value of read when it began
-	ended chan struct{}  // closed and replaced when a call ends
+	ended sleep.Signal   // given when a call ends
 
 }
 
 func newAccount(r quota, throttled func()) *account {
 	return &account{
-		quota: r, throttled: throttled, ended: make(chan struct{}),
+		quota: r, throttled: throttled,
 		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
 	}
 }
@@ -150,8 +150,7 @@ func (a *account) begin(ctx context.Context, always bool) int {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.open.Remove(call)
-		close(a.ended)
-		a.ended = make(chan struct{})
+		a.ended.Broadcast()
 	})
 	return a.open.Len()
 }
@@ -164,7 +163,7 @@ func (a *account) full() <-chan struct{} {
 	if oldest := a.open.Front(); oldest == nil || a.read-oldest.Value.(int64) < int64(a.in) {
 		return nil
 	}
-	return a.ended
+	return a.ended.Next()
 }
 
 // A meteredConn is a connection that is read only as its account allows.

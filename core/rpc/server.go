@@ -71,7 +71,7 @@ func (e *Endpoint) Server(tables ...Access) *Server {
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
 		grpc.ForceServerCodecV2(bounded),
 		grpc.InTapHandle(srv.begin),
-		grpc.MaxConcurrentStreams(streams), grpc.MaxHeaderListSize(maxHeaders), grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxConcurrentStreams(streams), grpc.MaxHeaderListSize(maxHeaders), grpc.ConnectionTimeout(deadAfter),
 	)
 	grpc_health_v1.RegisterHealthServer(srv, healthService{config: e.config})
 	return srv

@@ -90,7 +90,7 @@ func (e *Endpoint) Stream(ctx context.Context, name, method string) (*Stream, er
 }
 
 func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream, error) {
-	attempt, cancel := context.WithTimeout(ctx, connectTimeout)
+	attempt, cancel := context.WithTimeout(ctx, AnswerTimeout)
 	defer cancel()
 	raw, err := e.dialTCP(attempt, name)
 	if err != nil {
@@ -322,7 +322,7 @@ func (r *packetReader) next() (kind byte, body []byte, _ error) {
 
 // serve runs a handler, once the two ends have compared their versions of the accord.
 func (s *Stream) serve(handle func(*Stream) error) error {
-	opening, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	opening, cancel := context.WithTimeout(s.ctx, deadAfter)
 	defer cancel()
 	if err := s.compareVersions(opening); err != nil {
 		return err

@@ -1,5 +1,6 @@
 // Package sleep has two kinds of sleep that package time lacks: one that a context can interrupt,
-// and one that is accurate to well under a millisecond. It also has a lock that may be held while asleep.
+// and one that is accurate to well under a millisecond. It also has a lock that may be held while asleep,
+// and the ways to wake a goroutine.
 package sleep
 
 import (
@@ -30,6 +31,15 @@ var phase atomic.Int64
 
 // SetPhase shifts the process's beats from those of the wall clock.
 func SetPhase(d time.Duration) { phase.Store(int64(d)) }
+
+// Tick is the usual period of a loop that only looks whether anything is to be done. See [Beat].
+const Tick = 250 * time.Millisecond
+
+// AfterFailure is the usual pause before background work that has failed is tried again.
+const AfterFailure = time.Second
+
+// LongestBackoff is the usual limit of a [Backoff] from a party that may be away for long.
+const LongestBackoff = time.Minute
 
 // Beat is like For, but for a loop that looks at something once in each period. It waits until the next multiple of
 // that, so that all of a process's loops share their wake-ups. Those cost far more than most looks do.

@@ -123,10 +123,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 
 // wake tells send that the batch has something in it.
 func (c *conn) wake() {
-	select {
-	case c.pending <- struct{}{}:
-	default:
-	}
+	sleep.Wake(c.pending)
 }
 
 // send tells the gateway which connection this is, and then sends it batches of requests until ctx ends.

@@ -120,10 +120,7 @@ func (m *memory) keep(ctx context.Context, file node.File, await func(context.Co
 			if _, err := file.WriteAt(data, 0); err == nil {
 				written = latest
 			}
-			select {
-			case unsynced <- struct{}{}:
-			default:
-			}
+			sleep.Wake(unsynced)
 		}
 	}
 }

@@ -120,21 +120,7 @@ type sealSource interface {
 // withdrawn model in service.
 type agreedSource struct{ *quorum.Client }
 
-// Status returns the second highest of the majority's figures, which one liar can neither raise nor lower.
-func (s agreedSource) Status(ctx context.Context) (quorum.Status, error) {
-	all, err := quorum.FromMajority(ctx, s.Client, func(ctx context.Context, replica *quorum.Client) (quorum.Status, error) { return replica.Status(ctx) })
-	if err != nil {
-		return quorum.Status{}, err
-	}
-	var sealed, published []uint64
-	for _, status := range all {
-		sealed, published = append(sealed, status.Sealed), append(published, status.Published)
-	}
-	slices.Sort(sealed)
-	slices.Sort(published)
-	second := max(0, len(all)-2)
-	return quorum.Status{Sealed: sealed[second], Published: published[second]}, nil
-}
+func (s agreedSource) Status(ctx context.Context) (quorum.Status, error) { return s.AgreedStatus(ctx) }
 
 func (s agreedSource) Seal(ctx context.Context, epoch uint64) (*wire.Published, error) {
 	p, err := s.Client.Seal(ctx, epoch)

@@ -19,7 +19,7 @@ import (
 const (
 	threadsPoll = 100 * time.Millisecond
 	// A node that uses under restingCores polls only when its other loops wake it anyway.
-	restingCores, restingPoll = 0.05, 250 * time.Millisecond
+	restingCores = 0.05
 
 	// A node gets more threads at once, and gives them up when it has not needed them for this many polls.
 	// Each change stops the world for a moment.
@@ -57,7 +57,7 @@ func Follow(ctx context.Context, least int, cpuTime func() time.Duration) {
 			cores, poll := float64(used-before)/float64(max(now.Sub(then), threadsPoll)), threadsPoll
 			had := runtime.GOMAXPROCS(threads.next(cores))
 			if had <= least && cores < restingCores {
-				poll = restingPoll
+				poll = sleep.Tick
 			}
 			then, before, long, ticks = now, used, longTask, sleep.NextBeat(poll)
 		}

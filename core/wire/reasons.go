@@ -163,6 +163,13 @@ func CountSigners(reports []HeadReport) int {
 // it is a majority, and with three or five it is one more.
 func (a *Accord) ConclusiveReports() int { return len(a.Names(Replica)) - a.Majority() + 2 }
 
+// Seconded returns the highest value that two of some reach, or the only one. Among three or more, one liar can
+// neither raise nor lower it beyond the others' values. It sorts them.
+func Seconded[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[max(0, len(values)-2)]
+}
+
 // UpperMedian returns the middle value, or the larger of the two middle values. It sorts its argument,
 // which must not be empty.
 func UpperMedian[T cmp.Ordered](values []T) T {

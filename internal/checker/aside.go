@@ -38,9 +38,9 @@ const (
 	// slots, since an engine's restart sets aside every job that was waiting.
 	firstRetriers = 8
 
-	firstRetry  = 100 * time.Millisecond
-	latestRetry = time.Minute // the wait doubles with each failure, up to this
-	// latestRerun takes its place after a failure on an engine. A request that kills engines must leave them time to work.
+	firstRetry = 100 * time.Millisecond
+	// latestRerun is the longest backoff after a failure on an engine.
+	// A request that kills engines must leave them time to work.
 	latestRerun = time.Hour
 
 	// maxPatience is the most times its usual timeout that an engine gets.
@@ -96,14 +96,16 @@ func (l *asideList) add(reveal wire.Reveal, profile wire.Hash) {
 // takeDue returns up to most blobs that should be retried now, among those that have or have not failed again. Those that have
 // failed least come first, and then the oldest. The caller must pass each to failed or remove.
 //
-// While no replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is
-// how the checker finds that the other two have decided the epoch, and forgets the blob.
+// While no replayer has a blob's profile, it is retried only once in [sleep.LongestBackoff].
+// That attempt cannot succeed, but it is how the checker finds that the other two have decided the epoch,
+// and forgets the blob.
 func (l *asideList) takeDue(failedAgain bool, most int, offered func(profile wire.Hash) bool) (due []dueRetry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, b := range l.blobs {
-		if (b.reruns > 0) == failedAgain && !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
+		isDue := !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= sleep.LongestBackoff)
+		if (b.reruns > 0) == failedAgain && !b.retrying && isDue {
 			due = append(due, dueRetry{b.reveals[0], b.reruns})
 		}
 	}
@@ -129,7 +131,7 @@ func (l *asideList) failed(reveal wire.Reveal, ran bool) {
 	defer l.mu.Unlock()
 	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
 	b.retries++
-	wait := sleep.Backoff(firstRetry, latestRetry, b.retries)
+	wait := sleep.Backoff(firstRetry, sleep.LongestBackoff, b.retries)
 	if ran {
 		b.reruns++
 		wait = sleep.Backoff(firstRetry, latestRerun, b.reruns)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
@@ -344,7 +345,7 @@ func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 		l, never := asideList{blobs: map[blobID]*failedBlob{}}, func(wire.Hash) bool { return false }
 		l.add(wire.Reveal{}, huge.Digest())
 		for _, want := range []int{0, 1} {
-			time.Sleep(latestRetry)
+			time.Sleep(sleep.LongestBackoff)
 			if due := l.takeDue(false, 1, never); len(due) != want {
 				t.Fatalf("%d are due, want %d", len(due), want)
 			}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -18,21 +18,18 @@ type eraseCmd struct {
 	Index *uint32 `placeholder:"I" help:"Erase only the exchange that this challenge drew."`
 }
 
-// eraseTimeout is how long each node has to answer.
-const eraseTimeout = 10 * time.Second
-
 func (c eraseCmd) Run(ctx context.Context) error {
 	self, err := c.vault()
 	if err != nil {
 		return err
 	}
-	asking, cancel := context.WithTimeout(ctx, eraseTimeout)
+	asking, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 	_, _ = ledger.New(self).Status(asking) // It fetches amendments that add vaults. Those hear of an erasure anyway.
 	cancel()
 	var erased, waiting []uint32
 	var errs []error
 	for _, vault := range self.Admitted(wire.Vault) {
-		asking, cancel := context.WithTimeout(ctx, eraseTimeout)
+		asking, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 		request := &vaultpb.EraseRequest{Epoch: c.Epoch, Index: c.Index}
 		reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Erase(asking, request)
 		cancel()

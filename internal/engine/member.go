@@ -83,10 +83,7 @@ func (p *Pool) setService(m *member, t *target) {
 }
 
 func (m *member) wake() {
-	select {
-	case m.woken <- struct{}{}:
-	default:
-	}
+	sleep.Wake(m.woken)
 }
 
 // suspect has the server checked again, and returns a channel that is closed once it has been.

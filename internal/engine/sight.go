@@ -47,8 +47,8 @@ type sight struct {
 	passed   time.Time // the start of the last check that passed
 	failed   time.Time // the start of the last that did not
 	failure  error
-	wrong    time.Time     // the end of the last that got a wrong answer
-	checked  chan struct{} // is closed when the next check ends; nil if nobody waits for that
+	wrong    time.Time    // the end of the last that got a wrong answer
+	checked  sleep.Signal // given when a check ends
 }
 
 // unseen reports whether there has been no poll for too long. Only the wall clock runs while a machine is suspended.
@@ -110,10 +110,7 @@ func (s *sight) noteCheck(began time.Time, err error) {
 	if errors.Is(err, inference.ErrWrongAnswer) {
 		s.since, s.wrong = time.Now(), time.Now()
 	}
-	if s.checked != nil {
-		close(s.checked)
-		s.checked = nil
-	}
+	s.checked.Broadcast()
 }
 
 func (s *sight) steadySince(t time.Time) bool {
@@ -138,20 +135,14 @@ func (s *sight) confirm(ctx context.Context, timeout time.Duration) error {
 		if s.wrong.After(s.passed) {
 			failure = inference.ErrWrongAnswer
 		}
-		if !confirmed && s.checked == nil {
-			s.checked = make(chan struct{})
-		}
-		checked := s.checked
+		checked := s.checked.Next()
 		s.mu.Unlock()
 		if confirmed {
 			return nil
 		} else if failed {
 			return failure
 		}
-		select {
-		case s.wanted <- struct{}{}:
-		default:
-		}
+		sleep.Wake(s.wanted)
 		select {
 		case <-checked:
 		case <-time.After(timeout - time.Since(called)):

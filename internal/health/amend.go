@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -107,9 +108,10 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	}
 	enough := func(passed []string) bool { return len(others)-len(lacking(passed)) >= a.Majority() }
 	for began := time.Now(); time.Since(began) < sparingTime && ctx.Err() == nil; sleep.For(ctx, time.Second/2) {
-		yes, _ := pollWithin(ctx, timeout, self, wire.Replica, "")
+		yes, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, "")
 		ready = append(ready, yes...)
-		works, _ := pollWithin(ctx, ledger.WorksWithin+timeout, self, wire.Replica, ledger.AskWorksWithout+displaced[0])
+		question := ledger.AskWorksWithout + displaced[0]
+		works, _ := pollWithin(ctx, ledger.WorksWithin+rpc.AnswerTimeout, self, wire.Replica, question)
 		working = append(working, slices.DeleteFunc(works, func(name string) bool { return !slices.Contains(ready, name) })...)
 		if enough(working) {
 			return nil
@@ -126,7 +128,7 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 // AnyCheckerSays reports whether some checker answers yes to a question. Busy ones get a few tries.
 func AnyCheckerSays(ctx context.Context, self *node.Self, question string) bool {
 	for range 3 {
-		yes, no := pollWithin(ctx, timeout, self, wire.Checker, question)
+		yes, no := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Checker, question)
 		if len(yes) > 0 || len(no) == wire.Checkers {
 			return len(yes) > 0
 		}

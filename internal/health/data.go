@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -29,24 +31,20 @@ func askVaults(ctx context.Context, self *node.Self) (*shard.Rings, map[string]*
 	rings := shard.RingsOf(self.Accord())
 	answers := map[string]*vaultpb.StatusReply{}
 	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, name := range rings.Vaults() {
-		asking.Go(func() {
-			vault := vaultpb.NewVaultClient(self.RPC.Dial(name))
-			status := askVault(ctx, vault, false, timeout)
-			if status.GetCaughtUp() {
-				status = askVault(ctx, vault, true, repair.MaxLag+timeout)
-			}
-			if status == nil {
-				return
-			}
-			status.CaughtUp = status.CaughtUp && status.Ring == rings.Current()
-			mu.Lock()
-			defer mu.Unlock()
-			answers[name] = status
-		})
-	}
-	asking.Wait()
+	parallel.Each(rings.Vaults(), func(_ int, name string) {
+		vault := vaultpb.NewVaultClient(self.RPC.Dial(name))
+		status := askVault(ctx, vault, false, rpc.AnswerTimeout)
+		if status.GetCaughtUp() {
+			status = askVault(ctx, vault, true, repair.MaxLag+rpc.AnswerTimeout)
+		}
+		if status == nil {
+			return
+		}
+		status.CaughtUp = status.CaughtUp && status.Ring == rings.Current()
+		mu.Lock()
+		defer mu.Unlock()
+		answers[name] = status
+	})
 	return rings, answers
 }
 

@@ -6,10 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/proto/fleetpb"
 )
@@ -18,18 +19,12 @@ const slowAdvice = "look at that server's machine and log, or take it out of the
 
 // surveyEngines returns a line for each inference server that some gateway finds slow.
 func surveyEngines(ctx context.Context, inside *node.Self) (lines []Line) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	gateways := inside.Accord().Names(wire.Gateway)
-	slow := make([][]*fleetpb.SlowServer, len(gateways))
-	var asking sync.WaitGroup
-	for i, name := range gateways {
-		asking.Go(func() { // A gateway that does not answer has a line of its own.
-			reply, _ := fleetpb.NewFleetClient(inside.RPC.Dial(name)).Slow(ctx, new(fleetpb.Question))
-			slow[i] = reply.GetServers()
-		})
-	}
-	asking.Wait()
+	slow := parallel.Map(inside.Accord().Names(wire.Gateway), func(name string) []*fleetpb.SlowServer {
+		reply, _ := fleetpb.NewFleetClient(inside.RPC.Dial(name)).Slow(ctx, new(fleetpb.Question))
+		return reply.GetServers() // A gateway that does not answer has a line of its own.
+	})
 	printable := func(text string) string { return strings.Trim(strconv.Quote(text), `"`) }
 	rounded := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Round(time.Millisecond) }
 	for _, s := range slices.Concat(slow...) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -15,8 +16,8 @@ import (
 func surveyEvidence(ctx context.Context, self *node.Self) (lines []Line) {
 	var lost, stalled []string
 	var asking sync.WaitGroup
-	asking.Go(func() { _, lost = pollWithin(ctx, timeout, self, wire.Replica, ledger.AskEvidenceKept) })
-	asking.Go(func() { _, stalled = pollWithin(ctx, timeout, self, wire.Replica, ledger.AskArchiving) })
+	asking.Go(func() { _, lost = pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, ledger.AskEvidenceKept) })
+	asking.Go(func() { _, stalled = pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, ledger.AskArchiving) })
 	asking.Wait()
 	if len(lost) >= 2 {
 		lines = append(lines, Line{"evidence", Lost, "a bundle or an opening is gone from every replica, or has long been unreadable; the logs of " + strings.Join(lost, ", ") + " name the epochs",

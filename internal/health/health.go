@@ -17,7 +17,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -31,9 +30,6 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
-
-// timeout is how long a node has to answer before it counts as down.
-const timeout = 3 * time.Second
 
 // A State is how a node, the ledger (the replicas' shared store) or the operator's stored data is doing.
 type State string
@@ -256,7 +252,7 @@ func incompatible(n wire.Node, selves ...*node.Self) (err error) {
 // checkNode finds out whether a node is ready, from whichever side of the taps can reach it. A tap has an address on
 // each side.
 func checkNode(ctx context.Context, outside, inside *node.Self, n wire.Node) State {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	switch {
 	case inside != nil && (n.Role.Inside() || n.Role == wire.Tap && outside == nil):
@@ -282,7 +278,7 @@ func lacksAmendments(ctx context.Context, outside, inside *node.Self, n wire.Nod
 
 // askNode is [ask], by the identity that can ask the node. It returns NotChecked if neither can.
 func askNode(ctx context.Context, outside, inside *node.Self, n wire.Node, question string) State {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	self := outside
 	if n.Role.Inside() || n.Role == wire.Tap {
@@ -346,7 +342,7 @@ func hasDamage(ctx context.Context, outside, inside *node.Self, n wire.Node) boo
 
 // consoleSays reports whether an office's console answers /readyz with a header.
 func consoleSays(ctx context.Context, self *node.Self, office wire.Node, header string) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	response, err := askConsole(ctx, self, office)
 	return err == nil && response.Header.Get(header) != ""
@@ -398,7 +394,7 @@ type progress struct {
 
 func readProgress(ctx context.Context, self *node.Self) (p progress, err error) {
 	client := ledger.New(self)
-	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*rpc.AnswerTimeout)
 	defer cancel()
 	if p.Status, err = client.Status(ctx); err != nil || self.Node().Role.Inside() {
 		return p, err // Taps pass on no more than this.

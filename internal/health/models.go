@@ -6,11 +6,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
@@ -102,19 +103,14 @@ func byCause(word string, lines []Line) (joined []Line) {
 
 // poll asks all the nodes of a role a question, and returns those that say yes and those that say no.
 func poll(ctx context.Context, self *node.Self, role wire.Role, question string) (yes, no []string) {
-	return pollWithin(ctx, timeout/3, self, role, question)
+	return pollWithin(ctx, rpc.AnswerTimeout/3, self, role, question)
 }
 
 func pollWithin(ctx context.Context, limit time.Duration, self *node.Self, role wire.Role, question string) (yes, no []string) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	names := self.Accord().Names(role)
-	answers := make([]State, len(names))
-	var asking sync.WaitGroup
-	for i, name := range names {
-		asking.Go(func() { answers[i] = ask(ctx, self, wire.Node{Name: name}, question) })
-	}
-	asking.Wait()
+	answers := parallel.Map(names, func(name string) State { return ask(ctx, self, wire.Node{Name: name}, question) })
 	for i, answer := range answers {
 		if answer == OK {
 			yes = append(yes, names[i])

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
@@ -17,7 +18,7 @@ import (
 // OfficeHasEpoch reports whether an office's console shows a checkpoint of an epoch. The replicas' signatures make
 // that true whoever has answered. An error means that it is not known.
 func OfficeHasEpoch(ctx context.Context, self *node.Self, office wire.Node, epoch uint64) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	response, err := getFromConsole(ctx, self, office, fmt.Sprint("/checkpoints/", epoch))
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // woken is a set of streams, for which wake has been called. It is safe for concurrent use.
@@ -41,16 +42,9 @@ type portablePoller struct {
 
 func newPortablePoller() poller { return &portablePoller{bell: make(chan struct{}, 1)} }
 
-func ring(bell chan struct{}) {
-	select {
-	case bell <- struct{}{}:
-	default:
-	}
-}
-
 func (p *portablePoller) wake(id int32) {
 	p.woken.put(id)
-	ring(p.bell)
+	sleep.Wake(p.bell)
 }
 
 func (p *portablePoller) wait(block bool) []int32 {
@@ -112,7 +106,7 @@ func (r *readAhead) Read(b []byte) (int, error) {
 		return 0, cmp.Or(r.err, os.ErrDeadlineExceeded)
 	}
 	if r.unread.Len()-len(b) < Share {
-		ring(r.room)
+		sleep.Wake(r.room)
 	}
 	return r.unread.Read(b)
 }

@@ -3,8 +3,8 @@ package ledger
 import (
 	"context"
 	"errors"
-	"sync"
 
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -38,13 +38,9 @@ func (c *Client) Draw(ctx context.Context, d *wire.Draw) (*wire.Draw, error) {
 func (c *Client) OfferDraw(ctx context.Context, d *wire.Draw) {
 	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
-	var wg sync.WaitGroup
-	for _, replica := range c.Replicas {
-		wg.Go(func() {
-			replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: wire.Marshal(d)})
-		})
-	}
-	wg.Wait()
+	parallel.Each(c.Replicas, func(_ int, replica string) {
+		replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: wire.Marshal(d)})
+	})
 }
 
 // Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.

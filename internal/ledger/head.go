@@ -13,8 +13,7 @@ func (c *Client) Head(ctx context.Context, lane wire.LaneID) (latest wire.Head, 
 	ask := func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Facts, error) {
 		return r.Head(ctx, &replicapb.Link{Tap: lane.Tap, Lane: lane.Number})
 	}
-	askOne := func(ctx context.Context, r *quorum.Client) (*replicapb.Facts, error) { return quorum.Call(ctx, r, ask) }
-	replies, err := quorum.FromMajority(ctx, c.Client, askOne)
+	replies, err := quorum.CallMajority(ctx, c.Client, ask)
 	for _, reply := range replies {
 		var head wire.Head
 		if len(reply.Facts) == 1 && wire.Unmarshal(reply.Facts[0], &head) == nil && head.Lane == lane &&

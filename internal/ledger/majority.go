@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -59,15 +59,8 @@ func (c *Client) CatchUp(ctx context.Context) error {
 
 // LastSealed returns the last epoch that two of a majority of the replicas say is sealed.
 func (c *Client) LastSealed(ctx context.Context) (uint64, error) {
-	sealed, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (uint64, error) {
-		status, err := replica.Status(ctx)
-		return status.Sealed, err
-	})
-	if err != nil {
-		return 0, err
-	}
-	slices.Sort(sealed)
-	return sealed[max(len(sealed)-2, 0)], nil
+	status, err := c.AgreedStatus(ctx)
+	return status.Sealed, err
 }
 
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest
@@ -130,12 +123,7 @@ func (c *Client) finalBundle(epoch uint64, answers [][]byte) (*evidence.Bundle, 
 func (c *Client) bundles(ctx context.Context, epoch uint64, asArchived bool) ([][]byte, error) {
 	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
 	answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]byte, error) {
-		return call(ctx, replica, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-			return c.ReadEpoch(ctx, func(ctx context.Context, req *replicapb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error) {
-				req.AsArchived = asArchived
-				return r.Bundle(ctx, req)
-			}, epoch)
-		})
+		return replica.encodedBundle(ctx, &replicapb.Epoch{Epoch: epoch, AsArchived: asArchived})
 	})
 	if err != nil {
 		return nil, err
@@ -163,6 +151,13 @@ func (c *Client) bundles(ctx context.Context, epoch uint64, asArchived bool) ([]
 	return kept, nil
 }
 
+// encodedBundle returns one replica's bundle, unverified.
+func (c *Client) encodedBundle(ctx context.Context, request *replicapb.Epoch) ([]byte, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+		return c.ReadEpoch(ctx, r.Bundle, request)
+	})
+}
+
 // hasTheAmendmentsOf reports whether a bundle has only amendments that a has, and all of those that its seal rests on.
 func hasTheAmendmentsOf(a *wire.Accord, b *evidence.Bundle) bool {
 	own, err := a.At(0).Merge(b.Amendments)
@@ -172,18 +167,10 @@ func hasTheAmendmentsOf(a *wire.Accord, b *evidence.Bundle) bool {
 // SavedBundle is like [Client.FinalBundle], but needs only one replica, which need not have caught up.
 func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
 	answers, errs := make([][]byte, len(c.Replicas)), make([]error, len(c.Replicas))
-	var asking sync.WaitGroup
-	for i, name := range c.Replicas {
-		asking.Go(func() {
-			answers[i], errs[i] = call(ctx, c.Pinned(name), func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-				return c.ReadEpoch(ctx, func(ctx context.Context, req *replicapb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error) {
-					req.Alone, req.AsArchived = true, true
-					return r.Bundle(ctx, req)
-				}, epoch)
-			})
-		})
-	}
-	asking.Wait()
+	parallel.Each(c.Replicas, func(i int, name string) {
+		request := &replicapb.Epoch{Epoch: epoch, Alone: true, AsArchived: true}
+		answers[i], errs[i] = c.Pinned(name).encodedBundle(ctx, request)
+	})
 	bundle, err := c.finalBundle(epoch, answers)
 	if err != nil {
 		return nil, errors.Join(append(errs, err)...)

@@ -27,16 +27,13 @@ func (o *office) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, 
 	return reply, err
 }
 
-// cutOffAfter is how long a replica may take no reminder before it counts as out of reach.
-const cutOffAfter = 5 * time.Second
-
 // checkInTouch returns an error unless a majority of the replicas has lately taken a reminder.
 func (o *office) checkInTouch() error {
 	a := o.self.Accord()
 	replicas := a.Names(wire.Replica)
 	silent := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
 		at, ever := o.reminded.Load(name)
-		return ever && time.Since(at.(time.Time)) <= cutOffAfter
+		return ever && time.Since(at.(time.Time)) <= quorum.StuckAfter
 	})
 	if len(replicas)-len(silent) < a.Majority() {
 		return fmt.Errorf("cannot reach a majority of the replicas, and so cannot draw: see to %s, and the network to them", strings.Join(silent, ", "))

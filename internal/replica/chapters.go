@@ -252,7 +252,7 @@ func (r *replica) mendFacts(ctx context.Context, id rules.ChapterID) error {
 	if len(damaged) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, roundLimit/2)
+	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout/2)
 	defer cancel()
 	type answer struct {
 		facts map[uint64][]wire.Fact

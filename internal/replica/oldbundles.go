@@ -144,11 +144,8 @@ func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []s
 }
 
 func (r *replica) askOneFiledBundle(ctx context.Context, name string, a *rules.Archive) (chunks, error) {
-	open := func(ctx context.Context, req *pb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Data], error) {
-		req.Stored = true
-		return pb.NewReplicaClient(r.self.RPC.Dial(name)).Bundle(ctx, req)
-	}
-	data, err := quorum.New(r.self).ReadEpoch(ctx, open, a.Summary.Epoch)
+	open := pb.NewReplicaClient(r.self.RPC.Dial(name)).Bundle
+	data, err := quorum.New(r.self).ReadEpoch(ctx, open, &pb.Epoch{Epoch: a.Summary.Epoch, Stored: true})
 	switch {
 	case status.Code(err) == codes.DataLoss:
 		return nil, lanes.ErrUnreadable
@@ -247,7 +244,7 @@ func (r *replica) putBundle(file chapter.File, epoch uint64, data []byte) error 
 
 // fillChapters is the task that fills the new chapters in order.
 func (r *replica) fillChapters(ctx context.Context, state rules.State) error {
-	for began := time.Now(); r.lanes.Err() == nil && time.Since(began) < roundLimit/2; state = r.local() {
+	for began := time.Now(); r.lanes.Err() == nil && time.Since(began) < quorum.CallTimeout/2; state = r.local() {
 		ch, ok := state.Chapter(state.LastFilled() + 1)
 		if !ok {
 			break

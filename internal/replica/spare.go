@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -12,10 +11,7 @@ import (
 // A full disk is just when somebody is likely to restart a replica. Package lanes stops writing before the disk is
 // quite full, but that does not help if another program fills the rest. So a running replica takes some space for
 // itself, the spare, and frees it just before it stops. The spare is a 64th of the disk, up to maxSpare.
-const (
-	maxSpare   = 64 << 20
-	spareRetry = time.Second
-)
+const maxSpare = 64 << 20
 
 // holdSpare sets space aside as soon as the disk has room, and gives it back when ctx ends. That is before
 // handOver runs. A replica works without the space, so failures are only retried.
@@ -31,6 +27,6 @@ func (r *replica) holdSpare(ctx context.Context) {
 				return
 			}
 		}
-		sleep.For(ctx, spareRetry)
+		sleep.For(ctx, sleep.AfterFailure)
 	}
 }

@@ -50,7 +50,7 @@ type Writer struct {
 	stepped time.Duration // when step last ran, which it does at every tick
 	grew    time.Duration // when the committed size last did
 	ended   error         // the context's error, once it has ended
-	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
+	changed sleep.Signal  // given when the committed size or err changes
 	streams []stream      // one for each replica, in the accord's order
 }
 
@@ -64,7 +64,7 @@ type stream struct {
 func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 	replicas := self.Accord().Names(wire.Replica)
 	limits := DefaultLimits
-	limits.Silence = self.Accord().TermsAt(self.Epoch()).Policy.Silence.Duration
+	limits.Silence = self.Policy().Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
 	w.accord, w.ticks = self.Accord, time.NewTicker(tick)
 	w.err.Store(new(error))
@@ -112,10 +112,7 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	w.Flush()
 	for {
 		w.mu.Lock()
-		if w.changed == nil {
-			w.changed = make(chan struct{})
-		}
-		committed, err, changed := w.sender.committed, w.Err(), w.changed
+		committed, err, changed := w.sender.committed, w.Err(), w.changed.Next()
 		w.mu.Unlock()
 		if committed >= size {
 			return nil
@@ -251,10 +248,7 @@ func (w *Writer) step(change func(now time.Duration)) {
 	} else if committed == w.sender.committed {
 		return
 	}
-	if w.changed != nil {
-		close(w.changed)
-		w.changed = nil
-	}
+	w.changed.Broadcast()
 }
 
 // watch closes stalled streams and keeps Err up to date, until ctx ends or the lane is fenced.

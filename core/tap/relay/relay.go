@@ -46,7 +46,7 @@ type Relay struct {
 	Memory   *quorum.Memory // the tap's, which its caller must run
 
 	mu       sync.Mutex
-	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
+	changed  sleep.Signal     // given whenever the fields below may have changed
 	replies  map[string]reply // each replica's latest
 	status   quorum.Status    // what a majority has reported; no field ever decreases
 	duty     duty
@@ -84,7 +84,7 @@ func New(self *node.Self) *Relay {
 	r := &Relay{
 		Memory: quorum.LoadMemory(self), shown: map[string]shown{}, news: map[string]time.Time{},
 		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
-		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
+		replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
 	}
 	r.failure.Store(new(error))
 	r.posted.Store(r.ledger.Preferred.Load())
@@ -355,7 +355,7 @@ func (r *Relay) watch(ctx context.Context) {
 	var reason error // for which the debt last grew
 	for last := time.Now(); sleep.Beat(ctx, postEvery); last = time.Now() {
 		step := min(time.Since(last), wire.StandbyWithin) // A tap that was paused was not serving.
-		limit := r.self.Accord().TermsAt(r.self.Epoch()).Policy.Overdue.Duration
+		limit := r.self.Policy().Overdue.Duration
 		r.mu.Lock()
 		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= wire.StandbyWithin })
 		_, stuck := r.waiting(limit)
@@ -386,15 +386,14 @@ func (r *Relay) update(change func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change()
-	close(r.changed)
-	r.changed = make(chan struct{})
+	r.changed.Broadcast()
 }
 
 // await waits until done returns true, or returns false when ctx ends. It calls done under r.mu.
 func (r *Relay) await(ctx context.Context, done func() bool) bool {
 	for ctx.Err() == nil {
 		r.mu.Lock()
-		ok, changed := done(), r.changed
+		ok, changed := done(), r.changed.Next()
 		r.mu.Unlock()
 		if ok {
 			return true

@@ -55,12 +55,10 @@ func (r *Relay) restoreLost(ctx context.Context) {
 func (r *Relay) fetchLost(ctx context.Context) map[wire.Hash]lostOpening {
 	ctx, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
 	defer cancel()
-	ask := func(ctx context.Context, c *quorum.Client) (*pb.LostOpenings, error) {
-		return quorum.Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.LostOpenings, error) {
-			return replica.Lost(ctx, new(pb.Empty))
-		})
+	ask := func(ctx context.Context, replica pb.ReplicaClient) (*pb.LostOpenings, error) {
+		return replica.Lost(ctx, new(pb.Empty))
 	}
-	replies, _ := quorum.FromMajority(ctx, r.ledger, ask) // The next round tries again.
+	replies, _ := quorum.CallMajority(ctx, r.ledger, ask) // The next round tries again.
 	type reveal struct {
 		epoch uint64
 		index uint32

@@ -117,11 +117,10 @@ func (r *Relay) followEarlier(ctx context.Context) {
 		request := &pb.LastFramesRequest{Below: n.first}
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
-		replies, err := quorum.FromMajority(call, r.ledger, func(ctx context.Context, c *quorum.Client) (*pb.LastFramesReply, error) {
-			return quorum.Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.LastFramesReply, error) {
-				return replica.LastFrames(ctx, request)
-			})
-		})
+		ask := func(ctx context.Context, replica pb.ReplicaClient) (*pb.LastFramesReply, error) {
+			return replica.LastFrames(ctx, request)
+		}
+		replies, err := quorum.CallMajority(call, r.ledger, ask)
 		cancel()
 		if unsettled := n.hearEarlier(r.self.Name, replies); err == nil && request.Below > 0 && !unsettled {
 			return

@@ -20,7 +20,6 @@ const (
 	verdictsKept   = 256
 	verdictsLinger = time.Minute
 
-	verdictsEvery = 250 * time.Millisecond
 	// recallEvery is how often the tap fetches the verdicts of one more old epoch.
 	recallEvery = time.Second
 )
@@ -35,7 +34,7 @@ type verdicts struct {
 // followVerdicts asks about one epoch at a time, among those that may still gain a verdict. Every other turn goes to
 // the latest of them, and the rest go round the others. A turn lasts for as long as it completes epochs, so that a backlog is soon done.
 func (r *Relay) followVerdicts(ctx context.Context) {
-	for turn := 0; sleep.Beat(ctx, verdictsEvery*time.Duration(r.crowding())); turn++ {
+	for turn := 0; sleep.Beat(ctx, sleep.Tick*time.Duration(r.crowding())); turn++ {
 		for open := r.unjudged(); len(open) > 0; open = r.unjudged() {
 			if !r.fetchVerdicts(ctx, open[turn%2*(turn/2%len(open))]) {
 				break

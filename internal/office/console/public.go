@@ -121,10 +121,7 @@ func (q *query) updateAccord() (current bool) {
 	if c.caughtUp.Load() == nil {
 		return !q.mayLackAmendments
 	}
-	select {
-	case c.mustCatchUp <- struct{}{}:
-	default:
-	}
+	sleep.Wake(c.mustCatchUp)
 	for c.caughtUp.Load().Before(asked) {
 		if time.Since(asked) > catchUpWait || !sleep.For(q.Context(), catchUpEvery/5) {
 			return false

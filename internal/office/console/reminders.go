@@ -3,9 +3,9 @@ package console
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
+	"github.com/tapseal/tapseal/core/parallel"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -28,23 +28,19 @@ func (q *query) remind() (any, error) {
 		return nil, badRequest("That proof has no root that a majority of this accord's replicas cosigned.")
 	}
 	var held, lost atomic.Int32
-	var asking sync.WaitGroup
 	send := func(ctx context.Context, replica pb.ReplicaClient) (*pb.Reminded, error) {
 		return replica.Remind(ctx, &pb.Reminder{Inclusion: request.Proof})
 	}
 	ctx, cancel := context.WithTimeout(q.Context(), catchUpWait)
 	defer cancel()
-	for _, name := range q.accord.Names(wire.Replica) {
-		asking.Go(func() {
-			_, err := quorum.Call(ctx, quorum.New(q.console.self).Pinned(name), send)
-			if err == nil {
-				held.Add(1)
-			} else if errors.Is(err, quorum.ErrHistoryLost) {
-				lost.Add(1)
-			}
-		})
-	}
-	asking.Wait()
+	parallel.Each(q.accord.Names(wire.Replica), func(_ int, name string) {
+		_, err := quorum.Call(ctx, quorum.New(q.console.self).Pinned(name), send)
+		if err == nil {
+			held.Add(1)
+		} else if errors.Is(err, quorum.ErrHistoryLost) {
+			lost.Add(1)
+		}
+	})
 	switch {
 	case lost.Load() >= 2: // One could be lying.
 		return ruling{Status: "lost", Epoch: n.Epoch}, nil

@@ -233,7 +233,7 @@ type Replica struct {
 func (c *console) watchReplicas(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
 		replicas := slices.Clone(*c.replicas.Load())
-		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+		asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 		var wg sync.WaitGroup
 		for i := range replicas {
 			wg.Go(func() {

@@ -73,7 +73,7 @@ func newWebhook(c *console) (*webhook, error) {
 // run posts what is new every second, until ctx ends. It backs off exponentially while posts fail and none is accepted.
 // The standing goes first, so that a backlog of findings cannot use up a receiver's rate limit.
 func (h *webhook) run(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(refresh, time.Minute, failures)) {
+	for failures := 0; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(refresh, sleep.LongestBackoff, failures)) {
 		before := h.accepted
 		var err error
 		for _, step := range []func(context.Context) error{h.announce, h.deliver, h.announceRefused} {

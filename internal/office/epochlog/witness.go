@@ -32,7 +32,6 @@ import (
 const (
 	pollInterval     = 100 * time.Millisecond // between looks at the log's size
 	requestTimeout   = 20 * time.Second
-	longestBackoff   = time.Minute
 	longestAnswer    = 16 << 10
 	keptCosignatures = 1000 // of each witness
 )
@@ -122,7 +121,8 @@ func (w *Witness) mark() {
 // Run submits the latest checkpoint whenever the log has grown, until ctx ends. A witness that is slow or
 // away skips checkpoints, which loses nothing, since a later one covers every epoch before it.
 func (w *Witness) Run(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(pollInterval, longestBackoff, failures)) {
+	failures := 0
+	for ; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(pollInterval, sleep.LongestBackoff, failures)) {
 		if w.Status().Cosigned == w.log.Size() {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
@@ -19,10 +20,6 @@ import (
 // (survey.go), in which each replica gives its own summary of each epoch. Those summaries serve only to
 // decide whether to fetch an epoch's evidence, and from which replica. An epoch's known count is the
 // summary that this reader last made itself.
-
-// hedgeAfter is how long a replica has to deliver an epoch's evidence before the next replica is asked
-// as well.
-const hedgeAfter = 3 * time.Second
 
 // A hint is what one replica says about one epoch. Only its root, which a majority cosigned, can be trusted.
 type hint struct {
@@ -129,7 +126,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
 		if len(ahead) == 1 && len(hints) > 1 {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
+			ctx, cancel = context.WithTimeout(ctx, rpc.AnswerTimeout)
 			defer cancel()
 		}
 		fetched, err := r.fetchAny(ctx, known, second, ahead)
@@ -163,7 +160,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 }
 
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
-// moves on to the next when one fails or has taken hedgeAfter.
+// moves on to the next when one fails or has taken rpc.AnswerTimeout.
 func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, need extent, hints []hint) (*evidence.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -188,7 +185,7 @@ func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, need ext
 				return a.count, nil
 			}
 			errs = append(errs, a.err)
-		case <-time.After(hedgeAfter):
+		case <-time.After(rpc.AnswerTimeout):
 		}
 	}
 	return nil, errors.Join(errs...)

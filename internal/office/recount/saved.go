@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // No claim can hold without a majority of the replicas that can write. But a violation is proved by its signatures, whoever has kept
 // them, and an operator must not be able to hide one by filling the replicas' disks.
-
-// savedWithin is how long the replicas have to list what they have saved.
-const savedWithin = 3 * time.Second
 
 // orSaved is for a reading that failed with the given error. If what single replicas have saved proves a violation that last lacks,
 // it returns last with that added, and with the error as its Trouble. Otherwise it returns the error.
@@ -22,7 +20,7 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 		return nil, failure
 	}
 	ctx = ledger.SavedOnly(ctx)
-	asking, cancel := context.WithTimeout(ctx, savedWithin)
+	asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	listings, err := r.survey(asking, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)

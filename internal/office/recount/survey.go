@@ -6,16 +6,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
-)
-
-const (
-	retryDelay  = 100 * time.Millisecond
-	retryFor    = 10 * time.Second // how long a replica that fails is asked again
-	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the second answer
 )
 
 // A listing is one replica's answer to a survey, which is a question that is put to all replicas at once.
@@ -45,24 +39,11 @@ func (r *Reader) alone(listings int) bool { return listings == 1 && len(r.replic
 func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing) error) ([]*listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		*listing
-		err error
-	}
-	started, answers := time.Now(), make(chan answer, len(r.replicas))
-	for _, replica := range r.replicas {
-		go func() {
-			for {
-				l := &listing{replica: replica}
-				err := list(ctx, l)
-				again := errors.Is(err, quorum.ErrUnavailable) && len(r.replicas) > 1 && time.Since(started) < retryFor
-				if !again || !sleep.For(ctx, retryDelay) {
-					answers <- answer{l, err}
-					return
-				}
-			}
-		}()
-	}
+	started := time.Now()
+	answers := quorum.AskEach(ctx, r.replicas, func(replica string) (*listing, error) {
+		l := &listing{replica: replica}
+		return l, list(ctx, l)
+	})
 	var (
 		listings []*listing
 		errs     []error
@@ -71,13 +52,13 @@ func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing
 	for len(listings) < r.quorum() && len(listings)+len(errs) < len(r.replicas) {
 		select {
 		case a := <-answers:
-			if a.err != nil {
-				errs = append(errs, a.err)
+			if a.Err != nil {
+				errs = append(errs, a.Err)
 				continue
 			}
-			listings = append(listings, a.listing)
+			listings = append(listings, a.Value)
 			if len(listings) == 2 { // The first may be a liar's, which must not cut the wait short.
-				giveUp = time.After(max(quorumGrace, time.Since(started)))
+				giveUp = time.After(max(rpc.AnswerTimeout, time.Since(started)))
 			}
 		case <-giveUp:
 			return listings, nil

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -32,7 +33,7 @@ func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.
 	d, inPeriod := &Dossier{r.Snapshot(span), make([]*recount.Dossier, len(followers))}, r.Judge(span).Views
 	d.Span = &span
 	errs := make([]error, len(followers))
-	each(followers, func(i int, f *follower) {
+	parallel.Each(followers, func(i int, f *follower) {
 		defer f.close()
 		if f.self == nil || d.Roster.Latest().Sites[i].HasLeft() && inPeriod[f.site.Name] == nil {
 			return

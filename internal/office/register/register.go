@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -72,18 +73,9 @@ func (r *Register) followRoster() ([]*follower, error) {
 	}
 	sites := roster.Latest().Sites[len(was.followers):]
 	added := make([]*follower, len(sites))
-	each(sites, func(i int, s evidence.Site) { added[i] = newFollower(r.config, s) })
+	parallel.Each(sites, func(i int, s evidence.Site) { added[i] = newFollower(r.config, s) })
 	r.listed.Store(&listed{roster, slices.Concat(was.followers, added)})
 	return added, nil
-}
-
-// each calls do for all the items at once, and waits for them.
-func each[T any](items []T, do func(int, T)) {
-	var wg sync.WaitGroup
-	for i, item := range items {
-		wg.Go(func() { do(i, item) })
-	}
-	wg.Wait()
 }
 
 // Run keeps every site's reading up to date until ctx ends.
@@ -110,7 +102,7 @@ func (r *Register) Read(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	l := r.listed.Load()
 	var following sync.WaitGroup
-	each(l.followers, func(i int, f *follower) {
+	parallel.Each(l.followers, func(i int, f *follower) {
 		if f.view.Load().isFinished(l.roster.Latest().Sites[i]) {
 			f.close()
 			return
@@ -133,11 +125,8 @@ func (r *Register) Hurry(ctx context.Context) {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, freshWithin)
 	defer cancel()
-	each(r.listed.Load().followers, func(_ int, f *follower) {
-		select {
-		case f.wake <- struct{}{}:
-		default:
-		}
+	parallel.Each(r.listed.Load().followers, func(_ int, f *follower) {
+		sleep.Wake(f.wake)
 		for v := f.view.Load(); v.Read.Before(asked) && v.Doubt(asked) == "" && sleep.For(ctx, freshWithin/100); {
 			v = f.view.Load()
 		}
@@ -187,7 +176,7 @@ func (r *Register) Judge(p recount.Span) *Judgement {
 func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time, doubt func(*View) string) *Judgement {
 	j := &Judgement{RosterID: roster.ID().String(), Edition: len(roster), Roster: roster, Views: map[string]*View{}}
 	judged := make([]*standing.Site, len(views))
-	each(views, func(i int, v *View) {
+	parallel.Each(views, func(i int, v *View) {
 		if v != nil {
 			judged[i] = v.judge(roster.Latest().Sites[i], p, now, doubt(v))
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -111,7 +112,7 @@ func (r *Register) Snapshot(p recount.Span) *Snapshot {
 	s := &Snapshot{Made: time.Now().UTC().Truncate(time.Microsecond)}
 	roster, views := r.Sites()
 	s.Roster, s.Sites = roster, make([]Checkpoint, len(views))
-	each(views, func(i int, v *View) {
+	parallel.Each(views, func(i int, v *View) {
 		site := v.judge(roster.Latest().Sites[i], p, s.Made, v.Doubt(s.Made))
 		s.Sites[i] = Checkpoint{
 			Accord: v.Accord, Cosignatures: lastCosigned(v.Reading),

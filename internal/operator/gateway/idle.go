@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/standing"
@@ -28,9 +27,6 @@ const (
 	// answerBy is the age at which a seed is answered with whatever is done. The rest of its life is for the way back.
 	answerBy = 0.7
 )
-
-// retryWorker is how long a worker that has failed is left alone.
-const retryWorker = time.Second
 
 // An Idler is an [inference.Engine] for seeds, which it answers with the results of its workers.
 type Idler struct {
@@ -80,11 +76,9 @@ func (noWorker) Work(context.Context, idle.Task) ([]byte, error) {
 		"give it --idle-worker")
 }
 
-func (d *Idler) policy() *wire.Policy { return &d.self.Accord().TermsAt(d.self.Epoch()).Policy }
-
 // age returns how old a seed is at a stage of its life, such as tooOld.
 func (d *Idler) age(stage float64) time.Duration {
-	return time.Duration(stage * float64(d.policy().Compute.Expiry.Duration))
+	return time.Duration(stage * float64(d.self.Policy().Compute.Expiry.Duration))
 }
 
 // Start implements [inference.Engine].
@@ -99,7 +93,7 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 	d.mu.Lock()
 	d.waiting = append(d.waiting, s)
 	d.mu.Unlock()
-	d.signal()
+	sleep.Wake(d.arrived)
 
 	context.AfterFunc(s.ctx, func() {
 		d.mu.Lock()
@@ -111,13 +105,6 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 		emit(results.Piece(x.Number))
 	})
 	return s.answer
-}
-
-func (d *Idler) signal() {
-	select {
-	case d.arrived <- struct{}{}:
-	default:
-	}
 }
 
 // keepBusy gives a worker one unit after another, until ctx ends.
@@ -137,7 +124,7 @@ func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
 		if failed {
 			d.self.Log.Warn("idle work failed, so that capacity is unexplained; check the idle worker", "error", err)
 			d.failing.Add(1)
-			sleep.For(ctx, retryWorker)
+			sleep.For(ctx, sleep.AfterFailure)
 			d.failing.Add(-1)
 		}
 	}
@@ -157,11 +144,11 @@ func (d *Idler) take() (s *seed, unit int) {
 			return nil, 0
 		}
 		d.current, d.waiting = d.waiting[len(d.waiting)-1], d.waiting[:len(d.waiting)-1]
-		if end := time.Now().Add(standing.IdleHold(d.policy())); end.Before(d.current.stopAt) {
+		if end := time.Now().Add(standing.IdleHold(d.self.Policy())); end.Before(d.current.stopAt) {
 			d.current.stopAt = end
 		}
 	}
-	d.signal() // other workers may be waiting too
+	sleep.Wake(d.arrived) // other workers may be waiting too
 	s = d.current
 	s.next++
 	s.running++

@@ -110,7 +110,7 @@ func TestIdleWorkResumesAfterAWorkerWasBusyOrBroken(t *testing.T) {
 				time.Sleep(length)
 				fault.Store(false)
 				if fault == &w.broken {
-					time.Sleep(retryWorker)
+					time.Sleep(sleep.AfterFailure)
 				}
 				if _, busy := s.over(5 * time.Second); busy < 0.95 {
 					t.Errorf("after a fault of %v, the worker was busy for %.0f%% of the time", length, 100*busy)

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -17,7 +16,7 @@ import (
 // cleared when there is nothing more to open. The zero value is ready to use, and it is safe for concurrent use.
 type Cache struct {
 	sources atomic.Pointer[[]string] // the vaults that supplied the last segment; see Search
-	rings   atomic.Pointer[accordRings]
+	rings   shard.RingsCache
 
 	mu       sync.Mutex
 	segments []*decodedSegment // the most recently used last
@@ -44,22 +43,6 @@ type decodedSegment struct {
 	frames      []columns
 	requests    []link.Exchange
 	answer      link.Piece // only in a renewal: the answer to its one request, so far
-}
-
-// accordRings is the history of the vaults, for one version of the accord.
-type accordRings struct {
-	accord *wire.Accord
-	rings  *shard.Rings
-}
-
-// ringsOf is [shard.RingsOf], but remembers its last result.
-func (c *Cache) ringsOf(a *wire.Accord) *shard.Rings {
-	known := c.rings.Load()
-	if known == nil || known.accord != a {
-		known = &accordRings{a, shard.RingsOf(a)}
-		c.rings.Store(known)
-	}
-	return known.rings
 }
 
 // Clear empties the cache.

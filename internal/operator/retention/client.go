@@ -29,10 +29,9 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// Timeouts are counted in ticks of the client's own loop, and not by the clock. If the gateway's process is paused,
-// no ticks pass, so the gateway does not blame the vaults for its own absence.
+// Timeouts are counted in turns of the client's own loop, one for each [sleep.Tick], and not by the clock.
+// While the gateway is paused no ticks pass, so it does not blame the vaults for its own absence.
 const (
-	tick        = 250 * time.Millisecond
 	idleTicks   = 4   // A writer that has had no call for this long ends its segments.
 	stallTicks  = 4   // A vault that acknowledges nothing for this long is unavailable.
 	rotateTicks = 40  // New segments move to another run of vaults this often.
@@ -155,10 +154,10 @@ func (c *Client) SpareProcessor() { c.sparingUntil.Store(c.now.Load() + idleTick
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {
-	for text := int64(0); sleep.Beat(c.ctx, tick); {
+	for text := int64(0); sleep.Beat(c.ctx, sleep.Tick); {
 		now, before := c.now.Add(1), text
 		text = c.textBytes.Load()
-		c.busy.Store(float64(text-before) > quietRate*tick.Seconds() || now <= c.sparingUntil.Load())
+		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.sparingUntil.Load())
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)

@@ -124,7 +124,7 @@ func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block u
 
 // search returns enough shards to read some blocks of a stream.
 func (r *reader) search(ctx context.Context, stream shard.Stream, blocks ...uint64) (Stripes, error) {
-	search, rings := Search{Stream: stream, Blocks: blocks, sources: &r.Cache.sources}, r.Cache.ringsOf(r.self.Accord())
+	search, rings := Search{Stream: stream, Blocks: blocks, sources: &r.Cache.sources}, r.Cache.rings.Of(r.self.Accord())
 	search.Enough = func(s Stripes) bool {
 		return !slices.ContainsFunc(blocks, func(block uint64) bool { return !s.readable(block) })
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -220,16 +221,12 @@ func Statuses(ctx context.Context, self *node.Self, vaults []string, timeout tim
 	defer cancel()
 	statuses := map[string]*vaultpb.StatusReply{}
 	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, name := range vaults {
-		asking.Go(func() {
-			if status, err := vaultpb.NewVaultClient(self.RPC.Dial(name)).Status(ctx, new(vaultpb.StatusRequest)); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				statuses[name] = status
-			}
-		})
-	}
-	asking.Wait()
+	parallel.Each(vaults, func(_ int, name string) {
+		if status, err := vaultpb.NewVaultClient(self.RPC.Dial(name)).Status(ctx, new(vaultpb.StatusRequest)); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			statuses[name] = status
+		}
+	})
 	return statuses
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/chunk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/tenant"
@@ -272,7 +273,7 @@ func (r *recipeWrite) awaitOrGiveUp(size int) bool {
 		select {
 		case <-r.confirmed.Done():
 		case <-c.ctx.Done():
-		case <-time.After(min(c.lateAfter(true), tick)):
+		case <-time.After(min(c.lateAfter(true), sleep.Tick)):
 		}
 		done := !r.confirmed.Pending()
 		if done && r.confirmed.err == nil || c.ctx.Err() != nil {

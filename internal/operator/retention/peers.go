@@ -28,14 +28,12 @@ const (
 	listRate, listBurst = 10, 100
 	// listPacks is the number of packs at which a message is full.
 	listPacks = 64
-	// peerRedial is the wait before a peer is called again.
-	peerRedial = time.Second
 )
 
 // followPeers keeps a call open to each other gateway, and frees what has expired in the index, until the client stops.
 func (c *Client) followPeers() {
 	following := map[string]context.CancelFunc{}
-	for pause := time.Duration(0); sleep.For(c.ctx, pause); pause = peerRedial {
+	for pause := time.Duration(0); sleep.For(c.ctx, pause); pause = sleep.AfterFailure {
 		peers := c.self.Admitted(wire.Gateway)
 		for name, stop := range following {
 			if !slices.Contains(peers, name) {
@@ -56,7 +54,7 @@ func (c *Client) followPeers() {
 
 // follow adds one peer's packs to the index, until ctx ends.
 func (c *Client) follow(ctx context.Context, peer string) {
-	for pause := time.Duration(0); sleep.For(ctx, pause); pause = peerRedial {
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = sleep.AfterFailure {
 		call, cancel := context.WithCancel(ctx)
 		c.unheardPeers.Add(1)
 		lists, err := c.self.RPC.Stream(call, peer, vaultpb.Gateway_Packs_FullMethodName)

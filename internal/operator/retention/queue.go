@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -32,8 +33,6 @@ const (
 	// maxUnacknowledged is how many bytes a vault may have been sent, and not have acknowledged, before sending
 	// stops.
 	maxUnacknowledged = 8 << 20
-	// redial is the wait before a broken stream to a vault is opened again.
-	redial = 50 * time.Millisecond
 )
 
 var errOtherKey = errors.New("it lacks this gateway's retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key, and restart each vault after a key is added")
@@ -229,7 +228,7 @@ func (v *vaultQueue) run() {
 		v.queued, v.queuedBytes = append(v.sent, v.queued...), v.queuedBytes+v.sentBytes
 		v.stream, v.sent, v.sentBytes = nil, nil, 0
 		v.mu.Unlock()
-		sleep.For(v.ctx, redial)
+		sleep.For(v.ctx, quorum.RetryDelay)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

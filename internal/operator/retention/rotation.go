@@ -28,9 +28,6 @@ import (
 // A shard does not say which key it is under. The encryption is authenticated, so a reader can try each key, and
 // repair needs none. A gateway reads its key once, so all the data of one connection is under one key.
 
-// answerTimeout is how long a node has to answer one question of a rotation.
-const answerTimeout = 10 * time.Second
-
 // coderFor returns the coder for the segment of a stripe, with whichever of the keys decrypts that stripe.
 func coderFor(s config.Secrets, stripe []shard.Shard) *shard.Coder {
 	for _, key := range accord.RetentionKeys(s)[1:] {
@@ -136,7 +133,7 @@ func CheckRotation(ctx context.Context, self *node.Self, after config.Secrets, d
 		return err
 	}
 	kept := Fingerprints(after)
-	for name, status := range Statuses(ctx, self, self.Accord().Names(wire.Vault), answerTimeout) {
+	for name, status := range Statuses(ctx, self, self.Accord().Names(wire.Vault), quorum.GiveUpAfter) {
 		if slices.ContainsFunc(status.DrawnKeys, func(key uint64) bool { return !slices.Contains(kept, key) }) {
 			return fmt.Errorf("%s keeps samples under a key that this step would lose: check that this folder of keys is the latest, and restart that vault, which encrypts them again", name)
 		}
@@ -160,7 +157,7 @@ func askAll(ctx context.Context, self *node.Self, names []string, keys []wire.Ke
 }
 
 func hasAnyOf(ctx context.Context, self *node.Self, name string, keys []wire.Key) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 	defer cancel()
 	for _, key := range keys {
 		reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: keyQuestion(key)})
@@ -209,7 +206,7 @@ type blockName struct {
 func sampleBlocks(ctx context.Context, vault vaultpb.VaultClient, stored map[link.ConnID][]blockName) error {
 	const few = 8
 	for page := (&vaultpb.InventoryPage{More: true}); page.More; {
-		call, cancel := context.WithTimeout(ctx, answerTimeout)
+		call, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 		next, err := vault.Inventory(call, &vaultpb.InventoryRequest{From: page.Next})
 		cancel()
 		if err != nil {
@@ -243,7 +240,7 @@ func tryKeys(ctx context.Context, self *node.Self, blocks []blockName, keys []wi
 }
 
 func (b blockName) fetch(ctx context.Context, self *node.Self) []shard.Shard {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 	defer cancel()
 	enough := func(s Stripes) bool { return shard.Enough(s[b.number]) }
 	return Search{Stream: b.stream, Blocks: []uint64{b.number}, Enough: enough}.Gather(ctx, self)[b.number]

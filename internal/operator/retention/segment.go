@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -56,7 +57,7 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 // one tick (250 ms) ends there. Such a busy connection has blocks that compress well anyway, and most samples fall in
 // them, so smaller segments make openings cheaper.
 func (e *segmentState) full() bool {
-	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
+	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < sleep.Tick
 }
 
 // A segment is a segment that is being written. It is one compressed stream, flushed at the end of each block, so even a

@@ -418,7 +418,7 @@ func (w *Writer) endWhenIdle() {
 		select {
 		case <-w.closed:
 			return
-		case <-sleep.NextBeat(tick):
+		case <-sleep.NextBeat(sleep.Tick):
 			if w.client.now.Load()-w.used.Load() > idleTicks {
 				w.endSegments(func() {})
 			}

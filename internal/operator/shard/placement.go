@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -27,6 +28,24 @@ type Rings struct {
 	racks  Racks        // likewise
 	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
 	before *Rings       // the history without its latest ring, or nil
+}
+
+// A RingsCache remembers the last result of [RingsOf]. It is safe for concurrent use.
+type RingsCache struct{ last atomic.Pointer[accordRings] }
+
+type accordRings struct {
+	accord *wire.Accord
+	rings  *Rings
+}
+
+// Of is [RingsOf].
+func (c *RingsCache) Of(a *wire.Accord) *Rings {
+	known := c.last.Load()
+	if known == nil || known.accord != a {
+		known = &accordRings{a, RingsOf(a)}
+		c.last.Store(known)
+	}
+	return known.rings
 }
 
 // RingsOf returns the history of an accord's vaults.

@@ -74,7 +74,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 			if errors.Is(err, ledger.ErrSlowTap) && timeout < w.window {
 				slow++
 			}
-			sleep.For(ctx, ledgerRetry)
+			sleep.For(ctx, pollEvery)
 			continue
 		}
 		slow = max(slow-1, 0)

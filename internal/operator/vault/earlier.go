@@ -17,7 +17,6 @@ import (
 // the last frame if it lacks anything, so a vault reads each such frame once.
 
 const (
-	checkEarlierEvery = 250 * time.Millisecond
 	// goneFor is how long a frame must stay gone to be called lost. Other vaults may have pruned it, if they heard sooner
 	// that its epoch is settled.
 	goneFor = 5 * time.Second
@@ -129,7 +128,7 @@ func (e *earlierFrames) count() (gone, lost int) {
 
 // checkEarlier reads the frames, until ctx ends.
 func (v *Vault) checkEarlier(ctx context.Context) {
-	for sleep.Beat(ctx, checkEarlierEvery) {
+	for sleep.Beat(ctx, sleep.Tick) {
 		for _, f := range v.earlier.due(&v.watermarks) {
 			opener := retention.Opener{Timeout: peerTimeout}
 			if v.earlier.note(f, opener.ReadFrame(ctx, v.self, f.lane, &f.record)) {

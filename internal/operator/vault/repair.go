@@ -279,14 +279,9 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 
 // conditions returns the current facts on which the findings of repair depend.
 func (v *Vault) conditions() repair.Conditions {
-	accord, known := v.self.Accord(), v.rings.Load()
-	if known == nil || known.accord != accord {
-		known = &accordRings{accord, shard.RingsOf(accord)}
-		v.rings.Store(known)
-	}
 	stats := v.store.Stats()
 	return repair.Conditions{
-		Rings: known.rings, Losses: stats.Losses, Falls: stats.Falls,
+		Rings: v.rings.Of(v.self.Accord()), Losses: stats.Losses, Falls: stats.Falls,
 		Resumed: v.pauses.check(time.Now()), Unfit: v.unfit(stats.Unverified),
 	}
 }

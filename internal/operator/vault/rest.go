@@ -46,7 +46,7 @@ func (v *Vault) hurry() (done func()) {
 
 // watchRest notices the end of each rest. It looks so often that only a real pause leaves a gap of minPause.
 func (v *Vault) watchRest(ctx context.Context) {
-	for sleep.Beat(ctx, maintenanceInterval) {
+	for sleep.Beat(ctx, sleep.Tick) {
 		v.resting()
 	}
 }

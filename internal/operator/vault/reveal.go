@@ -25,7 +25,7 @@ import (
 // beside them. A draw comes as a burst, and must not take the processors that writes need.
 const openers = 2
 
-// pollEvery is how often a vault asks a tap which challenges still need an opening.
+// pollEvery is how often a vault asks a tap which challenges still need an opening, or repeats a failed call.
 const pollEvery = 250 * time.Millisecond
 
 // A revealer answers draws. It needs nothing on disk. Its work is always the challenges that have no reveal in the
@@ -144,7 +144,7 @@ func (r *revealer) readDraw(ctx context.Context, epoch uint64) *quorum.Challenge
 		if err == nil {
 			return drawn
 		}
-		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
+		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, pollEvery) {
 			break
 		}
 		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)

@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
@@ -15,9 +14,6 @@ import (
 
 // This file connects a vault to the audit, which it reaches only through the taps. It starts the revealer, and passes each settled seal to the vault, which
 // may then prune. A seal is settled once every challenge of its epoch, and of all earlier epochs, has a reveal.
-
-// ledgerRetry is the wait before asking the taps again.
-const ledgerRetry = 200 * time.Millisecond
 
 // A Challenge is a sample of a verified draw, with the record that holds it.
 type Challenge struct {
@@ -94,7 +90,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		}
 		published, err := client.Prunable(ctx, applied+1)
 		if err != nil {
-			sleep.For(ctx, ledgerRetry)
+			sleep.For(ctx, pollEvery)
 			continue
 		}
 		v.saver.memory.Offer(published.Proof)
@@ -116,7 +112,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 func await(ctx context.Context, client *ledger.Client, done func(quorum.Status) bool) (quorum.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)
-		if err == nil || !sleep.For(ctx, ledgerRetry) {
+		if err == nil || !sleep.For(ctx, pollEvery) {
 			return status, ctx.Err() == nil
 		}
 	}

@@ -132,7 +132,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	}
 	go func() { fail(s.commitAll(rpc.StreamOf(ctx), next)) }()
 	// Send the first Ack at once, and afterwards tell an idle gateway when the vault's free space changes state.
-	for pause := time.Duration(0); sleep.Beat(ctx, pause); pause = maintenanceInterval {
+	for pause := time.Duration(0); sleep.Beat(ctx, pause); pause = sleep.Tick {
 		acknowledge(0)
 	}
 	return context.Cause(ctx)
@@ -204,7 +204,7 @@ func (s server) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 	}
 	held, cancel := context.WithTimeout(ctx, peerTimeout/2)
 	defer cancel()
-	for known() && sleep.Beat(held, maintenanceInterval) {
+	for known() && sleep.Beat(held, sleep.Tick) {
 	}
 	page, err := s.inventory(request, s.conditions(), s.report())
 	if err != nil {

@@ -3,6 +3,8 @@ package vault
 import (
 	"context"
 	"sync"
+
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // unpostedBytes is the backpressure limit on openings: a vault reads no more while this many bytes wait for their
@@ -16,7 +18,7 @@ const unpostedBytes = 16 << 20
 type unposted struct {
 	mu      sync.Mutex
 	byEpoch map[uint64]int
-	freed   chan struct{} // closed when some bytes are released; nil while nobody waits
+	freed   sleep.Signal // given when some bytes are released
 }
 
 // through returns the bytes held for an epoch and those before it. The caller holds u.mu.
@@ -44,10 +46,7 @@ func (u *unposted) full(epoch uint64) <-chan struct{} {
 	if u.through(epoch) < unpostedBytes {
 		return nil
 	}
-	if u.freed == nil {
-		u.freed = make(chan struct{})
-	}
-	return u.freed
+	return u.freed.Next()
 }
 
 // hold counts some bytes until release is called or ctx ends. It never blocks.
@@ -71,8 +70,7 @@ func (u *unposted) add(epoch uint64, bytes int) {
 	if u.byEpoch[epoch] == 0 {
 		delete(u.byEpoch, epoch)
 	}
-	if bytes < 0 && u.freed != nil {
-		close(u.freed)
-		u.freed = nil
+	if bytes < 0 {
+		u.freed.Broadcast()
 	}
 }

@@ -46,8 +46,6 @@ import (
 )
 
 const (
-	// maintenanceInterval is how often a vault prunes, saves indexes and checks its free space.
-	maintenanceInterval = 250 * time.Millisecond
 	// scrubRate is how many bytes a second a vault reads back from its disk, or more if a pass would otherwise take
 	// longer than scrubPass. This reading, the scrub, finds damage before a reveal does.
 	scrubRate = 8 << 20
@@ -71,7 +69,7 @@ type Vault struct {
 	capacity    int64
 	pauses      pauseDetector
 	rest        rest
-	rings       atomic.Pointer[accordRings]
+	rings       shard.RingsCache
 	repairState atomic.Pointer[repair.State] // what repair last found
 
 	committed            committed
@@ -95,12 +93,6 @@ type Vault struct {
 	refused atomic.Bool   // a write has failed since the last call of updateSpace
 
 	outOfSpace atomic.Bool // it is full, or soon will be
-}
-
-// accordRings caches the history of the accord's list of vaults (see [shard.Rings]), for one version of the accord.
-type accordRings struct {
-	accord *wire.Accord
-	rings  *shard.Rings
 }
 
 // Folder returns where in a node's data folder a vault keeps its shards.
@@ -211,7 +203,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 // the store knows only the files that it found when it was opened.
 func (v *Vault) maintain(ctx context.Context) error {
 	var failing bool
-	for sleep.Beat(ctx, maintenanceInterval) {
+	for sleep.Beat(ctx, sleep.Tick) {
 		err := v.pinned.check()
 		v.folderAway.Store(err != nil)
 		if err == errFolderSwapped {

@@ -38,15 +38,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
-
-// Timeout is how long a replica waits for tokens to be issued or redeemed.
-const Timeout = 3 * time.Second
 
 // Holders returns how many tokens a note has in a cluster of n replicas. It is the smallest number of the n-1 other
 // replicas that overlaps any (n+1)/2 of them: one in a cluster of three, two in one of four or five, and three in one of six.

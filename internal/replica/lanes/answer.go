@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
@@ -56,7 +57,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	case out.Diverged:
 		return &pb.Ack{Status: pb.Ack_DIVERGED}, nil
 	case !out.Held:
-		signal(inc.behind)
+		sleep.Wake(inc.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
 	inc.counters.batches.Add(1)

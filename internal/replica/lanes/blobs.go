@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -234,7 +235,7 @@ type blobPicker func([]wire.Hash) []wire.Hash
 func (inc *incarnation) pickAFew(hashes []wire.Hash) []wire.Hash {
 	const few = 16
 	if len(hashes) > few {
-		signal(inc.behind) // ask for another round soon
+		sleep.Wake(inc.behind) // ask for another round soon
 	}
 	return hashes[:min(len(hashes), few)]
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/handover"
@@ -52,7 +53,7 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 	}
 	tokens := map[int]uint64{}
 	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID}}}
-	for r := range inc.ask(ctx, inc.others(), q, handover.Timeout) {
+	for r := range inc.ask(ctx, inc.others(), q, rpc.AnswerTimeout) {
 		if r.Token != 0 {
 			tokens[r.from] = r.Token
 		}
@@ -153,7 +154,7 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 
 func (inc *incarnation) redeemWith(ctx context.Context, holder int, token uint64) error {
 	redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: token}
-	r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
+	r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, rpc.AnswerTimeout)
 	if err != nil {
 		return handover.ErrSilent
 	}

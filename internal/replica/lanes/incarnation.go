@@ -166,7 +166,7 @@ func (inc *incarnation) noteDamage(err error) error {
 		if !inc.damaged[damage] {
 			inc.damaged[damage] = true
 			inc.log.Warn("a tile will be copied from another replica", "problem", damage)
-			signal(inc.behind)
+			sleep.Wake(inc.behind)
 		}
 	}
 	return err
@@ -249,7 +249,7 @@ func (inc *incarnation) repairFromMemory() error {
 		return err
 	}
 	inc.counters.rewrites.Add(1)
-	signal(inc.behind)
+	sleep.Wake(inc.behind)
 	return inc.sweep() // files of lanes that expired during the failure are still there
 }
 
@@ -325,7 +325,7 @@ func (inc *incarnation) scrubPack(pack blob.Pack) (read int64) {
 	if damaged {
 		inc.counters.repairs.Add(1)
 		inc.log.Warn("blobs will be copied from another replica", "problem", errors.Join(fmt.Errorf("%s is damaged", pack.File), err))
-		signal(inc.behind)
+		sleep.Wake(inc.behind)
 	}
 	return read
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file keeps a replica's list of incarnation numbers, which goes out with each of its replies (rule 3 in doc.go).
@@ -74,8 +75,7 @@ func vouchedNumber(sources []reply, replica int) uint64 {
 	for i, r := range sources {
 		numbers[i] = r.Incarnations[replica]
 	}
-	slices.Sort(numbers)
-	return numbers[max(0, len(numbers)-2)]
+	return wire.Seconded(numbers)
 }
 
 // numberCorrector returns a function to call with each reply to a question that is asked afterwards.

@@ -26,9 +26,6 @@ const (
 	// tick is how often a store does its periodic work.
 	tick             = 50 * time.Millisecond
 	antiEntropyEvery = time.Second
-	// repairEvery is the pause before each attempt to repair from memory. It keeps
-	// a replica whose disk fails again and again out of most quorums.
-	repairEvery = time.Second
 
 	// The scrubber rehashes all stored records and blobs, again and again, to find damage early (incarnation.scrub).
 	scrubRate  = 16 << 20         // bytes a second, which covers the receipt window at full load in a quarter of an hour
@@ -148,7 +145,8 @@ func (s *Store) maintain(ctx context.Context, inc *incarnation) error {
 	}
 	for err != nil {
 		s.report(err)
-		if errors.Is(err, logstore.ErrBeyondRepair) || !sleep.For(ctx, repairEvery) {
+		// The pause keeps a replica whose disk fails again and again out of most quorums.
+		if errors.Is(err, logstore.ErrBeyondRepair) || !sleep.For(ctx, sleep.AfterFailure) {
 			return err
 		}
 		err = inc.repairFromMemory()
@@ -178,13 +176,5 @@ func (s *Store) keepUp(ctx context.Context, inc *incarnation) {
 	}
 	if err := inc.antiEntropy(ctx); err != nil {
 		s.log.Debug("could not copy from another replica", "err", err)
-	}
-}
-
-// signal wakes whoever waits on c, unless a signal is already pending.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }

@@ -28,8 +28,8 @@ type Clock struct {
 
 	mu      sync.Mutex
 	counter counter
-	synced  counter       // as of the last sync; its field told is not used
-	changed chan struct{} // closed and replaced at each sync
+	synced  counter      // as of the last sync; its field told is not used
+	changed sleep.Signal // given at each sync
 }
 
 // New returns a replica's clock. While fit returns an error, the replica follows the others' time and does not count
@@ -37,7 +37,7 @@ type Clock struct {
 func New(self *node.Self, fit func() error, proved func(beyond time.Duration) time.Duration) *Clock {
 	return &Clock{
 		self: self, fit: fit, proved: proved, started: time.Now(), heard: make(chan struct{}, 1),
-		counter: counter{replicas: len(self.Accord().Names(wire.Replica)), told: map[string]uint64{}}, changed: make(chan struct{}),
+		counter: counter{replicas: len(self.Accord().Names(wire.Replica)), told: map[string]uint64{}},
 	}
 }
 
@@ -60,7 +60,7 @@ func (c *Clock) Running() (time.Duration, bool) {
 func (c *Clock) Changed() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.changed
+	return c.changed.Next()
 }
 
 // Register adds the clock's service to a server.
@@ -88,10 +88,7 @@ func (c *Clock) hear(replica string, count uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.counter.hear(replica, count)
-	select {
-	case c.heard <- struct{}{}:
-	default:
-	}
+	sleep.Wake(c.heard)
 }
 
 // Run keeps the time until ctx ends. A disk that fails only stops this replica's clock until it works again.
@@ -135,8 +132,8 @@ func (c *Clock) step(f *file) (wait time.Duration, err error) {
 			return Tick, err
 		}
 		c.mu.Lock()
-		close(c.changed)
-		c.synced, c.changed = next, make(chan struct{})
+		c.synced = next
+		c.changed.Broadcast()
 		c.mu.Unlock()
 	}
 	if now >= next.due() {

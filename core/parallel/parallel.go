@@ -1,0 +1,20 @@
+// Package parallel runs one function for many items at once.
+package parallel
+
+import "sync"
+
+// Each calls do for all the items at once, and waits for every call.
+func Each[T any](items []T, do func(int, T)) {
+	var calls sync.WaitGroup
+	for i, item := range items {
+		calls.Go(func() { do(i, item) })
+	}
+	calls.Wait()
+}
+
+// Map is like Each, and returns the results in the order of the items.
+func Map[T, R any](items []T, do func(T) R) []R {
+	results := make([]R, len(items))
+	Each(items, func(i int, item T) { results[i] = do(item) })
+	return results
+}
