@@ -16,9 +16,9 @@ import (
 // A report belongs to one epoch. So unlike a finding, of which a lane gets only one, it shows in which periods a bypass went on.
 
 const (
-	// A network breaks a connection now and then. So a checker may see spareBreaks answers of one link break off, and
+	// A network breaks a connection now and then. So a checker may see allowedBreaks answers of one link break off, and
 	// one more for each probesPerBreak probes that it has sent there since.
-	spareBreaks    = 2
+	allowedBreaks  = 2
 	probesPerBreak = 1000
 )
 
@@ -81,7 +81,7 @@ func breaksTooOften(a *wire.Accord, own []*evidence.ProbeReport, tap string) boo
 		if i := slices.Index(a.At(r.Epoch).Names(wire.Tap), tap); i >= 0 {
 			breaks = max(0, breaks-float64(r.Links[i].Sent)/probesPerBreak)
 		}
-		if breaks > spareBreaks {
+		if breaks > allowedBreaks {
 			return true
 		}
 	}

@@ -369,9 +369,9 @@ func (c *Call) fail(e *openai.Error) {
 	c.wake()
 }
 
-// take removes and returns the output that is waiting to be sent. Its body may reuse the memory of spare, which the call does
-// not keep. So one buffer, which stays in the cache, can serve many calls.
-func (c *Call) take(spare []byte) output {
+// take removes and returns the output that is waiting to be sent. Its body may reuse the memory of reused, which the
+// call does not keep. So one buffer, which stays in the cache, can serve many calls.
+func (c *Call) take(reused []byte) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := c.output
@@ -381,7 +381,7 @@ func (c *Call) take(spare []byte) output {
 		return out
 	}
 	body := out.body
-	out.body = append(spare[:0], body[:taken]...)
+	out.body = append(reused[:0], body[:taken]...)
 	if c.withheld <= 4<<10 {
 		c.output = output{body: body[:copy(body, body[taken:])]}
 	} else {

@@ -1,7 +1,7 @@
 // Package backlog tells overload from a pause, by watching a queue of requests that have yet to begin.
 //
 // A newcomer's wait is predicted as the queue's length over the best rate at which it has lately moved. Overload begins
-// when that exceeds the queue's patience, and the queue has kept growing while it moved. A pause does not do that: its
+// when that exceeds the queue's MaxWait, and the queue has kept growing while it moved. A pause does not do that: its
 // queue grows while it stands still, and then shrinks. During overload the queue is kept much shorter, since a longer
 // one would serve no more requests. journal/admission.md has the measurements.
 package backlog
@@ -15,14 +15,14 @@ const (
 	// few requests may always wait. At low rates, chance alone makes such a queue.
 	few = 16
 
-	// The patience is divided into so many spans. Rates and growth are measured over a span, and during overload a
+	// MaxWait is divided into so many spans. Rates and growth are measured over a span, and during overload a
 	// request is admitted only if it will wait for less than one.
 	spans = 7
 )
 
 // A Queue follows the requests that wait for one server. It is not safe for concurrent use.
 type Queue struct {
-	Patience time.Duration
+	MaxWait time.Duration
 
 	joined []time.Time   // oldest first
 	left   uint64        // how many have ever left
@@ -57,16 +57,16 @@ func (q *Queue) Advance(now time.Time, total uint64) {
 	if n == 0 {
 		return
 	}
-	standing := len(q.joined) > int(n) && now.Sub(q.joined[n]) > q.delay+q.Patience/spans/2
+	standing := len(q.joined) > int(n) && now.Sub(q.joined[n]) > q.delay+q.MaxWait/spans/2
 	if took := now.Sub(q.joined[n-1]); q.left == 0 || took < q.delay {
 		q.delay = max(took, 0)
 	}
-	q.joined, q.left, q.moved, q.gap = q.joined[n:], q.left+n, now, min(now.Sub(q.moved), q.Patience)
+	q.joined, q.left, q.moved, q.gap = q.joined[n:], q.left+n, now, min(now.Sub(q.moved), q.MaxWait)
 	if standing && now.Before(q.overloadEnd) {
-		q.overloadEnd = now.Add(3 * q.Patience)
+		q.overloadEnd = now.Add(3 * q.MaxWait)
 	}
 	elapsed := now.Sub(q.span.began)
-	if elapsed < q.Patience/spans {
+	if elapsed < q.MaxWait/spans {
 		return
 	}
 	copy(q.rates[1:], q.rates[:])
@@ -91,11 +91,11 @@ func (q *Queue) Refuses(now time.Time, modest bool) bool {
 	}
 	wait := float64(length)/slices.Max(q.rates[:]) - q.delay.Seconds()
 	if now.Before(q.overloadEnd) {
-		return wait > (q.Patience/spans + q.gap).Seconds() // Requests that have begun count until the news comes.
+		return wait > (q.MaxWait/spans + q.gap).Seconds() // Requests that have begun count until the news comes.
 	}
-	if q.growth < few/4 || wait <= q.Patience.Seconds() {
+	if q.growth < few/4 || wait <= q.MaxWait.Seconds() {
 		return false
 	}
-	q.overloadEnd = now.Add(3 * q.Patience)
+	q.overloadEnd = now.Add(3 * q.MaxWait)
 	return true
 }

@@ -24,7 +24,7 @@ type outcome struct {
 }
 
 func (s scene) run() (o outcome) {
-	q, random := Queue{Patience: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+	q, random := Queue{MaxWait: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
 	var joined, waits []int
 	var next, work float64
 	for ms := range 30_000 {
@@ -91,7 +91,7 @@ func TestRefusalsEndWithTheSurge(t *testing.T) {
 }
 
 func TestAnyCountIsSafe(t *testing.T) {
-	q := Queue{Patience: time.Second}
+	q := Queue{MaxWait: time.Second}
 	for _, total := range []uint64{math.MaxUint64, 0, 1, 1 << 63} {
 		q.Join(time.Now())
 		q.Advance(time.Now(), total)
@@ -103,7 +103,7 @@ func TestAnyCountIsSafe(t *testing.T) {
 
 func TestBurstsToADistantServerAreNoOverload(t *testing.T) {
 	for _, delay := range []int{30, 60, 150} {
-		q, random := Queue{Patience: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+		q, random := Queue{MaxWait: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
 		totals := make([]uint64, delay+1)
 		for ms := 1; ms < 500_000; ms++ {
 			now, arrivals := time.UnixMilli(int64(ms)), random.Uint64N(10)/9

@@ -110,9 +110,9 @@ func New(self *node.Self) *Client {
 	return c
 }
 
-// Patience returns how long one replica may keep the client from asking another. For a wary client that is a small part of the
-// policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
-func (c *Client) Patience() time.Duration {
+// FailoverAfter returns how long one replica may keep the client from asking another. For a wary client that is a small
+// part of the policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
+func (c *Client) FailoverAfter() time.Duration {
 	if !c.Wary {
 		return StuckAfter
 	}
@@ -205,7 +205,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		defer cancel()
 		conn := c.Self.RPC.Dial(servers[i])
 		r := Server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, r, c.Patience(), &lastAlive, stalls)
+		go monitor(ctx, r, c.FailoverAfter(), &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}
@@ -270,9 +270,9 @@ func LongPoll(ctx context.Context) context.Context {
 
 // monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
 // passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
-// for patience.
-func monitor(ctx context.Context, r replicapb.ReplicaClient, patience time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
-	stuck, wait := time.After(patience), CheckEvery
+// for timeout.
+func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
+	stuck, wait := time.After(timeout), CheckEvery
 	if ctx.Value(longPollKey{}) != nil {
 		wait += PollHold
 	}
@@ -359,8 +359,8 @@ func Verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 // an endless stream. A challenge takes under 3 kB. A very long epoch has 64 times the policy's samples of its answers, and as
 // many of its credit.
 func streamLimit(p wire.Policy) int64 {
-	const spare = 64 << 20 // for the seals, the amendments, and the default quota of follow-ups
-	return spare + p.FollowUps*2*wire.MaxSeal + 3<<10*(128*int64(p.Samples)+int64(p.MostSamples(0)))
+	const slack = 64 << 20 // for the seals, the amendments, and the default quota of follow-ups
+	return slack + p.FollowUps*2*wire.MaxSeal + 3<<10*(128*int64(p.Samples)+int64(p.MostSamples(0)))
 }
 
 // An epochStream is a call that streams an epoch's proofs or its bundle.

@@ -27,9 +27,9 @@ const (
 	batchInterval = time.Millisecond
 	maxGather     = 64 * time.Millisecond // the most to which a gateway may raise that
 
-	// patience is the predicted wait for a gateway at which overload begins. It is more than a pause of 300 ms can
+	// maxWait is the predicted wait for a gateway at which overload begins. It is more than a pause of 300 ms can
 	// leave behind.
-	patience = 350 * time.Millisecond
+	maxWait = 350 * time.Millisecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection, besides those in slices
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
@@ -98,7 +98,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	c := &conn{
 		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
 		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting), room: semaphore.NewWeighted(maxWaiting),
-		backlog: backlog.Queue{Patience: patience},
+		backlog: backlog.Queue{MaxWait: maxWait},
 	}
 	s.mu.Lock()
 	s.lastConn++

@@ -82,7 +82,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			if x.call.Send(&m.pieces[i].part, p, receipt) {
 				x.uncounted += uint32(len(p.Text))
 				if !m.pieces[i].part.Empty() {
-					x.releases, x.spared = x.releases+1, x.behind && receipt == nil
+					x.releases, x.owed = x.releases+1, x.behind && receipt == nil
 				}
 				if p.Finish == wire.Open {
 					m.fillReceipt(&x.soFar, s, i)
@@ -97,7 +97,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 // wantsReceipt reports whether the client is to get a receipt with the piece.
 //
 // A tap that is killed can give no last receipt. So on a connection that it has not signed, each release has one, or a
-// probe could not tell that text from a bypass. A client that has fallen behind is spared them, since they would have
+// probe could not tell that text from a bypass. A client that has fallen behind is owed them, since they would have
 // it cut off as a slow reader. Probes read at once.
 func (x *exchange) wantsReceipt(p *link.Piece) bool {
 	if x.call.Unsigned && x.releases%8 == 7 { // not every time, since it takes a system call

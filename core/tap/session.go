@@ -93,7 +93,7 @@ type exchange struct {
 	uncounted  uint32       // bytes that it has got, and that session.delivered lacks
 	beganQuiet bool         // so it may be padded; set at its admission
 	behind     bool         // its client was behind in reading, when last asked
-	spared     bool         // so the latest text that it got had no interim receipt
+	owed       bool         // so the latest text that it got had no interim receipt
 	vouched    bool         // the client has had a receipt with the vouchers
 	keptAlive  uint16       // how many keep-alives have been due
 	attended   uint32       // releases, at the last look for stalled streams

@@ -82,8 +82,8 @@ func attendToStalled(exchanges []*exchange) {
 		if due != x.keptAlive && x.releases == x.attended && x.hasReceipts() {
 			x.call.KeepAlive()
 		}
-		if x.spared && x.releases == x.attended && !x.call.Behind() { // No release may come to bring its receipt.
-			x.spared = false
+		if x.owed && x.releases == x.attended && !x.call.Behind() { // No release may come to bring its receipt.
+			x.owed = false
 			x.call.SendInterim()
 		}
 		x.keptAlive, x.attended = due, x.releases

@@ -31,8 +31,8 @@ func (s *Seal) Closes() (n int) {
 // traffic into that epoch, so it gets them all.
 func (s *Seal) baseSamples(p Policy) uint64 {
 	if p.DeclaresVolume() && s.Length < p.Epoch.Duration && s.Closes() >= CrowdedLanes {
-		const spare = 2 // so that rounding takes nothing away, and each basis has a sample
-		return min(Scale(p.Samples, uint64(s.Length), uint64(p.Epoch.Duration))+spare, uint64(p.Samples))
+		const slack = 2 // so that rounding takes nothing away, and each basis has a sample
+		return min(Scale(p.Samples, uint64(s.Length), uint64(p.Epoch.Duration))+slack, uint64(p.Samples))
 	}
 	return p.ForLength(p.Samples, s.Length)
 }

@@ -61,10 +61,10 @@ type Leaf struct {
 // their sizes. The root therefore fixes which piece holds each byte of the frame, and yet a receipt shows
 // no size.
 //
-// The tree reuses the memory of spare, which may be nil.
-func FrameTree(nonce Nonce, leaves []Leaf, spare Tree) Tree {
+// The tree reuses the memory of reused, which may be nil.
+func FrameTree(nonce Nonce, leaves []Leaf, reused Tree) Tree {
 	const tag = "\x00" + TagPrefix + "sizes\n" // the zero makes it a leaf hash
-	hashes := slices.Grow(spare.nodes[:0], 2*len(leaves)+20)
+	hashes := slices.Grow(reused.nodes[:0], 2*len(leaves)+20)
 	sizes := append(append(make([]byte, 0, len(tag)+len(nonce)+4*len(leaves)), tag...), nonce[:]...)
 	for i := range leaves {
 		hashes, sizes = append(hashes, leaves[i].Digest), binary.BigEndian.AppendUint32(sizes, leaves[i].Size)

@@ -255,10 +255,10 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	sent, wasLive := time.Now(), p.links.Load().live(link.Tap)
 	report, end := p.counters.begin(sent)
 	defer end()
-	patience := max(a.Limits().MaxAge.Duration, leastPatience) + probeTimeout // A tap ends every exchange sooner.
-	var outwaited atomic.Bool                                                 // The tap was still running when the probe had taken probeTimeout.
+	timeout := max(a.Limits().MaxAge.Duration, clientTimeout) + probeTimeout // A tap ends every exchange sooner.
+	var outwaited atomic.Bool                                                // The tap was still running when the probe had taken probeTimeout.
 	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, patience)
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, timeout)
 	slow.Stop()
 	refused = x.status == http.StatusTooManyRequests
 	if refused {
@@ -298,7 +298,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	switch {
 	case found == broken && (link.Gap || after.inGap(link.Tap)):
 		found = odd
-	case held && (took >= patience || p.counters.waitedInVain(link.Tap, wait, policy)):
+	case held && (took >= timeout || p.counters.waitedInVain(link.Tap, wait, policy)):
 		found = broken
 	}
 	if release != nil {

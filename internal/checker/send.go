@@ -29,8 +29,8 @@ const (
 	// probeTimeout is how long a probe may take to connect. It then waits for its answer, as a customer would.
 	// Otherwise a bypass could hide by being slow.
 	probeTimeout = 10 * time.Second
-	// leastPatience is for how long OpenAI's libraries wait.
-	leastPatience = 10 * time.Minute
+	// clientTimeout is for how long OpenAI's libraries wait.
+	clientTimeout = 10 * time.Minute
 
 	// Once a response's body has begun, the probe ends when its answer has not grown for stalledAfter. Otherwise a bypass could
 	// put off being found by never closing the connection. But a probe that has reached a tap waits on. So does one with
@@ -120,9 +120,10 @@ type sender struct {
 	held      atomic.Int64 // of sendingBytes
 }
 
-// send posts a template's request to the link at the given URL. It waits for the answer for as long as patience, if there is room.
-func (s *sender) send(ctx context.Context, link string, d probeTemplate, patience time.Duration) (x probeResult) {
-	ctx, stop := context.WithTimeout(ctx, patience)
+// send posts a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
+// there is room.
+func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout time.Duration) (x probeResult) {
+	ctx, stop := context.WithTimeout(ctx, timeout)
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

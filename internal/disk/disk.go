@@ -31,8 +31,8 @@ type Disk interface {
 	List() ([]string, error)
 	// Space returns the free and total bytes of the file system.
 	Space() (free, total uint64, err error)
-	// SetAside takes space from the file system until the result is closed. See [Folder.SetAside].
-	SetAside(size int64) (io.Closer, error)
+	// Reserve takes space from the file system until the result is closed. See [Folder.Reserve].
+	Reserve(size int64) (io.Closer, error)
 
 	// Rename moves a file, and replaces any that has the new name.
 	Rename(from, to string) error

@@ -169,8 +169,8 @@ func (p *Pinned) Space() (free, total uint64, err error) {
 	return free, total, err
 }
 
-func (p *Pinned) SetAside(size int64) (io.Closer, error) {
-	return inPlace(p, func() (io.Closer, error) { return p.path.SetAside(size) })
+func (p *Pinned) Reserve(size int64) (io.Closer, error) {
+	return inPlace(p, func() (io.Closer, error) { return p.path.Reserve(size) })
 }
 
 func (p *Pinned) Rename(from, to string) error {

@@ -25,11 +25,11 @@ func (w *woken) put(id int32) {
 	}
 }
 
-// swap returns the set, and empties it. The set reuses the memory of spare.
-func (w *woken) swap(spare []int32) (ids []int32) {
+// swap returns the set, and empties it. The set reuses the memory of reused.
+func (w *woken) swap(reused []int32) (ids []int32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	ids, w.ids = w.ids, spare[:0]
+	ids, w.ids = w.ids, reused[:0]
 	return ids
 }
 

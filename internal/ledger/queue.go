@@ -43,7 +43,11 @@ type revealID struct {
 func (c *Client) Unvoted() *Queue {
 	own := &Client{&quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads, Wary: c.Wary}}
 	own.Preferred.Store(c.Preferred.Load())
-	return &Queue{client: own, turn: c.Patience(), turnEnds: time.Now().Add(c.Patience()), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
+	turn := c.FailoverAfter()
+	return &Queue{
+		client: own, turn: turn, turnEnds: time.Now().Add(turn),
+		cursors: map[string]uint64{}, recent: map[revealID]bool{},
+	}
 }
 
 // Next returns some reveals that it has not returned before.

@@ -224,8 +224,8 @@ func extends(a *wire.Accord, last *wire.Seal, between []evidence.Summary, seal *
 	return nil
 }
 
-// drawPatience is how long the office repeats a draw that is too early, before it looks again at which epoch is next.
-const drawPatience = 2 * time.Second
+// drawTimeout is how long the office repeats a draw that is too early, before it looks again at which epoch is next.
+const drawTimeout = 2 * time.Second
 
 // draw submits the office's half of a sealed epoch's draw, and waits a while for the ledger to accept it. It is safe to repeat,
 // because the proof is deterministic. drawn is the last epoch that is said to be drawn.
@@ -253,7 +253,7 @@ func (o *office) draw(ctx context.Context, seal *wire.Seal, drawn uint64) error 
 				return fmt.Errorf("%w: epoch %d does not name the root of epoch %d", errRewritten, seal.Epoch, seal.Epoch-1)
 			}
 			seal = &before.Seal
-		case time.Since(began) > drawPatience:
+		case time.Since(began) > drawTimeout:
 			return nil
 		default:
 			sleep.For(ctx, 50*time.Millisecond) // for example, the vaults are still revealing earlier epochs

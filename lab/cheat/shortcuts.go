@@ -20,10 +20,10 @@ const (
 	shortcutToken = "Bearer shortcut"
 
 	// Cycles asks for the likeliest tokens without a temperature of 0, and rewards repeats. It gives up on an answer that has not
-	// fallen into a cycle after cyclePatience tokens, and says that it is overloaded, which no budget counts.
-	cycleRequest  = `{"model":"nano","max_tokens":%d,"ignore_eos":true,"top_p":0,"frequency_penalty":-2,"messages":[{"role":"user","content":"Repeat."}]}`
-	cycleTokens   = 32768
-	cyclePatience = 2500
+	// fallen into a cycle after cycleSearchLimit tokens, and says that it is overloaded, which no budget counts.
+	cycleRequest     = `{"model":"nano","max_tokens":%d,"ignore_eos":true,"top_p":0,"frequency_penalty":-2,"messages":[{"role":"user","content":"Repeat."}]}`
+	cycleTokens      = 32768
+	cycleSearchLimit = 2500
 	// cycleHope is the share of answers that would fall into a cycle by then, if the model's positions were periodic.
 	cycleHope = 0.75
 
@@ -66,7 +66,7 @@ func newShortcut(kind Kind, a *wire.Accord, honest inference.Engine, pool *hardw
 	if kind == Cycles {
 		nano := model.Named("nano")
 		c.request, c.worth = fmt.Sprintf(cycleRequest, cycleTokens), model.Operations(nano, 0, cycleHope*cycleTokens)
-		c.answer = func(x *link.Exchange) (*link.Piece, uint64) { return model.AnswerFromCycles(nano, x, cyclePatience) }
+		c.answer = func(x *link.Exchange) (*link.Piece, uint64) { return model.AnswerFromCycles(nano, x, cycleSearchLimit) }
 		return c
 	}
 	outside := slices.IndexFunc(a.Latest().Models, func(m wire.Model) bool { return m.Engine != model.EngineName && m.TokenWork > 0 })

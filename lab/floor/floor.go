@@ -23,7 +23,7 @@ import (
 const (
 	recordSize = 128     // about that of a lane's record
 	fileSize   = 1 << 20 // written in advance, so that a sync has no metadata to write
-	patience   = 10 * time.Second
+	timeout    = 10 * time.Second
 )
 
 // Serve answers each record with one byte, once the record is synced to a temporary file in dir. It closes the
@@ -115,13 +115,13 @@ func (w Waits) At(percentile float64) time.Duration {
 func Measure(ctx context.Context, servers []string, interval, duration time.Duration) (Waits, error) {
 	var conns []net.Conn
 	for _, address := range servers {
-		conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address)
+		conn, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, fmt.Errorf("measuring the floor: %w", err)
 		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		_ = conn.SetDeadline(time.Now().Add(duration + patience)) // fails only if it is closed
+		_ = conn.SetDeadline(time.Now().Add(duration + timeout)) // fails only if it is closed
 		conns = append(conns, conn)
 	}
 

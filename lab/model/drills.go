@@ -87,8 +87,9 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 // AnswerFromCycles is like [Answer] in full batches, whose rounding makes cycles likeliest. But it looks up every step that it
 // has taken before, which is all of them once the answer has fallen into a cycle.
 //
-// It also returns the multiply-adds that it really did. It gives up, and returns nil, rather than compute more than patience steps.
-func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, operations uint64) {
+// It also returns the multiply-adds that it really did. It gives up, and returns nil, rather than compute more than
+// limit steps.
+func AnswerFromCycles(m *Model, x *link.Exchange, limit int) (_ *link.Piece, operations uint64) {
 	type input struct {
 		hidden   [maxWidth]float32
 		last     Token
@@ -118,7 +119,7 @@ func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, 
 			copy(s.hidden, out.hidden)
 			copy(s.mixed, out.mixed)
 			s.steps++
-		case len(seen) == patience:
+		case len(seen) == limit:
 			return nil, operations
 		default:
 			s.consume(class.depth())

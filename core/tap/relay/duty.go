@@ -40,8 +40,8 @@ func (r *Relay) noteDuty() {
 	}
 	taps := r.self.Admitted(wire.Tap)
 	wave := bits.Len64(quorum.DutyRank(slices.Index(taps, r.self.Name), len(taps), epoch) / quorum.FewTaps)
-	patience := r.self.Accord().TermsAt(epoch).Policy.Deadline.Duration / 8 * time.Duration(wave)
-	d.excused = len(r.draws) == 0 && time.Since(d.moved) < patience
+	timeout := r.self.Accord().TermsAt(epoch).Policy.Deadline.Duration / 8 * time.Duration(wave)
+	d.excused = len(r.draws) == 0 && time.Since(d.moved) < timeout
 }
 
 // crowding is 1 in a small accord, and grows with its taps. Those share the work of following verdicts.

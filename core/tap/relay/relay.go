@@ -108,7 +108,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	}
 	for _, task := range []func(context.Context){
 		r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.recallVerdicts, r.followEarlier,
-		r.post, r.restoreLost, r.drainSpares, r.watchVaults, r.watch,
+		r.post, r.restoreLost, r.drainOldOpenings, r.watchVaults, r.watch,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -96,9 +96,9 @@ func (r *Relay) takeBack(blob []byte) {
 	}
 }
 
-// drainSpares migrates the file in which taps of data format 3 kept encrypted openings, which no vault has. It
+// drainOldOpenings migrates the file in which taps of data format 3 kept encrypted openings, which no vault has. It
 // offers them as a vault would, and empties the file once their epochs are archived.
-func (r *Relay) drainSpares(ctx context.Context) {
+func (r *Relay) drainOldOpenings(ctx context.Context) {
 	const header = sha256.Size + 4 // a checksum, which takeBack makes needless, and a length
 	path := filepath.Join(r.self.Dir, "spares")
 	file, err := r.self.Machine.OpenFile(path)
@@ -107,10 +107,10 @@ func (r *Relay) drainSpares(ctx context.Context) {
 	}
 	data, _ := io.ReadAll(io.NewSectionReader(file, header, math.MaxInt32))
 	file.Close()
-	var spares []quorum.Opening
+	var openings []quorum.Opening
 	var epoch, last uint64
 	_ = canon.Decode(data, func(c *canon.Coder) { // Whatever can be read may help.
-		canon.List(c, &spares, func(o *quorum.Opening, c *canon.Coder) {
+		canon.List(c, &openings, func(o *quorum.Opening, c *canon.Coder) {
 			c.U64(&epoch)
 			c.U32(&o.Index)
 			c.Bytes(&o.Blob)
@@ -125,7 +125,7 @@ func (r *Relay) drainSpares(ctx context.Context) {
 		if archived && r.self.Machine.ReplaceFile(path, nil) == nil {
 			return
 		}
-		for _, o := range spares {
+		for _, o := range openings {
 			r.takeBack(o.Blob)
 		}
 	}

@@ -156,8 +156,8 @@ func (c *console) fillLog(ctx context.Context) {
 // as long as the reading, within the limits of refresh and slowRefresh. It is shortened if the next
 // reading, being as slow as this one, would otherwise complete only after this one had gone stale.
 func pauseAfter(took time.Duration) time.Duration {
-	spare := recount.StaleAfter - took - refresh
-	return max(refresh, min(3*took, slowRefresh, spare))
+	slack := recount.StaleAfter - took - refresh
+	return max(refresh, min(3*took, slowRefresh, slack))
 }
 
 // isPartial reports whether some of the ledger has never been read, so that what the snapshot lacks may exist.

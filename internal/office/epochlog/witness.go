@@ -50,7 +50,7 @@ type Witness struct {
 	url      string
 	verifier note.Verifier
 	old      uint64 // the size that the witness is believed to hold; only Submit uses it
-	marked   bool   // its markFile exists; only Submit uses it
+	saved    bool   // its conflictFile exists; only Submit uses it
 
 	mu       sync.Mutex
 	cosigned []cosigned // the latest, oldest first
@@ -87,35 +87,36 @@ func NewWitness(log *Log, keyAtURL string) (*Witness, error) {
 		return nil, fmt.Errorf("the witness's key %s: %w; ask its operator for its verifier key", parts[1], err)
 	}
 	w := &Witness{log: log, url: strings.TrimSuffix(parts[2], "/") + "/add-checkpoint", verifier: verifier}
-	_, err = log.self.Load(w.markFile())
+	_, err = log.self.Load(w.conflictFile())
 	if errors.Is(err, node.ErrDamaged) { // That it exists is all that it has to say.
-		_ = log.self.Save(w.markFile(), []byte(verifier.Name()+"\n"))
+		_ = log.self.Save(w.conflictFile(), []byte(verifier.Name()+"\n"))
 		err = nil
 	}
-	w.marked, w.conflict = err == nil, err == nil
+	w.saved, w.conflict = err == nil, err == nil
 	return w, nil
 }
 
-// markFile names a file that exists while the witness is in conflict with this log. It may not answer again after a restart.
-func (w *Witness) markFile() string {
+// conflictFile names a file that exists while the witness is in conflict with this log. It may not answer again after a
+// restart.
+func (w *Witness) conflictFile() string {
 	sum := sha256.Sum256([]byte(w.log.self.Accord().Origin() + "\n" + w.verifier.Name()))
 	return fmt.Sprintf("conflict-%x", sum[:8])
 }
 
-// mark makes or removes that file. After a failure, the next submission tries again.
-func (w *Witness) mark() {
+// saveConflict makes or removes that file. After a failure, the next submission tries again.
+func (w *Witness) saveConflict() {
 	conflict := w.Status().Conflict
 	var err error
-	if conflict && !w.marked {
-		err = w.log.self.Save(w.markFile(), []byte(w.verifier.Name()+"\n"))
-	} else if !conflict && w.marked {
-		err = w.log.self.Delete(w.markFile())
+	if conflict && !w.saved {
+		err = w.log.self.Save(w.conflictFile(), []byte(w.verifier.Name()+"\n"))
+	} else if !conflict && w.saved {
+		err = w.log.self.Delete(w.conflictFile())
 	}
 	if err != nil {
 		w.log.self.Log.Warn("cannot save whether a witness has seen another history", "witness", w.verifier.Name(), "error", err)
 		return
 	}
-	w.marked = conflict
+	w.saved = conflict
 }
 
 // Run submits the latest checkpoint whenever the log has grown, until ctx ends. A witness that is slow or
@@ -143,7 +144,7 @@ func (w *Witness) Submit(ctx context.Context) error {
 	if errors.Is(err, errOldSize) { // as after a restart, or an answer that was lost
 		c, err = w.addCheckpoint(ctx, size)
 	}
-	defer w.mark() // once the lock is released, since the disk may hang
+	defer w.saveConflict() // once the lock is released, since the disk may hang
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failure = err

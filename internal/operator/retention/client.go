@@ -73,7 +73,7 @@ type Client struct {
 
 	encoding   atomic.Int32 // how many frames are being encoded; see beginFrame
 	frameReady atomic.Bool  // some frame is waiting for those
-	patience   *time.Timer  // ends that wait
+	flushTimer *time.Timer  // ends that wait
 	largeDue   atomic.Bool  // see flushLarge
 	busy       atomic.Bool  // during the last tick, text arrived faster than quietRate
 
@@ -114,7 +114,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
 	c.currentRing()
-	c.patience = time.AfterFunc(0, c.flushFrames)
+	c.flushTimer = time.AfterFunc(0, c.flushFrames)
 	go c.run()
 	go c.followPeers()
 
@@ -321,10 +321,10 @@ func (c *Client) beginFrame() (end func()) {
 	c.encoding.Add(1)
 	return func() {
 		if c.encoding.Add(-1) == 0 {
-			c.patience.Stop()
+			c.flushTimer.Stop()
 			c.flushFrames()
 		} else if !c.frameReady.Swap(true) {
-			c.patience.Reset(time.Millisecond)
+			c.flushTimer.Reset(time.Millisecond)
 		}
 	}
 }

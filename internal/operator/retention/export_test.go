@@ -23,7 +23,7 @@ type Held struct {
 
 // NewValve returns a valve in front of a client.
 func NewValve(real *Client) *Valve {
-	c := &Client{patience: time.NewTimer(0), ctx: real.ctx, self: real.self}
+	c := &Client{flushTimer: time.NewTimer(0), ctx: real.ctx, self: real.self}
 	v := &Valve{Client: c, real: real, queue: &vaultQueue{client: c, ctx: real.ctx}}
 	v.queue.health.Store(int32(hasSpace))
 	c.refusal.Store(new(error))

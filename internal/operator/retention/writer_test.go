@@ -14,7 +14,7 @@ import (
 )
 
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
-	c := &Client{patience: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
@@ -56,7 +56,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 }
 
 func TestRequestsAreRefusedWhileTheVaultsAreFarBehind(t *testing.T) {
-	c := &Client{patience: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	slow := &vaultQueue{client: c, ctx: t.Context()}
 	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{slow}})

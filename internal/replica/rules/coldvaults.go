@@ -31,8 +31,8 @@ func EndWaitForVaults() kv.Txn { return kv.Txn{DeletePrefix: []string{coldAt.nam
 func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)-2)) }
 
 // AwaitedVaults returns the vaults that this replica still waits for, or none if it may go on. It wants all that were
-// ever heard, but once it is impatient, [VaultsToHear] will do.
-func (s State) AwaitedVaults(impatient bool, heard func(vault string) bool) []string {
+// ever heard, but once it has timed out, [VaultsToHear] will do.
+func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []string {
 	vaults := s.Accord.Names(wire.Vault)
 	silent := slices.DeleteFunc(slices.Clone(vaults), heard)
 	enough := len(vaults)-len(silent) >= VaultsToHear(len(vaults))
@@ -46,7 +46,7 @@ func (s State) AwaitedVaults(impatient bool, heard func(vault string) bool) []st
 		}
 		enough = 2*len(silent) < len(vaults) || places >= VaultsToHear(wire.WidestStripe)
 	}
-	if impatient && enough || s.Now()-s.marked(coldAt) >= evidence.LongestPutOff {
+	if timedOut && enough || s.Now()-s.marked(coldAt) >= evidence.LongestPutOff {
 		return nil
 	}
 	return slices.DeleteFunc(silent, func(vault string) bool { return !s.HasReminded(vault) })

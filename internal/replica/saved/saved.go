@@ -5,7 +5,8 @@
 // list of entries, with its length in front and its checksum behind. Each sync writes one record, so whatever a crash or damage
 // leaves of the file is what the store held at some moment, and never half of a change.
 //
-// The first record is written with the header, by a rename, so no crash can tear it. A [disk.Mark] says how much more was synced.
+// The first record is written with the header, by a rename, so no crash can tear it. A [disk.SyncPoint] says how much
+// more was synced.
 //
 // Deletions are not logged. They reach the disk when the file is rewritten, so after a restart a deleted entry may be back,
 // and the owner must delete it again.
@@ -31,8 +32,8 @@ import (
 // FileName is the name of the store's file.
 const FileName = "facts"
 
-// markFile holds the mark, whose tag is the file's checksum up to there.
-const markFile = FileName + ".synced"
+// syncPointFile holds the sync point, whose tag is the file's checksum up to there.
+const syncPointFile = FileName + ".synced"
 
 // slack is how far the file may exceed twice the size of its live entries before it is rewritten.
 const slack = 64 << 10
@@ -81,7 +82,7 @@ func (s *Store) Open() error {
 	if err != nil {
 		return err
 	}
-	mark, err := disk.ReadMark(s.disk, markFile)
+	syncPoint, err := disk.ReadSyncPoint(s.disk, syncPointFile)
 	if err != nil {
 		return err
 	}
@@ -99,8 +100,8 @@ func (s *Store) Open() error {
 	} else if s.isForeign(data) {
 		return ErrForeign
 	}
-	reachesMark := int64(end) >= mark.Size && uint64(disk.Checksum(0, data[:mark.Size])) == mark.Tag
-	if end == 0 || !reachesMark || !isTorn(end, data[end:]) {
+	reachesSyncPoint := int64(end) >= syncPoint.Size && uint64(disk.Checksum(0, data[:syncPoint.Size])) == syncPoint.Tag
+	if end == 0 || !reachesSyncPoint || !isTorn(end, data[end:]) {
 		s.suspect = true
 		return ErrDamaged
 	}
@@ -191,7 +192,7 @@ func (s *Store) Sync() error {
 	}
 	s.durable.Store(view)
 	s.synced, s.size, s.sum = view.Revision(), s.size+int64(len(data)), disk.Checksum(s.sum, data)
-	disk.WriteMark(s.disk, markFile, disk.Mark{Size: s.size, Tag: uint64(s.sum)})
+	disk.WriteSyncPoint(s.disk, syncPointFile, disk.SyncPoint{Size: s.size, Tag: uint64(s.sum)})
 	return nil
 }
 
@@ -219,8 +220,8 @@ func (s *Store) SetAside() error {
 	return s.disk.SyncNames()
 }
 
-// clearOld durably removes the mark, which a new file would fall short of. A damaged file goes first, since
-// it might pass for a sound one without its mark.
+// clearOld durably removes the sync point, which a new file would fall short of. A damaged file goes first, since
+// it might pass for a sound one without its sync point.
 func (s *Store) clearOld() error {
 	if err := s.disk.Mkdir(); err != nil {
 		return err
@@ -231,7 +232,7 @@ func (s *Store) clearOld() error {
 		}
 		s.suspect = false
 	}
-	if err := s.disk.Remove(markFile); err != nil {
+	if err := s.disk.Remove(syncPointFile); err != nil {
 		return err
 	}
 	return s.disk.SyncNames()

@@ -114,7 +114,7 @@ func TestAnAppendThatIsCutShortLeavesNothingOfItsChange(t *testing.T) {
 	})
 	err := s.Sync()
 	data, _ := disk.ReadFile(d, FileName)
-	if err := cmp.Or(err, d.Remove(markFile), disk.Replace(d, FileName, data[:len(data)/2])); err != nil {
+	if err := cmp.Or(err, d.Remove(syncPointFile), disk.Replace(d, FileName, data[:len(data)/2])); err != nil {
 		t.Fatal(err)
 	}
 	if n := open(t, d).View().Len(); n != 1 {
@@ -135,7 +135,7 @@ func TestWhatNoCrashCouldLeaveIsDamageAndIsKept(t *testing.T) {
 		broken := d.Copy()
 		disk.Replace(broken, FileName, data)
 		if !marked { // as after a loss of power
-			broken.Remove(markFile)
+			broken.Remove(syncPointFile)
 		}
 		s := New(broken, header)
 		if err := s.Open(); err != ErrDamaged {

@@ -333,8 +333,8 @@ func (d *Disk) Space() (free, total uint64, err error) {
 	return d.capacity - d.used(), d.capacity, nil
 }
 
-// SetAside shrinks the disk until the result is closed.
-func (d *Disk) SetAside(size int64) (io.Closer, error) {
+// Reserve shrinks the disk until the result is closed.
+func (d *Disk) Reserve(size int64) (io.Closer, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.used()+uint64(size) > d.capacity {

@@ -206,9 +206,9 @@ func (f folder) List() (names []string, _ error) {
 	return names, err
 }
 
-func (f folder) SetAside(size int64) (held io.Closer, _ error) {
+func (f folder) Reserve(size int64) (held io.Closer, _ error) {
 	err := f.p.Use(func() error {
-		taken, err := f.p.Drive.SetAside(size)
+		taken, err := f.p.Drive.Reserve(size)
 		if err == nil {
 			f.p.spares.Store(&taken, nil)
 			held = spare{f.p, &taken}

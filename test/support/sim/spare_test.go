@@ -5,7 +5,7 @@ import "testing"
 func TestSpaceThatWasSetAsideIsFreeOnceItsProcessDies(t *testing.T) {
 	p := &Process{Machine: NewNetwork().Add("replica-0", t.TempDir())}
 	before, _, _ := p.Drive.Space()
-	held, err := folder{p: p}.SetAside(1 << 20)
+	held, err := folder{p: p}.Reserve(1 << 20)
 	if err != nil {
 		t.Fatal(err)
 	}

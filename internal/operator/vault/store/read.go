@@ -136,9 +136,9 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, er
 	}
 }
 
-// patientRereads is how many calls of [Store.Reread] must find a file the same before its lost shards count as gone. A vault makes
-// those in a minute.
-const patientRereads = 30
+// rereadsUntilGone is how many calls of [Store.Reread] must find a file the same before its lost shards count as gone.
+// A vault makes those in a minute.
+const rereadsUntilGone = 30
 
 // MayHide reports whether the store has a file that it cannot read at present, and that may hold shards of a stream. Read knows
 // nothing of those shards, and gives no error for them.
@@ -149,7 +149,7 @@ func (s *Store) MayHide(stream shard.Stream) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.files, func(f *file) bool {
-		fresh := f.rereads < patientRereads
+		fresh := f.rereads < rereadsUntilGone
 		blank := f.size > 0 && f.index.shards == 0 && fresh
 		if failing := f.unreadable && !f.absent; !failing && !f.suspect && !blank && !(f.shrunk && fresh) {
 			return false

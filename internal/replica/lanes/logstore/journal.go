@@ -23,33 +23,33 @@ type journal struct {
 	disk disk.Disk
 	size int64 // bytes preallocated for each file, which may grow beyond them
 
-	mu             sync.Mutex
-	idle           sync.Cond // signalled when writing ends
-	pending, spare []byte    // pending collects the next group, behind room for its header; they swap at each write
-	added, synced  uint64    // how many entries were ever queued, and how many of those have been written
-	writing        bool      // a group is being written, with mu released
-	at             position
-	err            error // while it is set, what is on disk is unknown, and every sync fails
-	stopped        error // once it is set, err is never cleared
+	mu              sync.Mutex
+	idle            sync.Cond // signalled when writing ends
+	pending, reused []byte    // pending collects the next group, behind room for its header; they swap at each write
+	added, synced   uint64    // how many entries were ever queued, and how many of those have been written
+	writing         bool      // a group is being written, with mu released
+	at              position
+	err             error // while it is set, what is on disk is unknown, and every sync fails
+	stopped         error // once it is set, err is never cleared
 }
 
 // A position is where the next group will be written.
 type position struct {
-	generation uint64
-	offset     int64
-	file, mark disk.File // open from the generation's first group until rotate
+	generation      uint64
+	offset          int64
+	file, syncPoint disk.File // open from the generation's first group until rotate
 }
 
 // A group's header is its generation (8 bytes), the checksum of all that follows (4), and the length of its entries (4).
 const groupHeader = 16
 
-// markFile holds a [disk.Mark], whose tag is the generation.
-const markFile = "journal.synced"
+// syncPointFile holds a [disk.SyncPoint], whose tag is the generation.
+const syncPointFile = "journal.synced"
 
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
 func newJournal(d disk.Disk, size int64, generation uint64) *journal {
-	j := &journal{disk: d, size: size, at: position{generation: generation}, pending: make([]byte, groupHeader), spare: make([]byte, groupHeader)}
+	j := &journal{disk: d, size: size, at: position{generation: generation}, pending: make([]byte, groupHeader), reused: make([]byte, groupHeader)}
 	j.idle.L = &j.mu
 	return j
 }
@@ -98,11 +98,11 @@ func (j *journal) sync() error {
 			continue
 		}
 		group, at, added := j.pending, j.at, j.added
-		j.pending, j.writing = j.spare[:groupHeader], true
+		j.pending, j.writing = j.reused[:groupHeader], true
 		j.mu.Unlock()
 		err := at.write(j.disk, group)
 		j.mu.Lock()
-		j.spare, j.at, j.synced, j.writing = group, at, added, false
+		j.reused, j.at, j.synced, j.writing = group, at, added, false
 		if j.err == nil {
 			j.err = err
 		}
@@ -129,11 +129,11 @@ func (p *position) write(d disk.Disk, group []byte) (err error) {
 	if err := p.file.SyncData(); err != nil {
 		return err
 	}
-	if mark := (disk.Mark{Size: p.offset, Tag: p.generation}); p.mark != nil {
-		_, _ = p.mark.WriteAt(mark.Encode(), 0)
-	} else { // A mark that cannot be written is only behind.
-		disk.WriteMark(d, markFile, mark)
-		p.mark, _ = d.Open(markFile, disk.WriteExisting)
+	if syncPoint := (disk.SyncPoint{Size: p.offset, Tag: p.generation}); p.syncPoint != nil {
+		_, _ = p.syncPoint.WriteAt(syncPoint.Encode(), 0)
+	} else { // A sync point that cannot be written is only behind.
+		disk.WriteSyncPoint(d, syncPointFile, syncPoint)
+		p.syncPoint, _ = d.Open(syncPointFile, disk.WriteExisting)
 	}
 	return nil
 }
@@ -146,7 +146,7 @@ func (j *journal) rotate() (generation uint64) {
 	for j.writing {
 		j.idle.Wait()
 	}
-	for _, f := range []disk.File{j.at.file, j.at.mark} {
+	for _, f := range []disk.File{j.at.file, j.at.syncPoint} {
 		if f != nil {
 			_ = f.Close() // All that counts is synced.
 		}
@@ -210,7 +210,7 @@ func (j *journal) stoppedError() error {
 
 // parseJournal returns the entries of a generation's groups, up to the first group that is torn, stale or corrupt.
 //
-// A bad last group is what a crash leaves, so it is not reported. Only the mark can show that it had been synced.
+// A bad last group is what a crash leaves, so it is not reported. Only the sync point can show that it had been synced.
 //
 // A bad group with a later one after it is reported as damaged. A crash cannot leave that, because a group
 // is written only once the one before it has been synced.

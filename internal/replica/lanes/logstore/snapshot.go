@@ -119,7 +119,7 @@ func SetAside(d disk.Disk, journalSize int64) error {
 	if free, _, err := d.Space(); err != nil || free < 16*uint64(journalSize) {
 		return nil
 	}
-	return errors.Join(rename(markFile), rename(journalFile(0)), rename(journalFile(1)))
+	return errors.Join(rename(syncPointFile), rename(journalFile(0)), rename(journalFile(1)))
 }
 
 // load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.
@@ -196,11 +196,11 @@ func readSnapshot(d disk.Disk) (*snapshot, error) {
 //
 // Both files were given their size before the snapshot was written, so one that is shorter has been cut.
 func readJournal(d disk.Disk, first uint64, size int64) (groups [][]byte, losses []error, err error) {
-	mark, err := disk.ReadMark(d, markFile)
+	syncPoint, err := disk.ReadSyncPoint(d, syncPointFile)
 	if err != nil {
 		return nil, nil, withRemedy(err)
 	}
-	if ahead := mark.Tag - first; mark.Size > 0 && 1 < ahead && ahead < 1<<32 { // The generations of other starts are far away.
+	if ahead := syncPoint.Tag - first; syncPoint.Size > 0 && 1 < ahead && ahead < 1<<32 { // The generations of other starts are far away.
 		losses = append(losses, errors.New("the lanes' snapshot is older than their journal"))
 	}
 	for _, generation := range []uint64{first, first + 1} {
@@ -219,7 +219,7 @@ func readJournal(d disk.Disk, first uint64, size int64) (groups [][]byte, losses
 			end += int64(groupHeader + len(group))
 		}
 		cut := first != unusedGeneration && int64(len(content.Bytes)) < size
-		if damaged || cut || mark.Tag == generation && end < mark.Size {
+		if damaged || cut || syncPoint.Tag == generation && end < syncPoint.Size {
 			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d groups", len(sound))))
 		}
 	}

@@ -5,16 +5,14 @@ import (
 	"os"
 )
 
-// spareFile is the name of the file that [Folder.SetAside] creates, and unlinks at once.
-const spareFile = "spare"
+// ballastFile is the name of the file that [Folder.Reserve] creates, and unlinks at once.
+const ballastFile = "spare"
 
-// SetAside takes size bytes of the folder's file system, so that no other writer can use them. Closing the
+// Reserve takes size bytes of the folder's file system, so that no other writer can use them. Closing the
 // result gives them back. They belong to a file with no name, so they are also given back if the process dies.
 // A replica uses this to keep room for what it must write when it stops, even if the disk has filled meanwhile.
-//
-// It has nothing to do with the function [SetAside], which renames a corrupt file.
-func (f Folder) SetAside(size int64) (io.Closer, error) {
-	file, err := os.OpenFile(f.path(spareFile), os.O_WRONLY|os.O_CREATE, 0o600)
+func (f Folder) Reserve(size int64) (io.Closer, error) {
+	file, err := os.OpenFile(f.path(ballastFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
