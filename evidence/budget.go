@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 // operator blames on the input, since any client can cause those at will. A release schedule adds a budget for the
 // operator's own stalls and cuts, which can be signals.
 //
+// Any one epoch may have had a crash, so it gets [wire.Policy.CrashBudget] too. The standing checks how often.
+//
 // A lane with no records is no restart, because a lying replica can get a tap to claim lanes that it never uses.
 func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published) (found []*Finding) {
 	seals := []wire.Published{*p}
@@ -30,16 +33,18 @@ func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published)
 		seals, before = []wire.Published{*previous, *p}, &previous.Seal
 	}
 	policy, signalled, used := a.TermsAt(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before), usageOf(a, &p.Seal, before)
+	mostBytes := min(policy.UnansweredBudget, math.MaxInt64) + uint64(policy.CrashBudget)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
 		find := func(f Finding) { found = append(found, f.inEpoch(tap, seals)) }
 		if u.restarts > uint64(policy.RestartBudget) {
 			find(Finding{Cause: RestartsOverBudget, Count: u.restarts})
 		}
-		if u.refused > policy.RefusalBudget || u.unanswered[wire.ByOperator] > policy.UnansweredBudget || u.unserved > policy.GapBudget.Duration {
+		if u.refused > policy.RefusalBudget || u.unanswered[wire.ByOperator] > mostBytes ||
+			u.unserved > policy.GapBudget.Duration {
 			find(Finding{Cause: InputOverBudget, Length: u.unserved, Count: u.refused, Unanswered: u.unanswered})
 		}
-		if u.aborted > policy.AbortBudget || u.abortedBytes > policy.UnansweredBudget {
+		if u.aborted > policy.AbortBudget || u.abortedBytes > mostBytes {
 			find(Finding{Cause: AbortsOverBudget, Count: u.aborted, Unanswered: [wire.Parties]uint64{wire.ByOperator: u.abortedBytes}})
 		}
 		if signalled[tap] > policy.Schedule.Budget {
@@ -104,7 +109,16 @@ func (i *Interruption) Add(other Interruption) {
 // Exceeds reports whether it is over any of the budgets.
 func (i *Interruption) Exceeds(p *wire.Policy) bool {
 	return i.Restarts > uint64(p.RestartBudget) || i.Unserved > p.GapBudget.Duration || i.Refused > p.RefusalBudget ||
-		i.Aborted > p.AbortBudget || max(i.RefusedBytes, i.AbortedBytes) > p.UnansweredBudget
+		i.Aborted > p.AbortBudget || i.Bytes() > p.UnansweredBudget
+}
+
+// Bytes returns how much of [wire.Policy.UnansweredBudget] it uses.
+func (i *Interruption) Bytes() uint64 { return max(i.RefusedBytes, i.AbortedBytes) }
+
+// ExcuseCrash takes away the bytes that one crash may have cost.
+func (i *Interruption) ExcuseCrash(p *wire.Policy) {
+	i.RefusedBytes -= min(i.RefusedBytes, uint64(p.CrashBudget))
+	i.AbortedBytes -= min(i.AbortedBytes, uint64(p.CrashBudget))
 }
 
 // Interruptions lists the links that had any, by name.

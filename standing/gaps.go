@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -127,26 +128,41 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 // windowDoubts returns a sentence if a link was over a budget in some epochs that all ended within one
 // [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply the budgets. An epoch that is over one by itself
 // has a finding instead.
+//
+// If a window has too many bytes, its worst epoch is taken for a crash, unless the link's last was within the hour.
 func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 	type dated struct {
 		evidence.Interruption
 		at time.Duration
 	}
+	sum := func(window []dated) *evidence.Interruption {
+		all := new(evidence.Interruption)
+		for _, d := range window {
+			all.Add(d.Interruption)
+		}
+		return all
+	}
 	windows, over := map[string][]dated{}, map[string]bool{}
+	nextCrash := map[string]time.Duration{} // the earliest that is excused, by link
 	var now time.Duration
 	for _, e := range period {
 		now += e.Length
 		for _, in := range e.Interruptions {
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
-			if in.Exceeds(p) {
+			alone := in
+			alone.ExcuseCrash(p)
+			if alone.Exceeds(p) {
 				continue
 			}
 			w = slices.DeleteFunc(w, func(d dated) bool { return now-d.at >= p.BudgetWindow.Duration })
-			windows[in.Tap] = append(w, dated{in, now})
-			for _, earlier := range w {
-				in.Add(earlier.Interruption)
+			w = append(w, dated{in, now})
+			windows[in.Tap] = w
+			worst := slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(d.Bytes(), e.Bytes()) })
+			if sum(w).Bytes() > p.UnansweredBudget && p.CrashBudget > 0 && worst.at >= nextCrash[in.Tap] {
+				w[slices.Index(w, worst)].ExcuseCrash(p)
+				nextCrash[in.Tap] = evidence.SaturatingAdd(worst.at, max(time.Hour, p.BudgetWindow.Duration))
 			}
-			if in.Exceeds(p) {
+			if sum(w).Exceeds(p) {
 				over[in.Tap] = true
 			}
 		}

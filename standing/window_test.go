@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -41,6 +42,46 @@ func TestTwelveShortEpochsShareTheBudgetsOfAnHour(t *testing.T) {
 			}
 			if c := in.coverage(); c.State != want {
 				t.Errorf("with %s in one epoch of %d, coverage is %v: %s", name, every, c.State, c.Because)
+			}
+		}
+	}
+}
+
+func TestAFullTapMayBeLostOnceAnHour(t *testing.T) {
+	const fullTap = 4<<30 + (32768+512)*(32<<10+255)
+	for _, epoch := range []time.Duration{30 * time.Second, 5 * time.Minute, time.Hour} {
+		plan, err := site.PlanFlags{Epoch: epoch, ReceiptWindow: epoch}.ForDeployment().Plan(nil, nil, wire.Compute{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(t *wire.Terms) { t.Policy = plan.Policy }).Accord
+		hour, budget := int(time.Hour/epoch), plan.Policy.UnansweredBudget
+		usual := budget / uint64(max(1, plan.Policy.BudgetWindow.Duration/epoch)) // for each epoch
+		for name, c := range map[string]struct {
+			always uint64
+			lost   map[int]uint64 // more, by epoch
+			holds  bool
+		}{
+			"one crash":                {0, map[int]uint64{1: fullTap}, true},
+			"with no budget left":      {usual, map[int]uint64{hour: fullTap}, true},
+			"two, an hour apart":       {0, map[int]uint64{1: fullTap, 1 + hour: fullTap}, true},
+			"two within an hour":       {0, map[int]uint64{1: fullTap, hour: fullTap}, hour == 1},
+			"twice, a byte too much":   {0, map[int]uint64{1: budget + 1, 2: budget + 1}, hour == 1},
+			"a small loss, then a tap": {0, map[int]uint64{1: 1, 2: fullTap}, true},
+		} {
+			for _, output := range []bool{false, true} {
+				in := newInspectionOf(a)
+				for i := range hour + 3 {
+					in.run(int(epoch.Seconds()))
+					lost := evidence.Interruption{Tap: "tap-1", RefusedBytes: c.always + c.lost[i]}
+					if output {
+						lost.RefusedBytes, lost.AbortedBytes = 0, lost.RefusedBytes
+					}
+					in.Epochs[len(in.Epochs)-1].Interruptions = evidence.Interruptions{lost}
+				}
+				if got := in.coverage(); (got.State == standing.Holds) != c.holds {
+					t.Errorf("%s, in epochs of %v: coverage is %v: %s", name, epoch, got.State, got.Because)
+				}
 			}
 		}
 	}

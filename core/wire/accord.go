@@ -115,6 +115,8 @@ type Policy struct {
 	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
 	// BudgetWindow, if set, is a longer time for which those five budgets must last, or coverage is unconfirmed.
 	BudgetWindow Duration `toml:"budget_window,omitempty"`
+	// CrashBudget adds to UnansweredBudget in one epoch of an hour, since a crash loses all that is open at once.
+	CrashBudget int64 `toml:"crash_budget,omitempty"`
 
 	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
 	Compute Compute `toml:"compute,omitempty"`
@@ -221,7 +223,7 @@ func (a *Accord) check() error {
 		want(d.Duration > 0, "policy.%s is missing, or is not a positive length of time", durationKeys[i])
 	}
 	want(p.GiveUp.Duration >= 0 && p.KeepFailed.Duration >= 0, "give_up and keep_failed must not be negative")
-	want(p.BudgetWindow.Duration >= 0, "budget_window must not be negative")
+	want(p.BudgetWindow.Duration >= 0 && p.CrashBudget >= 0, "budget_window and crash_budget must not be negative")
 	want(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
 	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")

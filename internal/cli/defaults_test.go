@@ -38,6 +38,14 @@ func TestADeploymentsBudgetsDoNotGrowWithShorterEpochs(t *testing.T) {
 	}
 }
 
+func TestNothingIsAddedToAStatedBudgetUnasked(t *testing.T) {
+	for flags, want := range map[string]int64{"": 0, "--epoch=1h": 0, "--policy=crash_budget=7": 7} {
+		if got := assembledPolicy(t, flags+" --policy=unanswered_budget=1000").CrashBudget; got != want {
+			t.Errorf("%q gives %d, want %d", flags, got, want)
+		}
+	}
+}
+
 func TestARehearsalsQuotaOfFollowUpsFitsItsEpoch(t *testing.T) {
 	plan, err := site.PlanFlags{Epoch: time.Second, Policy: []string{"hold=12"}}.Plan(nil, nil, wire.Compute{})
 	if err != nil || plan.Policy.FollowUps != 3 {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -40,6 +42,7 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
 	plan.Policy.Compute = compute
 	plan.Policy.KeepFailed.Duration = 30 * 24 * time.Hour
+	plan.Policy.CrashBudget = f.crashBudget()
 	if f.ReleaseTick != 0 {
 		plan.Policy.Schedule = accord.DefaultSchedule(f.ReleaseTick, cmp.Or(f.Pace, 50), f.Epoch)
 		plan.Policy.Schedule.Streams = accord.StreamsWithinCapacity(&plan.Policy, plan.Models, countTaps(hosts))
@@ -55,6 +58,14 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 	return plan, nil
 }
 
+// crashBudget returns the default of crash_budget. Parties who state an unanswered_budget get no more than they state.
+func (f PlanFlags) crashBudget() int64 {
+	if slices.ContainsFunc(f.Policy, func(line string) bool { return strings.Contains(line, "unanswered_budget") }) {
+		return 0
+	}
+	return api.MostOpenPrompts
+}
+
 // ForDeployment returns the flags with a deployment's defaults in the place of those that are zero or left out.
 func (f PlanFlags) ForDeployment() PlanFlags {
 	const samplesAnHour = 3000
@@ -67,7 +78,7 @@ func (f PlanFlags) ForDeployment() PlanFlags {
 		hourly := accord.DefaultPolicy(time.Hour, f.Samples, f.Deadline)
 		defaults = append(defaults, "budget_window=1h", fmt.Sprint("gap_budget=", hourly.GapBudget.Duration),
 			fmt.Sprint("refusal_budget=", hourly.RefusalBudget), fmt.Sprint("abort_budget=", hourly.AbortBudget),
-			fmt.Sprint("unanswered_budget=", hourly.UnansweredBudget))
+			fmt.Sprint("unanswered_budget=", hourly.UnansweredBudget), fmt.Sprint("crash_budget=", f.crashBudget()))
 	}
 	f.Policy = append(defaults, f.Policy...)
 	return f

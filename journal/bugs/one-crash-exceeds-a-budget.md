@@ -4,6 +4,6 @@
 
 **Fix.** Those budgets too are an hour's, and must last for [`budget_window`](short-epochs-multiply-budgets.md). An hour allows what it did before. To exempt resumed calls would let an operator double any answer in the draw for nothing.
 
-**What is left.** The hour's 3.5 GiB is a little less than a full tap's prompts.
+**What was left.** The hour's 3.5 GiB is less than [a full tap's prompts](full-tap-exceeds-a-budget.md).
 
 **Test.** `TestADeploymentsBudgetsDoNotGrowWithShorterEpochs`, `TestTwelveShortEpochsShareTheBudgetsOfAnHour` and `TestCallsThatAGatewayLosesAddUpOverShortEpochs`.

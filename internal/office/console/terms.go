@@ -113,6 +113,8 @@ func rules(p *wire.Policy) []Rule {
 		{"Largest request", count(p.MaxBody, "byte"), "Taps refuse a larger one."},
 		{"Longest answer", count(p.MaxTokens, "token"), "It must also end within " + exact(p.MaxAge) + "."},
 		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in " + window + "."},
+		{"Crash budget", count(uint64(p.CrashBudget), "byte"),
+			"At most once an hour, a link may leave this much more unanswered, as when a gateway crashes."},
 		{"Restart budget", number(p.RestartBudget), "A tap may restart this many times in " + window + "."},
 		{"Refusal budget", count(p.RefusalBudget, "request"), "The operator may refuse this many" + inAll},
 		{"Abort budget", count(p.AbortBudget, "answer"), "The operator may cut this many short" + inAll},

@@ -219,6 +219,18 @@ func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
 	}
 }
 
+func TestACrashBudgetAddsToAnEpochsBytes(t *testing.T) {
+	for lost, want := range map[uint64][]evidence.Cause{
+		70 << 20: nil, 70<<20 + 1: {evidence.InputOverBudget, evidence.AbortsOverBudget},
+	} {
+		w, id := crashed(t, func(terms *wire.Terms) { terms.Policy.CrashBudget = 10 << 20 })
+		w.Lanes[id].Counters.Unanswered[wire.ByOperator], w.Lanes[id].Counters.AbortedBytes = lost, lost
+		w.Pass(20 * time.Second)
+		w.Publish()
+		w.WantFindings(append([]evidence.Cause{evidence.TapSilent}, want...)...)
+	}
+}
+
 // Clients can cause any number of waits, stalls and errors, so only the operator's own bits count against the budget (P7).
 func TestOnlyTheOperatorsOwnBitsCountAgainstTheSchedulesBudget(t *testing.T) {
 	for own, want := range map[uint64][]evidence.Cause{1000: nil, 1001: {evidence.SignallingOverBudget}} {

@@ -29,7 +29,7 @@ func encodeSchedule(number func(field string) uint64) []byte {
 	var keys [][]byte
 	inFile := strings.NewReplacer("idle_", "compute.idle.", "rate_", "compute.rates.")
 	for _, key := range []string{
-		"budget_window", "follow_ups", "give_up", "headroom", "hold", "idle_bands", "keep_failed",
+		"budget_window", "crash_budget", "follow_ups", "give_up", "headroom", "hold", "idle_bands", "keep_failed",
 		"rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8", "volume_samples",
 	} {
 		if value := number(inFile.Replace(key)); value != 0 {
