@@ -33,7 +33,8 @@ type Piece struct {
 	// it, so Code leaves it out too.
 	Cached uint32
 
-	// Server says where the answer was made, on its first piece. It is only for the operator's own vaults, so Code leaves it out.
+	// Server says where the answer was made: its gateway, and then each engine's server, with spaces between. A piece
+	// names only those that begin with it. It is only for the operator's own vaults, so Code leaves it out.
 	Server string
 }
 
@@ -71,6 +72,8 @@ func (p *Piece) Extend(next *Piece) {
 	}
 	if p.Server == "" {
 		p.Server = next.Server
+	} else if next.Server != "" && next.Server != p.Server {
+		p.Server += " " + next.Server
 	}
 	p.Text, p.Metadata = append(p.Text, next.Text...), append(p.Metadata, next.Metadata...)
 	p.Finish, p.Usage, p.Cached = next.Finish, next.Usage, next.Cached

@@ -42,7 +42,7 @@ type explainCmd struct {
 	VaultFlags
 	Epoch         uint64        `required:"" placeholder:"N" help:"The challenge's epoch."`
 	Index         uint32        `required:"" placeholder:"I" help:"The challenge's number in its epoch, as the office gives it."`
-	Engine        string        `placeholder:"URL" help:"Replay on this server (default: the one that gave the answer)."`
+	Engine        string        `placeholder:"URL" help:"Replay on this server (default: one that gave the answer)."`
 	EngineKeyFile string        `type:"existingfile" placeholder:"FILE" help:"A file with the server's API key."`
 	Timeout       time.Duration `default:"1m" help:"How long the server may take over a token."`
 	OutputFlags
@@ -76,6 +76,9 @@ func (c explainCmd) Run(ctx context.Context, builtIn BuiltIn) error {
 		if line[1] != "" {
 			fmt.Printf("%-10s %s\n", line[0], line[1])
 		}
+	}
+	for _, url := range e.OtherEngines {
+		fmt.Printf("%-10s %s\n", "engine", url)
 	}
 	if e.FirstDifference != nil {
 		fmt.Printf("differs    from byte %d of the answer\ncommitted  %q\nreplayed   %q\n", *e.FirstDifference, e.Committed, e.Replayed)

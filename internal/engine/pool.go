@@ -239,7 +239,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 			"first", last.server.url, "second", heir.server.url)
 	case again == wire.Open:
 		p.fleet.resumed.Add(1)
-		id := openai.IDOf(x.TextSalt) // The vaults record only the first server.
+		id := openai.IDOf(x.TextSalt)
 		p.config.Log.Info("an answer was resumed", "id", string(id[:]), "on", heir.server.url)
 		return again
 	case again == wire.Cancelled:
@@ -280,7 +280,10 @@ func (p *Pool) serveOn(ctx context.Context, c candidate, x *link.Exchange, s *sp
 	silent := time.AfterFunc(recheckInterval, c.wake) // It may have frozen, and its next poll may be minutes away.
 	defer silent.Stop()
 	a := newAnswer(x, c.target.model, c.target.digest, func(p *link.Piece) bool {
-		p.Server, measured.finish, measured.usage = c.server.url, p.Finish, p.Usage
+		if p.Profile != (wire.Hash{}) {
+			p.Server = strings.ReplaceAll(c.server.url, " ", "%20")
+		}
+		measured.finish, measured.usage = p.Finish, p.Usage
 		return s.add(p)
 	})
 	// The first event settles which server is answering, and the gateway may have been paused since the request left.

@@ -61,6 +61,9 @@ func TestAnAnswerGoesOnOnlyIfTheSecondServerBeginsItExactlyAlike(t *testing.T) {
 				}
 				want := serveOn(t, dyingOnce(t, 1, alone, "", false), exchange(true), nil)
 				got := serveOn(t, dyingOnce(t, 2, start, c.second, c.scheduled), exchange(true), nil)
+				if named := strings.Fields(got.Server); (len(named) == 2) != c.whole {
+					t.Errorf("the answer names %q", named)
+				}
 				got.Server = want.Server
 				if !reflect.DeepEqual(got, want) || got.Finish.Complete() != c.whole || len(got.Text) < 4 {
 					t.Errorf("got %+v, want %+v", got, want)
@@ -142,6 +145,9 @@ func TestEveryChoiceOfAnUnstreamedAnswerOutlivesItsServer(t *testing.T) {
 		x.Prompt, x.MaxTokens = (&link.Task{N: 6, MaxTokens: 16}).Prompt(x.Prompt), 6*16
 		pool := streaming(t, servers)
 		want := serveOn(t, pool, x, nil)
+		if !strings.Contains(want.Server, servers[0].url) || !strings.Contains(want.Server, servers[1].url) {
+			t.Errorf("the choices name only %q", want.Server)
+		}
 		time.AfterFunc(answerTime/2, servers[0].crash)
 		got := serveOn(t, pool, x, nil)
 		synctest.Wait()

@@ -43,6 +43,9 @@ type Explanation struct {
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason"`
 
+	// OtherEngines are the servers that resumed the answer, or gave its other choices.
+	OtherEngines []string `json:"other_engines,omitempty"`
+
 	// FirstDifference is the offset in the answer's text at which the replay differs. If only the engine's state does, it is
 	// where the token with the first such state begins.
 	FirstDifference *int   `json:"first_difference"`
@@ -51,7 +54,7 @@ type Explanation struct {
 	Committed, Replayed string `json:"-"` // a little of each text from there on
 }
 
-// Engines returns the engine on which to replay a model. url is that of the server which answered, or "" if it was built in.
+// Engines returns the engine on which to replay a model. url is that of a server which answered, or "" if it was built in.
 type Engines func(m *wire.Model, url string) (inference.Replayer, error)
 
 // Challenge explains a challenge. self must have a vault's key.
@@ -144,31 +147,50 @@ func awaitVerdict(ctx context.Context, self *node.Self, epoch uint64, index uint
 
 // describe fills in all that follows from the exchange.
 func (e *Explanation) describe(ctx context.Context, a *wire.Accord, k *drawn.Case, engines Engines) {
-	var url string
-	e.Gateway, url, _ = strings.Cut(k.Answer.Server, " ")
+	var servers string
+	e.Gateway, servers, _ = strings.Cut(k.Answer.Server, " ")
 	if k.Exchange.Idle() {
 		e.Note = "It is idle work, and not an answer. Check that gateway's idle workers."
 		return
 	}
 	id := openai.IDOf(k.Exchange.TextSalt)
-	e.ID, e.Model, e.Engine = "chatcmpl-"+string(id[:]), k.Exchange.Model, url
+	var urls []string
+	for url := range strings.SplitSeq(servers, " ") {
+		if !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	e.ID, e.Model, e.Engine, e.OtherEngines = "chatcmpl-"+string(id[:]), k.Exchange.Model, urls[0], urls[1:]
 	m := a.Profile(k.Answer.Profile)
 	if m == nil {
 		e.Note = "It names a profile that this copy of the accord does not declare."
 		return
 	}
-	if url == "" {
+	if e.Engine == "" {
 		e.Engine = m.Engine
 	}
 	if e.Verdict == evidence.Match.String() {
 		return
 	}
-	replayer, err := engines(m, url)
-	if err == nil {
-		err = inference.CheckKnownAnswers(ctx, replayer, m)
+	var sound inference.Replayer
+	var unsound []string
+	var err error
+	for _, url := range urls { // Any of them may be the one at fault, so all are checked.
+		var replayer inference.Replayer
+		if replayer, err = engines(m, url); err == nil {
+			err = inference.CheckKnownAnswers(ctx, replayer, m)
+		}
+		if err != nil {
+			unsound = append(unsound, url)
+		} else if sound == nil {
+			sound = replayer
+		}
 	}
-	if err == nil {
-		err = e.compare(ctx, replayer, k)
+	if sound != nil {
+		err = e.compare(ctx, sound, k)
+	}
+	if err == nil && len(unsound) > 0 {
+		e.Note += " No right known answers came from " + strings.Join(unsound, " or ") + "."
 	}
 	if err != nil {
 		e.Note = fmt.Sprintf("It was not replayed: %v. Give --engine the URL of a server that has the declared profile.", err)

@@ -26,10 +26,10 @@ func divideVectors(whole link.Piece) (pieces []link.Piece) {
 			pieces, text = append(pieces, link.Piece{Exchange: whole.Exchange, Text: text[:n]}), text[n:]
 		}
 	}
-	profile := whole.Profile
-	whole.Text, whole.Profile = text, wire.Hash{}
+	profile, server := whole.Profile, whole.Server
+	whole.Text, whole.Profile, whole.Server = text, wire.Hash{}, ""
 	pieces = append(pieces, whole)
-	pieces[0].Profile, pieces[0].Server = profile, whole.Server
+	pieces[0].Profile, pieces[0].Server = profile, server
 	return pieces
 }
 

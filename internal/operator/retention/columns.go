@@ -82,10 +82,11 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	if p.Finish == wire.Worked {
 		flags = workedFlags
 	}
-	if p.Profile != (wire.Hash{}) {
+	// No flag was left for a later piece that names another server, so it has a profile of zeros.
+	if p.Profile != (wire.Hash{}) || p.Server != "" && p.Finish != wire.Worked {
 		flags, hashes = flags|hasProfile, append(hashes, p.Profile[:]...)
 	}
-	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
+	if flags&hasProfile != 0 || p.Finish == wire.Worked {
 		hashes = append(binary.AppendUvarint(hashes, uint64(len(p.Server))), p.Server...)
 	}
 	if from != nil {

@@ -14,8 +14,9 @@ import (
 )
 
 type entry struct {
-	piece []byte // in the link's encoding, which is the naive twin of the columns
-	from  *origin
+	piece  []byte // in the link's encoding, which is the naive twin of the columns
+	from   *origin
+	server string
 }
 
 // randomEntry gives its numbers every length in bits, since the columns hold them as varints.
@@ -29,6 +30,7 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 		return b
 	}
 	p.Exchange, p.Profile[0] = number(), byte(random.IntN(2))
+	p.Server = []string{"", "http://engine"}[random.IntN(2)]
 	for range random.IntN(6) {
 		p.Text, p.Metadata = append(p.Text, text(255)...), append(p.Metadata, text(4)...)
 	}
@@ -70,14 +72,14 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 			}
 			e.add(&p, from)
 			if wanted.has(p.Exchange) {
-				want = append(want, entry{canon.Encode(p.Code), from})
+				want = append(want, entry{canon.Encode(p.Code), from, p.Server})
 			}
 		}
 		err := e.columns.each(wanted, func(p *link.Piece, from *origin) {
 			if from != nil {
 				from = new(*from)
 			}
-			got = append(got, entry{canon.Encode(p.Code), from})
+			got = append(got, entry{canon.Encode(p.Code), from, p.Server})
 		})
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: got %v, %v; want %v", seed, got, err, want)
