@@ -12,4 +12,6 @@ Interim receipts for everybody would need no such signs, but would triple the by
 
 **What is left.** A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. It must add a header.
 
+No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But this is a bug, and not a limit: interim receipts for everybody would cure it, at the price above. So might a cheaper design, which is not built. A checker can see the proxy, because its probes get valid receipts on connections that no tap signed. Two checkers could tell the tap so, outside the probes. The test's case "that gives no sign" is expected to fail until then.
+
 **Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and `TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo`, in `core/api`.
