@@ -276,6 +276,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
+- [A crash with a full tap's prompts gave a finding](full-tap-exceeds-a-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
@@ -410,6 +411,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
 - [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
+- [`explain` named only an answer's first server](explain-names-one-server.md)
 - [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
 - [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
