@@ -17,6 +17,18 @@ Taps add the time at each heartbeat. An answer that is being padded counts on, s
 
 Imitated accelerators charge just what an answer earns, and the accord says so. There, a brief answer that earns counts for nothing. So a rehearsal's trainer has findings under a load at which a real site's would not.
 
+Each row is one run of `tapseal up` and `tapseal load`, on a crowded machine. In all of them the claim was unconfirmed, except that cached answers violated it.
+
+| Operator | Before | After |
+|---|---|---|
+| Honest, llama.cpp on one core, 3 requests a second, budget 45% | Findings, with 16 to 37% unearned | None, with 78 to 100% |
+| The same, training once the load has ended | Nothing unearned | Nothing unearned, and findings |
+| Honest, one imitated accelerator, at twice the cap | A finding | None |
+| Imitated, 10 or 30% of training, at 50 requests a second | Findings | Findings, with 1 to 2% unearned |
+| `cycles=0.3` | A finding | A finding |
+| `cached-answers=0.3` | Failed samples, and a finding | Failed samples |
+| 30% of training, beside its own long seeded requests | Not run | No finding |
+
 **The cost.** With one request open on average for each 16 accelerators, training gives no finding. The record then cannot tell it from a slow engine. The claim is unconfirmed just as before, since neither credit nor the unexplained share changed.
 
 **What remains.** One request may occupy more than 16 accelerators. With no such limit, a single open probe would excuse a whole fleet.

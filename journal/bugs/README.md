@@ -293,6 +293,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
 - [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
 - [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
+- [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
 - [With 50 samples an epoch, an honest operator never passed](few-samples-never-clear.md)
 - [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
 - [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
@@ -578,55 +579,3 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
-- [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
-- [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
-- [The JavaScript package could not read a proof from a lane with credit](javascript-misread-entries.md)
-- [An answer stopped at 4,096 tokens though nobody asked](answers-cut-at-4096.md)
-- [Hints and Codex's tools were refused](agents-hints-refused.md)
-- [Clients could not act on our errors](errors-in-unknown-words.md)
-- [A Response failed OpenAI's schema](responses-failed-the-schema.md)
-- [The server broke rules of HTTP](http-mismatches.md)
-- [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
-- [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
-- [An engine's crashes were counted against the wrong client](crash-strikes-hit-the-wrong-client.md)
-- [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
-- [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
-- [A long prefill got 429, or 504 behind a proxy](long-prefill-gets-429.md)
-- [A short request that waited behind a long prefill got 429](short-request-behind-a-prefill-gets-429.md)
-- [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
-- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
-- [JavaScript could not read a proof from a lane that had shed a request](javascript-missed-a-counter.md)
-- [`--save` could split a line that a program began while it ran](save-split-a-line-begun-meanwhile.md)
-- [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
-- [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
-- [Another stand-in's count of tokens matched](another-models-count-matched.md)
-- [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
-- [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
-- [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
-- [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
-- [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
-- [One tap's key could stop every link](one-tap-holds-the-replicas-loop.md)
-- [A starved tap kept to one thread](starved-tap-keeps-one-thread.md)
-- [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
-- [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
-- [An outage could vanish between two epochs](outage-lost-between-epochs.md)
-- [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
-- [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
-- [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
-- [A violation could leave the roster with its site](violation-leaves-with-its-site.md)
-- [The third command in a row about a case failed](case-commands-give-up-on-429.md)
-- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
-- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
-- [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
-- [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
-- [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
-- [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
-- [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
-- [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
-- [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
-- [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
-- [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
-- [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
-- [An office that was behind ended the accord too early](loss-declared-by-an-office-that-is-behind.md)
-- [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
-- [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
