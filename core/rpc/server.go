@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -193,7 +194,7 @@ func Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if !config.IsLoopback(host) {
 		host = ""
 	}
 	return net.Listen("tcp", net.JoinHostPort(host, port))

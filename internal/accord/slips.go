@@ -76,13 +76,7 @@ func OnOneMachine(nodes []wire.Node) bool {
 // isRemote reports whether another machine might reach an address, which may be empty.
 func isRemote(address string) bool {
 	host, _, _ := splitAddress(address)
-	return address != "" && !IsLoopback(host)
-}
-
-// IsLoopback reports whether only its own machine can reach a host.
-func IsLoopback(host string) bool {
-	ip, _ := netip.ParseAddr(host) // A name gives the zero address.
-	return ip.IsLoopback() || host == "localhost"
+	return address != "" && !config.IsLoopback(host)
 }
 
 func splitAddress(address string) (host, port string, _ error) {

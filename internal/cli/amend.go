@@ -169,10 +169,7 @@ func editModels(path string, edit func([]wire.Model) ([]wire.Model, error)) erro
 	if err != nil {
 		return err
 	}
-	if err := accord.Save(path+".new", terms); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return config.Replace(path, terms, 0o644)
 }
 
 type accordProposeCmd struct {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -22,7 +22,7 @@ func pinOnFirstUse(ctx context.Context, address string) (string, error) {
 		return "", err
 	}
 	u, _ := url.Parse(address) // NewConsole has checked it
-	local := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
+	local := config.IsLoopback(u.Hostname())
 	if !local && u.Scheme != "https" {
 		return "", fmt.Errorf("anyone on the way to %s could send another accord: "+
 			"use https, or pin the accord's identity with --accord", address)

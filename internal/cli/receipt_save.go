@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -143,7 +142,7 @@ func createWith(path string, lines [][]byte) (filled bool, _ error) {
 		return false, err
 	}
 	if os.Link(temporary, path) == nil {
-		return true, syncFolderOf(path)
+		return true, config.SyncName(path)
 	}
 	// Somebody has made the file meanwhile, or its file system has no links.
 	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
@@ -201,15 +200,7 @@ func appendLines(path string, lines []byte) error {
 	if _, err := file.Write(lines); err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), syncFolderOf(path))
-}
-
-func syncFolderOf(path string) error {
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), config.SyncName(path))
 }
 
 // isAt reports whether an open file is the one that path names.

@@ -82,7 +82,7 @@ func (q sitesQuestion) askRegister(ctx context.Context) *register.Judgement {
 		query.Set("last", q.period.Last.String())
 	}
 	request, err := http.NewRequestWithContext(ctx, "GET", edition.Register+"/api/v1/standing?"+query.Encode(), nil)
-	if err != nil || request.URL.Scheme != "https" && !accord.IsLoopback(request.URL.Hostname()) {
+	if err != nil || request.URL.Scheme != "https" && !config.IsLoopback(request.URL.Hostname()) {
 		return nil // Anybody on the way could read the token.
 	}
 	saved, _ := config.ReadText(filepath.Join(site.Dir(q.Dir).Data(accord.RegisterName), console.TokenFile))

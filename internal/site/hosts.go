@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -114,7 +115,7 @@ func (h *Host) takeRack(words []string) ([]string, error) {
 // inAnotherRack reports whether two lines put one machine in different racks. A trial on loopback may.
 func (h *Host) inAnotherRack(other Host) bool {
 	differ := h.Rack != other.Rack && h.Rack != "" && other.Rack != ""
-	return differ && h.Address == other.Address && !accord.IsLoopback(h.Address)
+	return differ && h.Address == other.Address && !config.IsLoopback(h.Address)
 }
 
 // parseHeading returns the name in the brackets that start a line. It may hold "#", and brackets in pairs.

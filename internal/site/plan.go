@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/accord"
 )
 
 // A Plan is everything about a new cluster but its keys. [Plan.Resolve] turns it into the terms of an
@@ -141,7 +141,7 @@ func (p Plan) terms(assigned []Assignment) wire.Terms {
 }
 
 func (p Plan) publicURL(at Assignment) string {
-	if p.HTTPS || p.HTTPSOffLoopback && !accord.IsLoopback(at.Host) {
+	if p.HTTPS || p.HTTPSOffLoopback && !config.IsLoopback(at.Host) {
 		return "https://" + at.service
 	}
 	return "http://" + at.service

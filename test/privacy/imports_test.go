@@ -77,6 +77,17 @@ func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
 	}
 }
 
+func TestNoPublicPackageImportsAnInternalOne(t *testing.T) {
+	public := []string{"core", "evidence", "idle", "inference", "js", "proto", "receipt", "standing"}
+	for _, tree := range public {
+		for _, name := range dependencies(t, tree+"/...") {
+			if within(name, "internal") {
+				t.Errorf("%s depends on %s", tree, name)
+			}
+		}
+	}
+}
+
 func TestOnlyAReleaseOfTheCommandLeavesOutTheLab(t *testing.T) {
 	for tags, want := range map[string]bool{"": true, "release": false} {
 		out := must(exec.Command("go", "list", "-deps", "-tags="+tags, module+"cmd/tapseal").Output())
@@ -89,7 +100,7 @@ func TestOnlyAReleaseOfTheCommandLeavesOutTheLab(t *testing.T) {
 // Users link this package into their own programs. As above, the test lists what is allowed.
 func TestTheReceiptPackageLinksNoServerAndNoMetricsOrRPCLibrary(t *testing.T) {
 	allowed := []string{
-		module + "receipt", module + "evidence", module + "internal/openaiclient",
+		module + "receipt", module + "evidence",
 		module + "core/canon", module + "core/link", module + "core/openai", module + "core/sleep", module + "core/wire",
 		module + "core/threads",
 		"filippo.io/edwards25519", "filippo.io/mostly-harmless/vrf-r255", "github.com/gtank/ristretto255",

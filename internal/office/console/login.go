@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -14,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
@@ -87,8 +87,7 @@ func (c *console) guard(private http.Handler) http.HandlerFunc {
 // rebinding).
 func local(r *http.Request) bool {
 	loopback := func(hostPort string) bool {
-		host := (&url.URL{Host: hostPort}).Hostname()
-		return host == "localhost" || net.ParseIP(host).IsLoopback()
+		return config.IsLoopback((&url.URL{Host: hostPort}).Hostname())
 	}
 	// By default nginx adds no proxy header, but it does speak HTTP/1.0.
 	proxied := !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/proto/tickpb"
 )
 
@@ -53,7 +54,7 @@ func (c *Clock) Now() time.Duration {
 func (c *Clock) Running() (time.Duration, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Duration(c.synced.count) * Tick, c.synced.running(time.Since(c.started))
+	return time.Duration(c.synced.count) * rules.TickEvery, c.synced.running(time.Since(c.started))
 }
 
 // Changed returns a channel that is closed when the time next advances.
@@ -72,7 +73,7 @@ type service struct {
 }
 
 func (s service) Tell(call tickpb.Clock_TellServer) error {
-	for range 4 * Stall / Tick { // so that the quota of calls bounds the counts too
+	for range 4 * Stall / rules.TickEvery { // so that the quota of calls bounds the counts too
 		tick, err := call.Recv()
 		if err == io.EOF {
 			break
@@ -118,18 +119,18 @@ func (c *Clock) Run(ctx context.Context) {
 func (c *Clock) step(f *file) (wait time.Duration, err error) {
 	stored, err := f.load()
 	if err != nil {
-		return Tick, err
+		return rules.TickEvery, err
 	}
 	proved, now := c.proved(c.Now()), time.Since(c.started)
 	c.mu.Lock()
-	c.counter.count, c.counter.proved = max(c.counter.count, stored), uint64(proved/Tick)
+	c.counter.count, c.counter.proved = max(c.counter.count, stored), uint64(proved/rules.TickEvery)
 	c.counter.advance(now)
 	next, synced := c.counter, c.synced.count
 	c.mu.Unlock()
 	if next.count > synced {
 		// A count that was only read is synced too, since the last process may have died before it did so.
 		if err := f.store(next.count); err != nil {
-			return Tick, err
+			return rules.TickEvery, err
 		}
 		c.mu.Lock()
 		c.synced = next
@@ -137,7 +138,7 @@ func (c *Clock) step(f *file) (wait time.Duration, err error) {
 		c.mu.Unlock()
 	}
 	if now >= next.due() {
-		return Tick, nil // The rules await a majority, and hearing from one ends this wait.
+		return rules.TickEvery, nil // The rules await a majority, and hearing from one ends this wait.
 	}
 	return next.due() - time.Since(c.started), nil
 }
@@ -146,7 +147,7 @@ func (c *Clock) step(f *file) (wait time.Duration, err error) {
 func (c *Clock) keepTelling(ctx context.Context, name string) {
 	for ctx.Err() == nil {
 		if err := c.tell(ctx, name); err != nil {
-			sleep.For(ctx, Tick/2)
+			sleep.For(ctx, rules.TickEvery/2)
 		}
 	}
 }
@@ -158,7 +159,7 @@ func (c *Clock) tell(ctx context.Context, name string) error {
 	defer cancel()
 	var call tickpb.Clock_TellClient
 	for began := time.Now(); time.Since(began) < Stall && ctx.Err() == nil; {
-		changed, count := c.Changed(), uint64(c.Now()/Tick)
+		changed, count := c.Changed(), uint64(c.Now()/rules.TickEvery)
 		err := c.checkTellable(count)
 		if err == nil && call == nil && name != c.self.Name {
 			if call, err = tickpb.NewClockClient(c.self.RPC.Dial(name)).Tell(ctx); err == nil {
@@ -174,7 +175,7 @@ func (c *Clock) tell(ctx context.Context, name string) error {
 		}
 		select {
 		case <-changed:
-		case <-time.After(2 * Tick):
+		case <-time.After(2 * rules.TickEvery):
 		case <-ctx.Done():
 		}
 	}
@@ -185,7 +186,7 @@ func (c *Clock) checkTellable(count uint64) error {
 	if err := c.fit(); err != nil {
 		return err
 	}
-	if near := time.Duration(count)*Tick + Stall; c.proved(near) > near {
+	if near := time.Duration(count)*rules.TickEvery + Stall; c.proved(near) > near {
 		return errors.New("the count is behind the ledger")
 	}
 	return nil

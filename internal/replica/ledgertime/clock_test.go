@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -49,17 +50,17 @@ func TestTimeRunsOnlyWhileAMajorityIsFit(t *testing.T) {
 			start(i)
 			defer func() { stops[i]() }()
 		}
-		passes(0, 10*time.Second-Tick, 10*time.Second+Tick)
+		passes(0, 10*time.Second-rules.TickEvery, 10*time.Second+rules.TickEvery)
 		before := clocks[0].Now()
 		for i := range clocks { // as a bad time server would
 			cluster.Machine(fmt.Sprint("replica-", i)).(*sim.Process).SetSkew(24 * time.Hour)
 		}
-		passes(0, 10*time.Second-Tick, 10*time.Second+Tick)
-		if passed := clocks[0].Now() - before; passed > 13*time.Second+Tick {
+		passes(0, 10*time.Second-rules.TickEvery, 10*time.Second+rules.TickEvery)
+		if passed := clocks[0].Now() - before; passed > 13*time.Second+rules.TickEvery {
 			t.Fatalf("the wall clocks leapt, and %v passed in 13 s", passed)
 		}
 		unfit[0].Store(true)
-		passes(0, 10*time.Second-Tick, 10*time.Second+Tick) // It follows the other three.
+		passes(0, 10*time.Second-rules.TickEvery, 10*time.Second+rules.TickEvery) // It follows the other three.
 		stops[1]()
 		passes(2, 0, 0)
 
@@ -72,7 +73,7 @@ func TestTimeRunsOnlyWhileAMajorityIsFit(t *testing.T) {
 		for _, i := range []int{0, 2, 3} {
 			start(i)
 		}
-		passes(3, 10*time.Second-Tick, 10*time.Second+Tick)
+		passes(3, 10*time.Second-rules.TickEvery, 10*time.Second+rules.TickEvery)
 		if now := clocks[3].Now(); now < stood+10*time.Second {
 			t.Fatalf("the time stood at %v, and is %v after a restart and 13 s", stood, now)
 		}

@@ -6,7 +6,7 @@
 // replica believes each peer about that peer's own count only. It follows two rules, which are those of Srikanth and
 // Toueg's clock synchronisation:
 //
-//  1. It counts one more tick once a majority has reached its count, and a [Tick] has passed since it did so itself.
+//  1. It counts one more tick once a majority has reached its count, and a tick has passed since it did so itself.
 //  2. It catches up with any count that two others have reached.
 //
 // The first honest replica to reach a count must have used rule 1, so one liar cannot hurry time. Nor can it stop time or
@@ -22,13 +22,13 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 const (
-	// Tick is the step by which ledger time advances.
-	Tick = 200 * time.Millisecond
 	// Stall is the longest wait for a tick that does not count as an outage.
-	Stall = 10 * Tick
+	Stall = 10 * rules.TickEvery
 )
 
 // A counter is one replica's state. Its times are real ones, since the process started.
@@ -66,12 +66,12 @@ func (c *counter) advance(now time.Duration) {
 	if next == c.count {
 		return
 	}
-	c.level = c.level && now-c.reached <= Stall && next-c.count <= uint64(Stall/Tick)
+	c.level = c.level && now-c.reached <= Stall && next-c.count <= uint64(Stall/rules.TickEvery)
 	c.count, c.reached, c.steady = next, now, c.level
 }
 
 // due returns the earliest time at which rule 1 applies.
-func (c *counter) due() time.Duration { return c.reached + Tick }
+func (c *counter) due() time.Duration { return c.reached + rules.TickEvery }
 
 // running reports whether the count is of the present. To be level with a majority is not enough after a stall, since
 // some other replica may have stood one tick further on.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -118,7 +119,7 @@ func (w *world) run(d time.Duration, check func()) {
 			if w.lie != nil && i == 0 || s.down || s.syncing {
 				continue
 			}
-			if (w.now-s.started)%(2*Tick) == 0 {
+			if (w.now-s.started)%(2*rules.TickEvery) == 0 {
 				w.tell(i, s.synced.count)
 			}
 			s.advance(w.now - s.started)
@@ -144,8 +145,8 @@ func (w *world) notFaster() func() {
 		for _, s := range w.honest() {
 			highest = max(highest, s.count)
 		}
-		ahead := w.now - time.Duration(min(highest, 1<<20))*Tick
-		if ahead < 0 || slack != math.MaxInt64 && ahead < slack-Tick {
+		ahead := w.now - time.Duration(min(highest, 1<<20))*rules.TickEvery
+		if ahead < 0 || slack != math.MaxInt64 && ahead < slack-rules.TickEvery {
 			w.fail("ledger time has outrun real time to reach tick %d", highest)
 		}
 		if slack == math.MaxInt64 || ahead > slack {
@@ -164,12 +165,12 @@ func TestSimulationOfTimeWithALiar(t *testing.T) {
 				notFaster := w.notFaster()
 				w.run(length, func() {
 					notFaster()
-					if lowest, highest := w.counts(); time.Duration(highest-lowest)*Tick > Tick+3*delay {
+					if lowest, highest := w.counts(); time.Duration(highest-lowest)*rules.TickEvery > rules.TickEvery+3*delay {
 						w.fail("honest replicas are at ticks %d and %d", lowest, highest)
 					}
 				})
 				// A tick takes a sync and a message, or its own length if that is longer.
-				if lowest, _ := w.counts(); lowest < uint64(length/max(Tick, 2*delay))-2 {
+				if lowest, _ := w.counts(); lowest < uint64(length/max(rules.TickEvery, 2*delay))-2 {
 					w.fail("only %d ticks in %v", lowest, length)
 				}
 			})
