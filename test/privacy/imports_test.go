@@ -32,7 +32,7 @@ func within(name string, trees ...string) bool {
 // allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"evidence", "standing", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/quorum", "internal/accord", "core/node", "internal/ledger",
+		"evidence", "standing", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/parallel", "core/quorum", "internal/accord", "core/node", "internal/ledger",
 		"internal/disk", "internal/chapter", "internal/nodedisk", "internal/intake",
 		"core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/ballotpb", "proto/tickpb", "core/proto/replicapb",
