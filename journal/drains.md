@@ -9,7 +9,7 @@ These options were weighed on paper, and only the last was built.
 | Go on serving whoever comes, for longer | Probes need no excuse. But nginx's `stream`, and HAProxy with no HTTP check, never notice, so the tap is never idle |
 | Refuse with 429, for which checkers have a rule | Those balancers pass the refusals on |
 | Hand the port to the next process | Its lane would end the old one's |
-| **Close the port** | Chosen. Any balancer tries its next server. A link with no balancer is closed until its longest answer ends |
+| **Close the port** | Chosen. Any balancer tries its next server. [With none](#with-no-balancer), it stays open |
 
 ## Probes
 
@@ -28,16 +28,20 @@ A closed port at a running tap fails probes, and would leave coverage unconfirme
 
 ## With no balancer
 
-A closed port is then an outage. But a tap cannot tell clients that come directly from those of a balancer that never asks for `/health`, and that one needs the port closed.
+A closed port is then an outage, and a balancer that never asks for `/health` needs the port closed. We first thought that a tap could not tell the two apart, and [kept only an accord's single link open](bugs/drain-darkens-a-link.md). But a balancer's clients put its name in `Host`, and direct ones the link's.
 
-| When nothing polls `/health` | Result |
+| Option | Result |
 |---|---|
 | Cut after 5 s, as at f980cadb | Not built. Restarts behind nginx's `stream` would cut answers again |
 | Keep the port open until the tap is idle | Not built. A busy one never is |
 | Close it for only a few minutes | Not built. That loses in both set-ups |
-| **Wait for no slow reader, and keep an accord's only link open** | [Chosen](bugs/drain-darkens-a-link.md) |
+| Close it if `/health` is polled | Not built. A mere monitor polls it, and some balancers do not |
+| Close it if another `Host` was ever seen | Not built. One stray request would decide a restart weeks later |
+| **Close it once a request with another `Host` comes during the drain** | [Chosen](bugs/drain-darkens-one-of-several-links.md). That request is served too. `--linger` closes it regardless |
 
-One of several links is still closed for as long as its longest answer is being made.
+If `/health` is polled, old connections are sent away even while the port is open, and their answers are waited for. So a balancer that has the link's own name loses nothing, if it follows `/health`. Later answers are cut when the tap exits, as at f980cadb.
+
+Two set-ups look like their opposites, and need a flag. A balancer with the link's own name and no health checks needs `--linger`. Direct clients that use a second name close the link, unless it has `--drain 5s`.
 
 ## What was measured
 

@@ -236,7 +236,7 @@ func (c *conn) serve() bool {
 	} else if !ok {
 		return c.answer(&h, nil, errMalformed)
 	}
-	h.closing = h.closing || s.leaving.Err() != nil
+	h.closing = h.closing || s.sendsAway(c.socket)
 	var uploaded atomic.Bool // or stopped
 	reserved, wanted, json, e := s.admit(&h, c.socket, func() {
 		if !uploaded.Swap(true) {

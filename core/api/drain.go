@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -21,12 +22,12 @@ const (
 // drain stops the server in three stages.
 //
 //  1. /health fails, and all else goes on while a balancer notices.
-//  2. The port closes, so that any balancer tries its next server. Clients with open connections are told to leave.
-//     HTTP/1 can say so only in a response, so each such connection may bring one more request.
+//  2. Clients with open connections are told to leave. HTTP/1 can say so only in a response, so each such connection
+//     may bring one more request. The port closes, so that a balancer tries its next server.
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut.
 //
-// With no balancer, the second stage is an outage. So unless one is known, no slow reader may prolong that stage, and a
-// server that is alone skips it. So does a drain that is too short for it.
+// With no balancer, a closed port is an outage. So it stays open unless Options.Linger says that there is one, or a
+// request has come through one since the drain began. A drain that is too short skips the second stage.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
 	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
@@ -37,17 +38,13 @@ func (s *server) drain(port io.Closer) {
 			drain, linger = min(drain, most), 0
 		}
 	}
+	s.balanced.Store(s.Linger > 0)
 	s.draining.Store(true)
 	s.impatient.Store(linger == 0)
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
-	if linger == 0 && s.Alone != nil && s.Alone() { // It may never be idle, so it waits for the calls that it has now.
-		s.callPlaces.awaitHolders(began.Add(drain))
-		open = min(time.Since(began)+shortNotice, drain)
-		drain = open
-	}
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
-	if drain > open {
+	if drain > open && !s.serveOn(began.Add(drain)) {
 		port.Close()
 		s.leave()
 		s.awaitIdle(began.Add(drain), lastCall)
@@ -57,6 +54,44 @@ func (s *server) drain(port io.Closer) {
 		s.Cut()
 	}
 	s.awaitIdle(time.Now().Add(cutTimeout), 0)
+}
+
+// serveOn is the second stage with the port open. It returns false as soon as it knows of a balancer.
+//
+// Such a server may never be idle. So a new call is late unless its client is being sent away, and gets at most
+// shortNotice after the others have ended.
+func (s *server) serveOn(deadline time.Time) (done bool) {
+	owed, busy := time.Now(), time.Now()
+	for conns := s.conns.Load(); !s.balanced.Load(); time.Sleep(10 * time.Millisecond) {
+		s.leave()
+		now, before := time.Now(), conns
+		conns = s.conns.Load()
+		if s.callPlaces.hasOldCall() {
+			owed = now
+		}
+		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
+			busy = now
+		}
+		if conns == 0 || now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice || !now.Before(deadline) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteHost learns of a balancer from a request during the drain. One that only passes TCP on looks like any client,
+// except that its clients ask for it, and not for this server.
+func (s *server) noteHost(host string, from *socket) {
+	if s.draining.Load() && s.IsBalancer != nil && s.IsBalancer(host) &&
+		strings.Replace(host, "localhost", "127.0.0.1", 1) != from.LocalAddr().String() {
+		s.balanced.Store(true)
+	}
+}
+
+// sendsAway reports whether a connection's client is to be told to leave. While the port is open it would only come
+// back, unless whatever polls /health steers it away. So it is then told at most once.
+func (s *server) sendsAway(from *socket) bool {
+	return s.leaving.Err() != nil && (s.balanced.Load() || !from.late && !s.impatient.Load())
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline. While clients are connected, there must have

@@ -374,7 +374,7 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 // dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
 // on. The caller holds c.mu.
 func (c *http2Conn) dismiss() {
-	if c.dismissed || c.closing || c.server.leaving.Err() == nil || c.lastID == 0 || c.python && len(c.streams) > 0 {
+	if c.dismissed || c.closing || !c.server.sendsAway(c.socket) || c.lastID == 0 || c.python && len(c.streams) > 0 {
 		return
 	}
 	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.

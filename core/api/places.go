@@ -54,12 +54,12 @@ type share struct {
 type place struct {
 	client
 	socket *socket
-	since  time.Time
 	shares [3]*share        // from the widest
 	in     [3]*list.Element // of those; nil once it has been given up or lost
 
 	call       *Call  // once that has started
 	stopUpload func() // ends the request before then
+	late       bool   // see [server.serveOn]
 }
 
 // rival returns the share from which a client may take a place, or nil. That holds an eighth of all, and over twice as
@@ -97,7 +97,7 @@ func (ps *places) take(p *place) (ok bool, lost *place) {
 		lost = rival.cheapest()
 		ps.remove(lost)
 	}
-	p.shares[0], p.since = &ps.all, time.Now()
+	p.shares[0] = &ps.all
 	for i, who := range [...]client{{address: p.address}, p.client} {
 		if ps.shares[who] == nil {
 			ps.shares[who] = new(share)
@@ -130,14 +130,15 @@ func (p *place) compare() {
 	}
 }
 
-// awaitHolders returns once the places that are held now have been given up, or at the deadline.
-func (ps *places) awaitHolders(deadline time.Time) {
-	for now, held := time.Now(), true; held && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		ps.mu.Lock()
-		oldest := ps.all.held.Front()
-		held = oldest != nil && !oldest.Value.(*place).since.After(now)
-		ps.mu.Unlock()
+// hasOldCall reports whether any place is not late.
+func (ps *places) hasOldCall() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	e := ps.all.held.Front()
+	for e != nil && e.Value.(*place).late {
+		e = e.Next()
 	}
+	return e != nil
 }
 
 // giveUp frees p's place, unless it has none.
@@ -216,6 +217,7 @@ func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservatio
 		return reservation{}, false
 	}
 	t := reservation{server: s, place: &place{client: who, socket: from, stopUpload: stopUpload}}
+	t.place.late = s.leaving.Err() != nil && !s.sendsAway(from)
 	from.addCall(t.place)
 	var lost *place
 	if s.calls.Add(1) <= withLeaving(s.MaxCalls) && !from.evicted.Load() {

@@ -76,8 +76,8 @@ type Options struct {
 	// of that: see drain.go. If Hurry is set, it is asked then for a shorter Drain, which has no Linger.
 	Drain, Linger time.Duration
 	Hurry         func() (time.Duration, bool)
-	Alone         func() bool // if it is set, reports whether clients have no other server to go to
-	Cut           func()      // called after the drain, to have the backend fail the calls that are still in progress
+	IsBalancer    func(host string) bool // if it is set, reports whether a Host's requests have other servers to go to
+	Cut           func()                 // called after the drain, to have the backend fail the calls that are left
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -98,7 +98,8 @@ type server struct {
 	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
-	impatient  atomic.Bool               // it is draining, and knows of no balancer
+	impatient  atomic.Bool               // it is draining, with no linger
+	balanced   atomic.Bool               // it is draining, and a balancer needs its port to close
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool
@@ -254,6 +255,7 @@ func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call
 	} else if request.Task.Kind == link.Rerank {
 		call.repeats = len(body)
 	}
+	s.noteHost(h.host, socket)
 	call.path, call.body = h.path, body
 	cancel, err := s.backend.Start(call)
 	call.body = nil

@@ -28,6 +28,7 @@ type socket struct {
 	closed atomic.Bool
 	signed bool // see [wire.Connection]
 	alpn   bool // the client named a protocol in its handshake
+	late   bool // it was accepted after the server began to send clients away
 
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls
@@ -55,7 +56,7 @@ var errWouldBlock = os.ErrDeadlineExceeded
 
 // newSocket wraps a connection. It closes it and returns nil if the client has gone, or can get no place.
 func (s *server) newSocket(accepted net.Conn) *socket {
-	socket := &socket{server: s}
+	socket := &socket{server: s, late: s.leaving.Err() != nil}
 	socket.Init(accepted, s.ClientTimeout)
 	socket.MayWait = func(since time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since) }
 	socket.place = place{client: client{addressOf(accepted), 1}, socket: socket}

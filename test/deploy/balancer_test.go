@@ -50,8 +50,8 @@ func startHAProxy(t *testing.T, c *harness.Cluster, changes ...string) string {
 }
 
 // ownConnections gives each client a connection of its own to keep, and every other one HTTP/2. None repeats a request.
-// Half of them ask for answers of so many tokens.
-func ownConnections(c *harness.Cluster, url string, tokens int) route {
+// Half of them ask for answers of so many tokens. They ask for host, unless that is empty.
+func ownConnections(c *harness.Cluster, url, host string, tokens int) route {
 	roots := x509.NewCertPool()
 	authority, _ := os.ReadFile(filepath.Join(c.Dir, "ca.pem")) // which only HTTPS has
 	roots.AppendCertsFromPEM(authority)
@@ -67,7 +67,10 @@ func ownConnections(c *harness.Cluster, url string, tokens int) route {
 		if client < clients/2 {
 			body = harness.Request(body, tokens+10*client, client > 1)
 		}
-		response, err := own[client].Post(url+"/v1/chat/completions", "application/json", strings.NewReader(body))
+		request, _ := http.NewRequest(http.MethodPost, url+"/v1/chat/completions", strings.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		request.Host = host
+		response, err := own[client].Do(request)
 		if err != nil {
 			return harness.Answer{Response: []byte(err.Error())}
 		}
@@ -85,6 +88,7 @@ func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 		"https":            nil,
 		"cleartext":        {secure, ""},
 		"no health checks": {"check " + secure, ""},
+		"a link's name":    {secure, ""},
 	} {
 		all.Go(func() {
 			t.Run(name, func(t *testing.T) {
@@ -93,7 +97,11 @@ func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 					flags = append(flags, "--https")
 				}
 				c := harness.Start(t, flags...)
-				tr := startTraffic(t, ownConnections(c, startHAProxy(t, c, changes...), 1200))
+				var host string
+				if name == "a link's name" { // whose tap then keeps its port open
+					host = strings.TrimPrefix(c.Links[0], "http://")
+				}
+				tr := startTraffic(t, ownConnections(c, startHAProxy(t, c, changes...), host, 1200))
 				for _, n := range c.Nodes() {
 					tr.flow(t)
 					began := time.Now()

@@ -1,6 +1,7 @@
 package restarts
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // startPatient starts a cluster whose taps and gateways have the default drain.
@@ -38,9 +40,16 @@ func stopDuring(t *testing.T, c *bubble.Cluster, name string) time.Duration {
 	return took
 }
 
-func TestATapThatDrainsClosesItsPortAndCostsNoCoverage(t *testing.T) {
+func TestATapThatDrainsBehindABalancerClosesItsPortAndCostsNoCoverage(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s")
+		const balancer = "http://127.0.0.3:80"
+		c.Redirect(balancer, c.Node("tap-0").Public)
+		time.AfterFunc(10*time.Second, func() { // The tap has had no earlier sign of it.
+			if a := c.Post(balancer, bubble.Request("A late one", 330, true)); !a.Whole() {
+				t.Errorf("the balancer's client got status %d, and no whole answer", a.Status)
+			}
+		})
 		time.AfterFunc(20*time.Second, func() {
 			if a := c.Post("tap-0", short); a.Status != 0 {
 				t.Errorf("a new client got status %d", a.Status)
@@ -55,19 +64,36 @@ func TestATapThatDrainsClosesItsPortAndCostsNoCoverage(t *testing.T) {
 	})
 }
 
-func TestAnOnlyTapRefusesNobodyWhileItsOldAnswersEnd(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startPatient(t)
-		defer c.StartLoad(bubble.Load{Rate: 1, Body: twoSeconds})()
-		time.AfterFunc(20*time.Second, func() {
-			if a := c.Post("tap-0", short); !a.Whole() {
-				t.Errorf("a new client got status %d", a.Status)
+func TestATapWithNoBalancerRefusesNobodyWhileItsOldAnswersEnd(t *testing.T) {
+	for name, taps := range map[string]int{"alone": 1, "among others": 2, "monitored": 2} {
+		t.Run(name, func(t *testing.T) {
+			if name != "alone" {
+				longtest.Only(t)
 			}
+			bubble.Test(t, func(t *testing.T) {
+				c, longest := startPatient(t, fmt.Sprint("--taps=", taps)), 46*time.Second
+				if name == "monitored" {
+					response, err := c.HTTP.Get(c.Node("tap-0").Public + "/health")
+					if err != nil {
+						t.Fatal(err)
+					}
+					response.Body.Close()
+					longest += 20 * time.Second // Each of the load's two spare connections may bring one more answer.
+				}
+				began := time.Now()
+				stop := c.StartLoad(bubble.Load{Rate: 1, Body: twoSeconds, To: []string{"tap-0"}})
+				took := stopDuring(t, c, "tap-0")
+				if took > longest {
+					t.Errorf("the tap stayed for %v", took)
+				}
+				for _, a := range stop().Failed() {
+					if after := a.Ended.Sub(began) - time.Second; after < took-time.Second {
+						t.Fatalf("a request failed with status %d, %v into a drain of %v", a.Status, after, took)
+					}
+				}
+			})
 		})
-		if took := stopDuring(t, c, "tap-0"); took > 46*time.Second {
-			t.Errorf("the tap stayed for %v", took)
-		}
-	})
+	}
 }
 
 // The tap listens at another port, so probes find its own closed, and it has signed no drain.
