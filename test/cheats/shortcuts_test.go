@@ -97,6 +97,9 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "beyond the cap" {
+				longtest.Only(t)
+			}
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20")
 				clients(t, c)
