@@ -54,7 +54,8 @@ func TestAResumedAnswerIsTracedToBothItsServers(t *testing.T) {
 	good := enginetest.Start(t, roomy)
 	victim, heir := startBoth(t, roomy, roomy)
 	c.Up(engineFlags(victim, good, "--engine="+name+"="+heir.URL, "--node-flag=gateway=--skip-engine-check",
-		"--policy=probe=1000h", "--samples=4")...)
+		"--policy=probe=1000h", "--samples=2", "--replay-engine="+name+"="+enginetest.Start(t, roomy).URL,
+		"--replay-engine="+name+"="+enginetest.Start(t, roomy).URL)...)
 	roomy.Weights = enginetest.Quantised(t)
 	victim.Restart(roomy)
 	heir.Restart(roomy)
@@ -64,6 +65,7 @@ func TestAResumedAnswerIsTracedToBothItsServers(t *testing.T) {
 	body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":"Tell me about river."}],"max_tokens":1500,`+
 		`"seed":1,"temperature":0.5,"top_p":0.9,"ignore_eos":true,"stream":true}`, name)
 	harness.WaitAnswer(t, c.Links[0], strings.Replace(body, "1500", "1", 1))
+	c.Settle() // so that the next answer is its epoch's only one
 	answer, _ := streamThrough(t, c.Links[0], body, 20, func() {
 		if _, slots := harness.Get(heir.URL + "/slots"); busyWithIt.MatchString(slots) {
 			victim, heir = heir, victim
