@@ -185,7 +185,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [timesheets](timesheets.md) | How can the past stand still? | Replicas certify each epoch's time and each finding's date once, and a period is a range of epochs |
 | [waiting](waiting.md) | What becomes of open answers without a majority? | They wait for up to 30 s, with nothing released |
 | [probes](probes.md) | Did a broken answer come from the tap? | The tap signs each TLS connection, or else each release |
-| [drains](drains.md) | How can a tap restart and fail no request? | It closes its port, signs that it is draining, and waits for its answers |
+| [drains](drains.md) | How can a tap restart and fail no request? | It closes its port if it has a balancer, signs that it is draining, and waits for its answers |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was. **Its timeline was replaced by [timesheets](timesheets.md)** |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
 | [operator-attacks](operator-attacks.md) | Could a fresh attack, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |

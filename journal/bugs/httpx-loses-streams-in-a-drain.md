@@ -6,4 +6,12 @@
 
 **Cost.** A Python client whose connection is never idle stays until the drain ends, as every client did at f980cadb.
 
-**Test.** `TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves`, in `test/clients`.
+These ways to move it were weighed against httpcore's source, and none was built.
+
+| Option | What goes wrong |
+|---|---|
+| Refuse new streams, or answer 503 | The caller gets an error, and a retry uses the same connection |
+| Lower the limit on streams | httpcore waits for places while it holds its read lock, so the open streams hang |
+| Leave new streams unanswered until the old ones end, and then send GOAWAY | Every new request stalls, perhaps for minutes. Those that are queued behind its 100 streams then fail, as does an old stream whose end another thread has read |
+
+**Test.** `TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves`, in `test/clients`. `TestHTTPXLeavesADrainingServerThoughItIsNeverIdle` shows the cost, and is expected to fail.

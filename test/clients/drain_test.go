@@ -2,14 +2,17 @@ package clients
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -40,4 +43,26 @@ func TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves(t *testing.T) {
 	if output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String()).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
+}
+
+func TestHTTPXLeavesADrainingServerThoughItIsNeverIdle(t *testing.T) {
+	t.Parallel()
+	python(t) // which may skip the test
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	var open atomic.Pointer[api.Call]
+	go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
+		c.Release(&link.Piece{Text: []byte("a")}, nil)
+		if last := open.Swap(c); last != nil {
+			drain()
+			time.AfterFunc(50*time.Millisecond, func() { last.Release(&link.Piece{Finish: wire.Stop}, nil) })
+		}
+		return func(wire.FinishReason) {}, nil
+	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond})
+	output, err := python(t, "testdata/python/never_idle.py", "http://"+l.Addr().String()).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, output)
+	}
+	knownbug.Shows(t, err, "the client stayed until it was cut")
 }
