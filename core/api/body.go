@@ -26,6 +26,7 @@ type reservation struct {
 	server      *server
 	place       *place
 	bytes, open int64
+	prompt      int
 	memory      *[]byte // of the body, if that is from bodies
 }
 
@@ -61,10 +62,18 @@ func (t *reservation) recycle() {
 	}
 }
 
+// fit makes room for a prompt, which can be longer than its body, and reports whether there is any.
+func (t *reservation) fit(prompt int) bool {
+	t.prompt = prompt
+	more := max(0, int64(prompt-smallBody)-t.open)
+	t.open += more
+	return more == 0 || t.server.openBytes.Add(more) <= link.Room(t.server.MaxOpenBytes, prompt)
+}
+
 // started lets go of the body of a call that has started. Nothing may use the body afterwards.
 func (t *reservation) started(call *Call, size int) {
 	t.recycle()
-	t.lower(call.repeats, size)
+	t.lower(call.repeats, max(size, t.prompt))
 	t.server.started(t.place, call)
 }
 

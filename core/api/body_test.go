@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
@@ -73,4 +74,44 @@ func TestAnAgentsCallIsParsedWhileHugeOnesHaveEveryPlace(t *testing.T) {
 	await(t, entered)
 	_, in := s.dial(head(len(agents)) + agents)
 	s.wantError(s.read(in), 503, "unavailable")
+}
+
+// A tool's input becomes a string, in which each backslash is doubled.
+func TestAPromptThatOutgrowsItsBodyNeedsRoomForItself(t *testing.T) {
+	body := `{"model":"nano","max_tokens":9,"messages":[{"role":"user","content":"hi"},{"role":"assistant","content":` +
+		`[{"type":"tool_use","id":"a","name":"f","input":{"x":"` + strings.Repeat(`\\`, 15<<10) + `"}}]},` +
+		`{"role":"user","content":[{"type":"tool_result","tool_use_id":"a","content":"ok"}]}]}`
+	overEachProtocol(t, api.Options{MaxOpenBytes: 40 << 10}, func(s *stage) {
+		statuses := make(chan int, 2)
+		admitted := func() *api.Call {
+			go func() {
+				r, err := s.client.Post(s.url+openai.MessagesPath, "application/json", strings.NewReader(body))
+				if err == nil {
+					r.Body.Close()
+					statuses <- r.StatusCode
+				}
+			}()
+			select {
+			case call := <-s.calls:
+				return call
+			case status := <-statuses:
+				if status != 429 {
+					s.Fatalf("it was refused with %d", status)
+				}
+				return nil
+			}
+		}
+		for range 2 { // The second time shows that the room was given back.
+			first := admitted()
+			for try := 0; first == nil && try < 100; try++ {
+				time.Sleep(100 * time.Millisecond)
+				first = admitted()
+			}
+			if first == nil || admitted() != nil {
+				s.Fatal("there should be room for just one")
+			}
+			first.Fail(nil)
+			await(s.T, statuses)
+		}
+	})
 }

@@ -252,10 +252,10 @@ func (c *conn) serve() bool {
 	}
 	r := newReply(c, h.form, reserved)
 	if e == nil {
-		r.call, e = c.startInTurn(&h, body, r.wake)
+		r.call, e = c.startInTurn(&h, body, r.reservation.fit, r.wake)
 	}
 	if e != nil {
-		reserved.release()
+		r.reservation.release()
 		return c.answer(&h, nil, e)
 	}
 	r.form.id = h.id
@@ -297,7 +297,7 @@ func (c *conn) readBody(h *head, reserved *reservation) (body []byte, e *openai.
 }
 
 // startInTurn waits until a request may be parsed, and then starts its call. A large one gives up if its client leaves.
-func (c *conn) startInTurn(h *head, body []byte, wake func()) (*Call, *openai.Error) {
+func (c *conn) startInTurn(h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
 	s := c.server
 	if len(body) > largestStep {
 		gone, unwatch := c.watch()
@@ -312,7 +312,7 @@ func (c *conn) startInTurn(h *head, body []byte, wake func()) (*Call, *openai.Er
 	if len(body) > smallStep {
 		s.turns.wait(costlyStep)
 	}
-	return s.start(c.socket, h, body, wake)
+	return s.start(c.socket, h, body, fit, wake)
 }
 
 // watch returns a channel that is closed if the client leaves before it sends anything more. The caller must not read until

@@ -141,6 +141,12 @@ func (st *stream) receive(data []byte, last bool) error {
 	return nil
 }
 
+func (st *stream) fit(prompt int) bool {
+	st.conn.mu.Lock()
+	defer st.conn.mu.Unlock()
+	return !st.closed && st.reservation.fit(prompt)
+}
+
 // startInTurn starts the call of a request that has been uploaded, unless it has been cancelled. A large one waits for
 // its place in the background, so that the connection is still read. The caller is the connection's reader, and does
 // not hold its mu.
@@ -154,7 +160,7 @@ func (st *stream) startInTurn() {
 			return
 		}
 		c.mu.Unlock()
-		call, e := s.start(c.socket, &st.head, body, st.wake)
+		call, e := s.start(c.socket, &st.head, body, st.fit, st.wake)
 		c.mu.Lock()
 		st.call = call
 		switch {

@@ -114,9 +114,9 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxBody = cmp.Or(o.MaxBody, openai.MaxBody)
 	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
 	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
-	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
+	o.MaxCalls = cmp.Or(o.MaxCalls, maxCalls)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
-	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, 4<<30)
+	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, maxOpenBytes)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
@@ -201,8 +201,8 @@ func (s *server) awaitTick() {
 }
 
 // start parses a request's body, which it does not keep, and hands the call to the backend. The call invokes wake
-// whenever it has output, possibly before start returns.
-func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call, *openai.Error) {
+// whenever it has output, possibly before start returns. fit is the call's [reservation.fit].
+func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
 	salt := openai.NewSalt(time.Now())
 	h.id = openai.IDOf(salt)
 	if s.stopping.Load() {
@@ -228,6 +228,8 @@ func (s *server) start(socket *socket, h *head, body []byte, wake func()) (*Call
 	}
 	if len(request.Prompt) > s.MaxBody {
 		return nil, openai.ErrPromptSize
+	} else if len(request.Prompt) > max(len(body), smallBody) && !fit(len(request.Prompt)) {
+		return nil, openai.ErrOverloaded
 	}
 	call := &Call{
 		Salt:         salt,
