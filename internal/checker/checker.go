@@ -189,7 +189,8 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_slots", "Slots that replayers offer.", load(&c.pool.slots))
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
-	c.voted = c.self.CounterBy("outcome", "checker_votes_total", "Votes written to the ledger.")
+	c.voted = c.self.CounterBy("outcome", "checker_votes_total", "Votes written to the ledger.",
+		evidence.Match.String(), evidence.Mismatch.String(), evidence.RevealMissed.String())
 	c.self.Counter("checker_faults_total", "Steps that failed through no fault of the operator's.", monitor.Of(c.faults.Load))
 	c.self.Counter("checker_replays_total", "Replays that a slot took. One serves every challenge on an exchange in an epoch.", load(&c.pool.begun))
 }
