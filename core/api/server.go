@@ -139,8 +139,11 @@ func newServer(backend Backend, o Options) *server {
 		monitor.Of(s.openBytes.Load))
 	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
 	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.writers.waiting))
-	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.")
-	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total", "Calls cancelled because their client left or read too slowly, or for lack of memory.")
+	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.",
+		openai.ErrorCodes...)
+	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total",
+		"Calls cancelled because their client left or read too slowly, or for lack of memory.",
+		wire.ClientGone.String(), wire.SlowReader.String(), wire.Uncommitted.String())
 	return s
 }
 

@@ -19,7 +19,6 @@ These are among [the known issues](../../docs/known-issues.md).
 
 ## Fixed, or not reproduced
 
-- [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
@@ -272,11 +271,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Too few samples gave an honest operator findings of unexplained compute](few-samples-look-like-training.md)
 - [An accord with no capacity got a finding of unexplained compute](finding-of-compute-with-no-capacity.md)
 - [Training in the first epoch gave no finding](first-epoch-has-no-account.md)
+- [A crash with a full tap's prompts gave a finding](full-tap-exceeds-a-budget.md)
 - [The banner stayed green after the accelerators were withdrawn](green-with-no-accelerators.md)
 - [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
-- [A crash with a full tap's prompts gave a finding](full-tap-exceeds-a-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
@@ -293,8 +292,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
 - [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
 - [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
-- [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
 - [With 50 samples an epoch, an honest operator never passed](few-samples-never-clear.md)
+- [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
 - [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
 - [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
 - [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
@@ -409,10 +408,10 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
 - [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
 - [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
+- [`explain` named only an answer's first server](explain-names-one-server.md)
 - [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
 - [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
-- [`explain` named only an answer's first server](explain-names-one-server.md)
 - [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
 - [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
@@ -560,6 +559,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`up` gave a checker's second replayer no engine](second-replayer-had-no-engine.md)
 - [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
+- [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 - [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)
@@ -573,6 +573,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
