@@ -32,7 +32,9 @@ type candidate struct {
 
 // place chooses a server for a client's exchange, and counts the exchange there until [Pool.release]. It reports false
 // if there is none.
-func (p *Pool) place(marks *placement.Marks, client tenant.ID, except []*member, s *splice) (candidate, bool) {
+func (p *Pool) place(
+	fingerprints *placement.Fingerprints, client tenant.ID, except []*member, s *splice,
+) (candidate, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	all := p.candidates[:0]
@@ -51,18 +53,18 @@ func (p *Pool) place(marks *placement.Marks, client tenant.ID, except []*member,
 	if len(allowed) == 0 {
 		return candidate{}, false
 	}
-	c := choose(&p.fleet.placements, marks, allowed)
-	p.fleet.placements.Begin(c.placed, marks)
+	c := choose(&p.fleet.placements, fingerprints, allowed)
+	p.fleet.placements.Begin(c.placed, fingerprints)
 	c.clients[client]++
 	c.used = time.Now()
 	return c, true
 }
 
 // release undoes place, once the exchange has ended.
-func (p *Pool) release(m *member, marks *placement.Marks, client tenant.ID, answered bool) {
+func (p *Pool) release(m *member, fingerprints *placement.Fingerprints, client tenant.ID, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.fleet.placements.End(m.placed, marks)
+	p.fleet.placements.End(m.placed, fingerprints)
 	m.clients[client]--
 	if m.clients[client] == 0 {
 		delete(m.clients, client)
@@ -76,23 +78,23 @@ func (p *Pool) release(m *member, marks *placement.Marks, client tenant.ID, answ
 
 // choose returns the candidate that has the request's conversation, or else a request like it, unless that one is too
 // busy. Otherwise it returns the least busy of the request's family. It may reorder the candidates.
-func choose(table *placement.Table, marks *placement.Marks, all []candidate) candidate {
+func choose(table *placement.Table, fingerprints *placement.Fingerprints, all []candidate) candidate {
 	var mean float64
 	for _, c := range all {
 		mean += float64(c.load.Exchanges()) / float64(len(all))
 	}
-	holder := func(marks []placement.Mark) int {
-		for _, m := range marks {
+	holder := func(fingerprints []placement.Fingerprint) int {
+		for _, m := range fingerprints {
 			if id := table.Find(m); id != 0 {
 				return slices.IndexFunc(all, func(c candidate) bool { return c.placed.ID == id })
 			}
 		}
 		return -1
 	}
-	if i := holder(marks.Earlier); i >= 0 && !overrun(all[i].load.Exchanges(), mean) {
+	if i := holder(fingerprints.Earlier); i >= 0 && !overrun(all[i].load.Exchanges(), mean) {
 		return all[i]
 	}
-	if i := holder(marks.Same); i >= 0 && !crowded(all[i].load.Exchanges(), mean) {
+	if i := holder(fingerprints.Same); i >= 0 && !crowded(all[i].load.Exchanges(), mean) {
 		return all[i]
 	}
 	roomy := slices.DeleteFunc(all, func(c candidate) bool { return crowded(c.load.Exchanges(), mean) })
@@ -101,8 +103,8 @@ func choose(table *placement.Table, marks *placement.Marks, all []candidate) can
 	}
 	// With more gateways, each has older news of more others. They would all rush to the same few servers.
 	n := table.Gateways()
-	family := lowest(roomy, max(familySize, n*n/8), func(c candidate) uint64 { return c.placed.Rank(marks.Family) })
-	few := lowest(family, familySize, func(c candidate) uint64 { return c.placed.Rank(marks.Opening) })
+	family := lowest(roomy, max(familySize, n*n/8), func(c candidate) uint64 { return c.placed.Rank(fingerprints.Family) })
+	few := lowest(family, familySize, func(c candidate) uint64 { return c.placed.Rank(fingerprints.Opening) })
 	return slices.MinFunc(few, func(a, b candidate) int { return cmp.Compare(a.load, b.load) })
 }
 

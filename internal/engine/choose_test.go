@@ -129,7 +129,7 @@ func TestManyGatewaysDoNotAllRushToTheSameServer(t *testing.T) {
 		loads := map[placement.ServerID]int{}
 		for i := range servers * mean {
 			time.Sleep(time.Second / perSecond)
-			marks := placement.MarksOf(&asking("", fmt.Sprint(i)).Request)
+			marks := placement.FingerprintsOf(&asking("", fmt.Sprint(i)).Request)
 			marks.Leaves = nil // which saves memory
 			c, _ := pools[i%gateways].place(&marks, tenant.ID{}, nil, new(splice))
 			loads[c.placed.ID]++
@@ -145,10 +145,10 @@ func TestManyGatewaysDoNotAllRushToTheSameServer(t *testing.T) {
 func TestAShortRequestDoesNotLeaveConversationsUnevenlyPlaced(t *testing.T) {
 	for try := range 10 {
 		p, loads := placing(4), map[placement.ServerID]int{}
-		p.place(new(placement.MarksOf(&exchange(true).Request)), tenant.ID{}, nil, new(splice))
+		p.place(new(placement.FingerprintsOf(&exchange(true).Request)), tenant.ID{}, nil, new(splice))
 		for i := range 16 {
 			x := asking("", fmt.Sprint(try, i, strings.Repeat(" long", 100)))
-			c, _ := p.place(new(placement.MarksOf(&x.Request)), tenant.ID{}, nil, new(splice))
+			c, _ := p.place(new(placement.FingerprintsOf(&x.Request)), tenant.ID{}, nil, new(splice))
 			loads[c.placed.ID]++
 		}
 		if slices.Max(slices.Collect(maps.Values(loads))) > 4 {
@@ -164,7 +164,7 @@ func BenchmarkPlace(b *testing.B) {
 			x := asking("", slices.Repeat([]string{strings.Repeat(`if (a) {"b"} `, 60)}, c.turns)...)
 			for i := 0; b.Loop(); i++ {
 				x.Cache.Salt = fmt.Append(x.Cache.Salt[:0], i)
-				marks := placement.MarksOf(&x.Request)
+				marks := placement.FingerprintsOf(&x.Request)
 				chosen, _ := p.place(&marks, tenant.ID{}, nil, new(splice))
 				p.release(chosen.member, &marks, tenant.ID{}, true)
 			}

@@ -223,16 +223,16 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		return wire.Unauthorized // no HTTP header can carry it
 	}
 	client := tenant.Of(&x.Headers)
-	x = withTenantsSalt(x, client) // The marks cover it, so the choice of server betrays no prompt either.
-	marks := placement.MarksOf(&x.Request)
+	x = withTenantsSalt(x, client) // The fingerprints cover it, so the choice of server betrays no prompt either.
+	fingerprints := placement.FingerprintsOf(&x.Request)
 	s := &splice{emit: emit}
-	reason, last := p.attempt(ctx, x, &marks, client, s)
+	reason, last := p.attempt(ctx, x, &fingerprints, client, s)
 	died := last.member != nil && last.inService.Load() != last.target
 	if reason == wire.Open || reason == wire.Cancelled || !died || p.config.Scheduled {
 		return reason
 	}
 	s.lost = last.member
-	again, heir := p.attempt(ctx, x, &marks, client, s)
+	again, heir := p.attempt(ctx, x, &fingerprints, client, s)
 	switch {
 	case s.differs:
 		p.config.Log.Error("two engines began one answer differently; run tapseal engine check on both",
@@ -250,10 +250,10 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 
 // attempt is serve, up to the first server that reads the request. It also returns that server, if there was one.
 func (p *Pool) attempt(
-	ctx context.Context, x *link.Exchange, marks *placement.Marks, client tenant.ID, s *splice,
+	ctx context.Context, x *link.Exchange, fingerprints *placement.Fingerprints, client tenant.ID, s *splice,
 ) (wire.FinishReason, candidate) {
 	for unreachable := []*member(nil); ; {
-		c, ok := p.place(marks, client, unreachable, s)
+		c, ok := p.place(fingerprints, client, unreachable, s)
 		if !ok {
 			return p.noServer(ctx, unreachable), candidate{}
 		}
@@ -261,7 +261,7 @@ func (p *Pool) attempt(
 		if reason == wire.Cancelled {
 			p.noteHangUp(c, client)
 		}
-		p.release(c.member, marks, client, err == nil)
+		p.release(c.member, fingerprints, client, err == nil)
 		if err == nil || reason != wire.Open {
 			return reason, c
 		}

@@ -30,7 +30,7 @@ func BenchmarkAgentsCall(b *testing.B) {
 		for _, work := range []uint64{0, 1} {
 			b.Run(fmt.Sprintf("%s/nonce=%d", name, work), func(b *testing.B) {
 				for b.Loop() {
-					placement.MarksOf(&x.Request)
+					placement.FingerprintsOf(&x.Request)
 					salted, err := withNonce(x, &wire.Profile{TokenWork: work})
 					if err == nil {
 						_, err = dialects[name].forGateway().request(salted, "m", 1, 100)

@@ -149,7 +149,7 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 // The lot is cast from the conversation's first turn. So every gateway gives a conversation, or a repeated request, the
 // same profile, and a change of weights moves as few as it can.
 func (to *routes) chooseProfile(x *link.Exchange) wire.Hash {
-	opening, chosen, least := placement.MarksOf(&x.Request).Opening, x.Profile, math.Inf(1)
+	opening, chosen, least := placement.FingerprintsOf(&x.Request).Opening, x.Profile, math.Inf(1)
 	for _, profile := range append([]wire.Hash{x.Profile}, x.OtherProfiles...) {
 		var weight float64
 		if pool := to.pools[profile]; pool != nil {

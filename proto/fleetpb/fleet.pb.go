@@ -60,7 +60,7 @@ func (*Question) Descriptor() ([]byte, []int) {
 // News has what has changed since the stream's last message. Servers are named by a hash of their URLs.
 type News struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Placed        map[uint64]uint32      `protobuf:"bytes,1,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`   // from a mark to the server that got it
+	Placed        map[uint64]uint32      `protobuf:"bytes,1,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`   // from a fingerprint to the server that got it
 	Running       map[uint32]int64       `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`  // from a server to the sender's placement.Load there
 	Crashed       map[uint32]float64     `protobuf:"bytes,3,rep,name=crashed,proto3" json:"crashed,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // from a server that has just crashed to the sender's least trust in a client there
 	unknownFields protoimpl.UnknownFields

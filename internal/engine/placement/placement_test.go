@@ -11,17 +11,17 @@ import (
 	"github.com/tapseal/tapseal/proto/fleetpb"
 )
 
-// Whatever a prompt holds, the next call looks first for a mark that it left, unless that has another salt.
+// Whatever a prompt holds, the next call looks first for a fingerprint that it left, unless that has another salt.
 func FuzzMarks(f *testing.F) {
 	f.Add([]byte(`{"messages":[{"role":"user","content":"Hello"}`))
 	f.Add([]byte(`{"tools":[{"role":"assistant"}],"messages":[{"role":"assistant"},{"role":"assistant"}`))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, start []byte) {
-		first := MarksOf(&link.Request{Prompt: slices.Concat(start, []byte("}]}"))})
+		first := FingerprintsOf(&link.Request{Prompt: slices.Concat(start, []byte("}]}"))})
 		next := link.Request{Prompt: slices.Concat(start, []byte(`},{"role":"assistant"},{"role":"user"}]}`))}
 		for _, salt := range []string{"", "salt"} {
 			next.Cache.Salt = []byte(salt)
-			if found := slices.Contains(first.Leaves, MarksOf(&next).Earlier[0]); found != (salt == "") {
+			if found := slices.Contains(first.Leaves, FingerprintsOf(&next).Earlier[0]); found != (salt == "") {
 				t.Errorf("with the salt %q, found is %t", salt, found)
 			}
 		}
@@ -31,12 +31,12 @@ func FuzzMarks(f *testing.F) {
 func TestAFullBucketForgetsTheMarkThatWasLeftLongestAgo(t *testing.T) {
 	var table Table
 	s := table.Server("a")
-	for _, n := range []Mark{1, 2, 3, 4, 5, 6, 7, 8, 1, 9} {
-		table.Begin(s, &Marks{Leaves: []Mark{n << 32}})
+	for _, n := range []Fingerprint{1, 2, 3, 4, 5, 6, 7, 8, 1, 9} {
+		table.Begin(s, &Fingerprints{Leaves: []Fingerprint{n << 32}})
 	}
-	for n := Mark(1); n <= 9; n++ {
+	for n := Fingerprint(1); n <= 9; n++ {
 		if kept := table.Find(n<<32) == s.ID; kept != (n != 2) {
-			t.Errorf("mark %d is kept: %t", n, kept)
+			t.Errorf("fingerprint %d is kept: %t", n, kept)
 		}
 	}
 }
@@ -51,9 +51,9 @@ func TestAnotherGatewaysExchangesCountOnlyWhileItIsHeard(t *testing.T) {
 				t.Errorf("the load is %d, want %d", got, exchanges)
 			}
 		}
-		marks := MarksOf(new(link.Request))
-		ours.Begin(ours.Server("a"), &marks)
-		theirs.Begin(theirs.Server("a"), &marks)
+		fingerprints := FingerprintsOf(new(link.Request))
+		ours.Begin(ours.Server("a"), &fingerprints)
+		theirs.Begin(theirs.Server("a"), &fingerprints)
 		ctx, cut := context.WithCancel(t.Context())
 		wire := make(chan *fleetpb.News)
 		go theirs.Tell(ctx, func(n *fleetpb.News) error { wire <- n; return nil })
@@ -66,9 +66,9 @@ func TestAnotherGatewaysExchangesCountOnlyWhileItIsHeard(t *testing.T) {
 			}
 		})
 		want(2)
-		theirs.Begin(theirs.Server("a"), &marks)
+		theirs.Begin(theirs.Server("a"), &fingerprints)
 		want(3)
-		theirs.End(theirs.Server("a"), &marks)
+		theirs.End(theirs.Server("a"), &fingerprints)
 		want(2)
 		cut()
 		want(1)

@@ -20,7 +20,7 @@ const (
 	// may send newsBurst at once.
 	newsSpacing = 2 * time.Millisecond
 	newsBurst   = 32
-	// maxUnsent is how many marks may wait for a follower that is not reading. Later ones are dropped.
+	// maxUnsent is how many fingerprints may wait for a follower that is not reading. Later ones are dropped.
 	maxUnsent = 1 << 16
 )
 
@@ -30,14 +30,14 @@ type follower struct {
 	due    chan struct{} // has a value exactly if unsent is not nil, or the sender is about to take it
 }
 
-func (f *follower) tell(s *Server, marks []Mark) {
+func (f *follower) tell(s *Server, fingerprints []Fingerprint) {
 	if f.unsent == nil {
 		f.unsent = &fleetpb.News{Placed: map[uint64]uint32{}, Running: map[uint32]int64{}}
 		f.due <- struct{}{}
 	}
 	f.unsent.Running[uint32(s.ID)] = int64(s.own)
 	if len(f.unsent.Placed) < maxUnsent {
-		for _, m := range marks {
+		for _, m := range fingerprints {
 			f.unsent.Placed[uint64(m)] = uint32(s.ID)
 		}
 	}
@@ -89,7 +89,7 @@ func (t *Table) Hear(receive func() (*fleetpb.News, error)) {
 	for news, err := receive(); err == nil; news, err = receive() {
 		t.mu.Lock()
 		for m, id := range news.Placed {
-			t.put(Mark(m), ServerID(id))
+			t.put(Fingerprint(m), ServerID(id))
 		}
 		for id, n := range news.Running {
 			s := t.server(ServerID(id))

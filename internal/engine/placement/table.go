@@ -4,7 +4,7 @@
 // requests, and never waits for them. Nothing is stored, and no answer depends on it: news that is lost or late only
 // makes some server read a prompt again.
 //
-// marks.go recognises a conversation, table.go remembers, and share.go carries the news, also of crashes.go.
+// fingerprints.go recognises a conversation, table.go remembers, and share.go carries the news, also of crashes.go.
 package placement
 
 import (
@@ -38,11 +38,11 @@ func (l Load) Bytes() int { return int(l % oneExchange) }
 // Load returns what the server has, from all gateways.
 func (s *Server) Load() Load { return Load(s.running.Load()) }
 
-// Rank returns the server's place in an order that is random for each mark, and the same at every gateway. Servers keep
-// their order when others come and go. This is rendezvous hashing.
-func (s *Server) Rank(m Mark) uint64 { return mix(uint64(m) ^ uint64(s.ID)) }
+// Rank returns the server's place in an order that is random for each fingerprint, and the same at every gateway.
+// Servers keep their order when others come and go. This is rendezvous hashing.
+func (s *Server) Rank(m Fingerprint) uint64 { return mix(uint64(m) ^ uint64(s.ID)) }
 
-// A table has 8 million marks in 64 MiB. At 12,500 requests a second, it forgets 1 in 1,000 within a minute, and
+// A table has 8 million fingerprints in 64 MiB. At 12,500 requests a second, it forgets 1 in 1,000 within a minute, and
 // half in five.
 const (
 	buckets    = 1 << 20
@@ -50,16 +50,16 @@ const (
 )
 
 type entry struct {
-	tag    uint32 // the upper half of a mark
+	tag    uint32 // the upper half of a fingerprint
 	server ServerID
 }
 
 // A Table is one gateway's knowledge of the placements. The zero value is empty, and it is safe for concurrent use.
 type Table struct {
-	mu        sync.Mutex
-	marks     *[buckets][bucketSize]entry // newest first; nil until there is one
-	servers   map[ServerID]*Server
-	followers map[*follower]struct{}
+	mu           sync.Mutex
+	fingerprints *[buckets][bucketSize]entry // newest first; nil until there is one
+	servers      map[ServerID]*Server
+	followers    map[*follower]struct{}
 }
 
 // Server returns the table's record of the server at a URL.
@@ -79,12 +79,12 @@ func (t *Table) server(id ServerID) *Server {
 	return t.servers[id]
 }
 
-// Find returns the server that last got a mark, or 0.
-func (t *Table) Find(m Mark) ServerID {
+// Find returns the server that last got a fingerprint, or 0.
+func (t *Table) Find(m Fingerprint) ServerID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.marks != nil {
-		for _, e := range &t.marks[m%buckets] {
+	if t.fingerprints != nil {
+		for _, e := range &t.fingerprints[m%buckets] {
 			if e.tag == uint32(m>>32) {
 				return e.server
 			}
@@ -93,11 +93,11 @@ func (t *Table) Find(m Mark) ServerID {
 	return 0
 }
 
-func (t *Table) put(m Mark, id ServerID) {
-	if t.marks == nil {
-		t.marks = new([buckets][bucketSize]entry)
+func (t *Table) put(m Fingerprint, id ServerID) {
+	if t.fingerprints == nil {
+		t.fingerprints = new([buckets][bucketSize]entry)
 	}
-	bucket, tag, dropped := &t.marks[m%buckets], uint32(m>>32), 0
+	bucket, tag, dropped := &t.fingerprints[m%buckets], uint32(m>>32), 0
 	for dropped < bucketSize-1 && bucket[dropped].tag != tag {
 		dropped++
 	}
@@ -106,10 +106,10 @@ func (t *Table) put(m Mark, id ServerID) {
 }
 
 // Begin notes that this gateway has given a server an exchange.
-func (t *Table) Begin(s *Server, m *Marks) { t.change(s, m.load, m.Leaves) }
+func (t *Table) Begin(s *Server, m *Fingerprints) { t.change(s, m.load, m.Leaves) }
 
 // End notes that such an exchange is over.
-func (t *Table) End(s *Server, m *Marks) { t.change(s, -m.load, nil) }
+func (t *Table) End(s *Server, m *Fingerprints) { t.change(s, -m.load, nil) }
 
 // LoadOfOthers returns what the server has from other gateways.
 func (t *Table) LoadOfOthers(s *Server) Load {
@@ -125,15 +125,15 @@ func (t *Table) Gateways() int {
 	return 1 + len(t.followers)
 }
 
-func (t *Table) change(s *Server, by Load, marks []Mark) {
+func (t *Table) change(s *Server, by Load, fingerprints []Fingerprint) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.own += by
 	s.running.Add(int64(by))
-	for _, m := range marks {
+	for _, m := range fingerprints {
 		t.put(m, s.ID)
 	}
 	for f := range t.followers {
-		f.tell(s, marks)
+		f.tell(s, fingerprints)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -28,8 +29,6 @@ import (
 const (
 	// verdictWait is how long to wait for a verdict. Taps pass one on only a second or two after its epoch's last reveal.
 	verdictWait = 15 * time.Second
-	// vaultTimeout is how long a vault has to send a case.
-	vaultTimeout = 5 * time.Second
 	// excerptSize is about how many bytes of each text are shown from where they differ.
 	excerptSize = 40
 )
@@ -96,7 +95,7 @@ func Challenge(ctx context.Context, self *node.Self, epoch uint64, index uint32,
 
 // findCase asks every vault for a challenge's case. It also returns those that gave no usable answer.
 func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) (found *drawn.Case, silent []string) {
-	ctx, cancel := context.WithTimeout(ctx, vaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup

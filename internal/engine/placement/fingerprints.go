@@ -8,26 +8,26 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 )
 
-// A Mark is a hash of something that requests can have in common. It covers their model and their cache_salt too.
-// Whoever forges one gains only a choice of server, so the hash is a fast one.
-type Mark uint64
+// A Fingerprint is a hash of something that requests can have in common. It covers their model and their cache_salt
+// too. Whoever forges one gains only a choice of server, so the hash is a fast one.
+type Fingerprint uint64
 
 // maxEarlier is how many turns back a conversation is looked for.
 const maxEarlier = 32
 
-// Marks are how a request is recognised. A prompt's turn ends before each message of the assistant's.
-type Marks struct {
-	// Earlier are the marks that earlier calls of the same conversation would have left, latest first.
-	Earlier []Mark
-	// Same are the marks that requests like this one leave: those with the same prompt, or prompt_cache_key.
-	Same []Mark
-	// Leaves are the marks that this one leaves.
-	Leaves []Mark
+// Fingerprints are how a request is recognised. A prompt's turn ends before each message of the assistant's.
+type Fingerprints struct {
+	// Earlier are the fingerprints that earlier calls of the same conversation would have left, latest first.
+	Earlier []Fingerprint
+	// Same are the fingerprints that requests like this one leave: those with the same prompt, or prompt_cache_key.
+	Same []Fingerprint
+	// Leaves are the fingerprints that this one leaves.
+	Leaves []Fingerprint
 	// Family stands for its prompt_cache_key, or else for all before the first message of a user's: the tools and the
 	// system prompt. If it has none of those, it is Opening.
-	Family Mark
+	Family Fingerprint
 	// Opening stands for its first turn.
-	Opening Mark
+	Opening Fingerprint
 
 	load Load
 }
@@ -51,31 +51,32 @@ func FirstTurn(prompt []byte) []byte {
 	return turn
 }
 
-// MarksOf returns the marks of a request, whose prompt is in canonical form.
-func MarksOf(r *link.Request) (m Marks) {
+// FingerprintsOf returns the fingerprints of a request, whose prompt is in canonical form.
+func FingerprintsOf(r *link.Request) (m Fingerprints) {
 	start := sum{}.add([]byte(r.Model)).add(r.Cache.Salt)
-	var turns []Mark
+	var turns []Fingerprint
 	s := start
 	for rest := bytes.TrimSuffix(r.Prompt, promptEnd); ; {
 		turn, after, more := cutTurn(rest)
 		s, rest = s.add(turn), after
-		turns = append(turns, s.mark())
+		turns = append(turns, s.fingerprint())
 		if !more {
 			break
 		}
 	}
 	whole, earlier := turns[len(turns)-1], turns[max(len(turns)-1-maxEarlier, 0):len(turns)-1]
-	m.Opening, m.Family, m.Same = turns[0], turns[0], []Mark{whole}
+	m.Opening, m.Family, m.Same = turns[0], turns[0], []Fingerprint{whole}
 	if len(r.Cache.Key) > 0 {
-		m.Family = start.add(r.Cache.Key).mark()
+		m.Family = start.add(r.Cache.Key).fingerprint()
 		m.Same = append(m.Same, m.Family)
 	} else if preamble, _, ok := bytes.Cut(r.Prompt, userMessage); ok && !bytes.Equal(preamble, noPreamble) {
-		m.Family = start.add(preamble).mark()
+		m.Family = start.add(preamble).fingerprint()
 	}
 	m.Leaves, m.load = slices.Clone(m.Same), oneExchange+Load(len(r.Prompt))
 
-	// Some agents put notes in their last turn, and take them out again. So a request also leaves the inverse of the mark
-	// of its turn before. Only a longer conversation looks for that, since requests with the same examples all leave it.
+	// Some agents put notes in their last turn, and take them out again. So a request also leaves the inverse of the
+	// fingerprint of its turn before. Only a longer conversation looks for that, since requests with the same examples all
+	// leave it.
 	for i, turn := range slices.Backward(earlier) {
 		m.Earlier = append(m.Earlier, turn)
 		if i == len(earlier)-1 {
@@ -96,7 +97,9 @@ func (s sum) add(b []byte) sum {
 	return sum{crc32.Update(s.ieee, crc32.IEEETable, b), crc32.Update(s.castagnoli, castagnoli, b)}
 }
 
-func (s sum) mark() Mark { return Mark(mix(uint64(s.ieee)<<32 | uint64(s.castagnoli))) }
+func (s sum) fingerprint() Fingerprint {
+	return Fingerprint(mix(uint64(s.ieee)<<32 | uint64(s.castagnoli)))
+}
 
 // mix makes each bit depend on all. It is the last step of SplitMix64.
 func mix(x uint64) uint64 {
