@@ -1,4 +1,4 @@
-// Package openaiclient reads chat completions and Responses as strictly as a tap writes them. Probes and the load
+// Package openaiclient reads chat completions and Responses as strictly as a tap writes them. Tests and the load
 // generator use it. Checking a receipt needs none of this: see package receipt/bodies.
 package openaiclient
 

@@ -30,7 +30,6 @@ import (
 // Each witness has a goroutine of its own, and nothing ever waits for one.
 
 const (
-	pollInterval     = 100 * time.Millisecond // between looks at the log's size
 	requestTimeout   = 20 * time.Second
 	longestAnswer    = 16 << 10
 	keptCosignatures = 1000 // of each witness
@@ -123,7 +122,7 @@ func (w *Witness) saveConflict() {
 // away skips checkpoints, which loses nothing, since a later one covers every epoch before it.
 func (w *Witness) Run(ctx context.Context) {
 	failures := 0
-	for ; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(pollInterval, sleep.LongestBackoff, failures)) {
+	for ; ctx.Err() == nil; sleep.For(ctx, sleep.Backoff(sleep.Tick, sleep.LongestBackoff, failures)) {
 		if w.Status().Cosigned == w.log.Size() {
 			continue
 		}

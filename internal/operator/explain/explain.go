@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -98,24 +99,21 @@ func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) 
 	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 	defer cancel()
 	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, vault := range self.Accord().Names(wire.Vault) {
-		asking.Go(func() {
-			var k *drawn.Case
-			reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Drawn(ctx, &vaultpb.DrawnRequest{Epoch: epoch, Index: index})
-			if len(reply.GetFile()) > 0 {
-				k, _, err = drawn.Decrypt(self.Secrets, reply.File)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				silent = append(silent, vault)
-			} else if k != nil {
-				found = k
-			}
-		})
-	}
-	asking.Wait()
+	parallel.Each(self.Accord().Names(wire.Vault), func(_ int, vault string) {
+		var k *drawn.Case
+		request := &vaultpb.DrawnRequest{Epoch: epoch, Index: index}
+		reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Drawn(ctx, request)
+		if len(reply.GetFile()) > 0 {
+			k, _, err = drawn.Decrypt(self.Secrets, reply.File)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			silent = append(silent, vault)
+		} else if k != nil {
+			found = k
+		}
+	})
 	slices.Sort(silent)
 	return found, silent
 }

@@ -63,7 +63,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, quorum.ErrFrozen): // That is one tap's word. If it is true, the next poll ends ctx.
-			sleep.For(ctx, pollEvery)
+			sleep.For(ctx, sleep.Tick)
 			continue
 		case errors.Is(err, quorum.ErrRejected):
 			w.self.Log.Error("a tap refuses an opening; check that both run the same version", "epoch", w.epoch, "err", err)
@@ -74,7 +74,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 			if errors.Is(err, ledger.ErrSlowTap) && timeout < w.window {
 				slow++
 			}
-			sleep.For(ctx, pollEvery)
+			sleep.For(ctx, sleep.Tick)
 			continue
 		}
 		slow = max(slow-1, 0)

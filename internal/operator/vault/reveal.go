@@ -25,9 +25,6 @@ import (
 // beside them. A draw comes as a burst, and must not take the processors that writes need.
 const openers = 2
 
-// pollEvery is how often a vault asks a tap which challenges still need an opening, or repeats a failed call.
-const pollEvery = 250 * time.Millisecond
-
 // A revealer answers draws. It needs nothing on disk. Its work is always the challenges that have no reveal in the
 // ledger, so after a crash this vault, or another, simply starts on those again.
 //
@@ -91,7 +88,7 @@ func (r *revealer) run(ctx context.Context, from uint64) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() {
-		for sleep.Beat(ctx, min(pollEvery, r.self.Policy().Deadline.Duration/16)) {
+		for sleep.Beat(ctx, min(sleep.Tick, r.self.Policy().Deadline.Duration/16)) {
 			r.pollReveals(ctx)
 		}
 	})
@@ -144,7 +141,7 @@ func (r *revealer) readDraw(ctx context.Context, epoch uint64) *quorum.Challenge
 		if err == nil {
 			return drawn
 		}
-		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, pollEvery) {
+		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, sleep.Tick) {
 			break
 		}
 		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)

@@ -90,7 +90,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		}
 		published, err := client.Prunable(ctx, applied+1)
 		if err != nil {
-			sleep.For(ctx, pollEvery)
+			sleep.For(ctx, sleep.Tick)
 			continue
 		}
 		v.saver.memory.Offer(published.Proof)
@@ -112,7 +112,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 func await(ctx context.Context, client *ledger.Client, done func(quorum.Status) bool) (quorum.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)
-		if err == nil || !sleep.For(ctx, pollEvery) {
+		if err == nil || !sleep.For(ctx, sleep.Tick) {
 			return status, ctx.Err() == nil
 		}
 	}
