@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -57,17 +56,18 @@ func (all Servers) For(a *wire.Accord, m *wire.Model) Servers {
 
 // Connect returns clients of the servers at some addresses, in the same order. keyFile holds the servers' API key,
 // and is "" if they have none.
-func Connect(addresses []Address, keyFile string, timeout time.Duration) (Servers, error) {
+func Connect(addresses []Address, keyFile string, o Options) (Servers, error) {
 	key, err := ReadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
+	o.Key = key
 	var servers Servers
 	for _, a := range addresses {
 		if a.IsList() {
 			return nil, fmt.Errorf("%s is a list of servers, which only --engine takes; give each server's own URL", a)
 		}
-		s, err := NewServer(a.URL, Options{Key: key, Timeout: timeout})
+		s, err := NewServer(a.URL, o)
 		if err != nil {
 			return nil, err
 		}

@@ -40,14 +40,13 @@ type Directory struct {
 
 // OpenDirectory is like [Connect], and also takes addresses that stand for lists. A file must be readable. A host need
 // have no address yet, as when none of a service's servers is ready.
-func OpenDirectory(
-	ctx context.Context, addresses []Address, keyFile string, timeout time.Duration,
-) (*Directory, error) {
+func OpenDirectory(ctx context.Context, addresses []Address, keyFile string, o Options) (*Directory, error) {
 	key, err := ReadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{options: Options{Key: key, Timeout: timeout}, lookUpHost: net.DefaultResolver.LookupHost}
+	o.Key = key
+	d := &Directory{options: o, lookUpHost: net.DefaultResolver.LookupHost}
 	return d, d.open(ctx, addresses)
 }
 

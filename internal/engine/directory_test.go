@@ -45,12 +45,12 @@ func TestServersFollowAFileAndOutlastItsMistakes(t *testing.T) {
 			if text != "" {
 				write(text, 0)
 			}
-			if _, err := OpenDirectory(t.Context(), addresses, "", 0); !strings.Contains(fmt.Sprint(err), cause) {
+			if _, err := OpenDirectory(t.Context(), addresses, "", Options{}); !strings.Contains(fmt.Sprint(err), cause) {
 				t.Errorf("at the start, %q gives %v", text, err)
 			}
 		}
 		write("\ufeff# rack 1\r\nhttp://a:1/v1/\r\n\r\n  http://b:1 # new\r\nhttp://b:1/", 0)
-		d, err := OpenDirectory(t.Context(), addresses, "", 0)
+		d, err := OpenDirectory(t.Context(), addresses, "", Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -31,6 +31,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	Key string
 	// Timeout is how long the server may take over a token. The first after a long prompt gets more: see queue.go.
 	Timeout time.Duration
+	// Network is the operating system's, unless it is set.
+	Network rpc.Network
 
 	named *url.URL // if the server's URL has an IP address in place of a host's name, the URL with that name
 }
@@ -105,6 +108,9 @@ func NewServer(address string, o Options) (*Server, error) {
 	if o.Key != "" {
 		s.authorization = "Bearer " + o.Key
 	}
+	if o.Network == nil {
+		o.Network = rpc.TCP{}
+	}
 	var secure *tls.Config
 	if o.named != nil {
 		s.host, secure = o.named.Host, &tls.Config{ServerName: o.named.Hostname()}
@@ -115,7 +121,11 @@ func NewServer(address string, o Options) (*Server, error) {
 	// request on a used connection can be lost. Nor may we send it again: it could be what made the server hang up.
 	s.client = &http.Client{
 		Transport: &http.Transport{
-			DialContext:        (&net.Dialer{Timeout: statusTimeout}).DialContext,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+				defer cancel()
+				return o.Network.Dial(ctx, address)
+			},
 			TLSClientConfig:    secure,
 			DisableKeepAlives:  true,
 			DisableCompression: true,

@@ -58,7 +58,7 @@ func TestAListGivesItsServersWeights(t *testing.T) {
 		if err := os.WriteFile(path, []byte("http://127.0.0.1:1"+after), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		d, err := OpenDirectory(t.Context(), []Address{{"m", filePrefix + path}}, "", 0)
+		d, err := OpenDirectory(t.Context(), []Address{{"m", filePrefix + path}}, "", Options{})
 		if refused := err != nil && strings.Contains(err.Error(), "line 1: only a weight"); refused != (want < 0) {
 			t.Errorf("%q: got %v", after, err)
 		} else if !refused && *d.Servers()[0].weight.Load() != want {

@@ -163,7 +163,7 @@ func TestAnEarlierProfileIsNotRefusedForHowItsServerWritesTheSameThing(t *testin
 		m.Build, m.Template = c.build, sha256.Sum256([]byte(c.template))
 		trusted := Address{"m", server.URL}
 		addresses := []Address{{"another", server.URL}, {"m", server.URL + "/spare"}, trusted}
-		servers, err := Connect(addresses, "", 0)
+		servers, err := Connect(addresses, "", Options{})
 		if err != nil || servers.TrustEarlier(trusted) != nil || servers.TrustEarlier(Address{"unknown", server.URL}) == nil {
 			t.Fatalf("not just the servers that it has can be trusted: %v", err)
 		}

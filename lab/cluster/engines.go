@@ -32,7 +32,7 @@ type Engines struct {
 // declare returns the given models, and those of the replay engines that are not among them. It takes each new
 // model's profile from its first replay engine.
 func (e Engines) declare(ctx context.Context, models []wire.Model) ([]wire.Model, error) {
-	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, 0)
+	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, engine.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,8 @@ func (e Engines) dropMissingTasks(ctx context.Context, m *wire.Model) {
 	if i < 0 {
 		return
 	}
-	if serving, err := engine.Connect(e.Serve[i:i+1], e.ServeKeyFile, 0); err == nil { // or else the gateways will say why
+	// If this fails, the gateways will say why.
+	if serving, err := engine.Connect(e.Serve[i:i+1], e.ServeKeyFile, engine.Options{}); err == nil {
 		serving[0].DropMissingTasks(ctx, m)
 	}
 }

@@ -85,6 +85,8 @@ type run struct {
 	storm   context.Context // ends when every fault must be undone
 	acting  sync.WaitGroup
 
+	moreFaults []func(*action) // which the storm has, whatever else its seed chooses
+
 	vaultTrouble *rand.Rand // or nil: see troubleVaults
 	agent        *rand.Rand // for an agent's calls, so that a seed's other choices do not depend on them
 
@@ -113,8 +115,13 @@ func startRun(t *testing.T, rng *rand.Rand, flags ...string) *run {
 		fmt.Sprint("--replicas=", replicas), fmt.Sprint("--vaults=", vaults), fmt.Sprint("--taps=", taps),
 		fmt.Sprint("--gateways=", max(2, taps)), // With three, each link has a different pair.
 		fmt.Sprint("--deadline=", r.deadline), "--epoch=" + oneOf(rng, "2s", "4s"), "--samples=6", "--pace=50",
-		"--policy=max_age=20s", "--models=steady," + oneOf(rng, "nano", "nano,small"),
+		"--policy=max_age=20s",
 	}
+	models := oneOf(rng, "nano", "nano,small")
+	if !slices.Contains(flags, engineFlags()[0]) {
+		models = "steady," + models
+	}
+	r.flags = append(r.flags, "--models="+models)
 	r.flags = append(r.flags, flags...)
 	r.Cluster = bubble.Start(t, r.flags...)
 	text, err := accord.Encode(r.Accord())
@@ -132,14 +139,18 @@ func explore(t *testing.T, seed uint64, flags ...string) {
 	r := startRun(t, rng, flags...)
 	defer r.checker.Close()
 	defer r.report(seed)
+	r.weather(rng, seed, tasks)
+}
 
+// weather takes a cluster through a storm, under load, and checks it during and afterwards.
+func (r *run) weather(rng *rand.Rand, seed uint64, tasks []func(*action)) {
 	stopLoad, stopWatching := r.startLoad(fork(rng)), r.startWatching(fork(rng))
 	defer stopWatching()
 	defer stopLoad()
 	if seed%2 == 0 || r.Accord().HasRacks() {
 		r.vaultTrouble = rand.New(rand.NewPCG(seed, 1))
 	}
-	stopOrdering, tasks := r.startOrdering(seed), tasks
+	stopOrdering := r.startOrdering(seed)
 	defer stopOrdering()
 	if r.holds() {
 		tasks = slices.Concat(tasks, slices.Repeat([]func(*action){(*action).changeHold}, 4))
@@ -161,6 +172,7 @@ func (r *run) rage(rng *rand.Rand, tasks []func(*action)) {
 	r.storm, end = context.WithTimeout(r.healthy, *storm)
 	defer end()
 	faults, tasks, admin := someOf(rng, faults, 2+rng.IntN(6)), someOf(rng, tasks, oneOf(rng, 1, 1, 2, 3, 5)), fork(rng)
+	faults = append(faults, r.moreFaults...)
 	targets := someOf(rng, anyRole, oneOf(rng, 1, 1, 2, 3, len(anyRole)))
 	gap := oneOf(rng, 50*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond)
 	lengths := someOf(rng, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second, 15 * time.Second}, 2+rng.IntN(3))
