@@ -244,7 +244,7 @@ func ParseTiming(data []byte) (t Timing, err error) {
 
 // IsTimesheet reports whether f's value is a timesheet, which its first byte shows.
 func (f *Certificate) IsTimesheet() bool {
-	return f.Slot.Matter == Time && len(f.Value) > 0 && f.Value[0] != 0
+	return f.Slot.Matter == Time && len(f.Value) > 0 && f.Value[0] == 1
 }
 
 // Timesheet returns the timesheet that a verified certificate decides, or nil. f may be nil.

@@ -70,6 +70,20 @@ Three epochs with up to 92% of training averaged out to a pass. Now any epoch ov
 
 At its first start, a replica turns its own old watches into one for each epoch. The ordinary tasks then certify those, and date the old findings. No reader knows the old form. `test/upgrade` checks that on recorded clusters.
 
+Those have a few dozen epochs, and a year has 105,000. [One slot for each took hours](bugs/upgrade-certifies-slowly.md). Only the first and the last of these were built.
+
+| Option | What goes wrong |
+|---|---|
+| A slot for each epoch | Six round trips with syncs: 20 a second on loopback, and 4 to 6 on a busier disk |
+| Many slots at once | Each timesheet follows from the one before, so the ballots would need an order of their own |
+| Certify new epochs first | The first new timesheet needs the last old one's end, and readers would need a timeline with a hole |
+| One certificate for many, with a Merkle path for each | Bundles, dossiers and chapters would have a second form of certificate for good |
+| Cosign each timesheet of a run, once ballots have chosen the run | A liar can hand on the first certificate alone. Others then endorse a rival for the second, and those who cosigned cannot vote for it |
+| **Certify the run first, as a backlog. Cosign its timesheets once a majority has saved that, and then delete it** | Chosen. Nothing that a reader sees has changed |
+
+Any two timesheets that are due together make a backlog, so every long outage runs this code too.
+With four replicas and the other nodes on four cores of a very busy VM, 5,000 old epochs went at 230 a second, against 20. Processor time is now the limit: 2.7 ms an epoch in each replica.
+
 ## Where an old scenario's right result changed
 
 | Scenario | Before | Now |

@@ -38,6 +38,7 @@ func agedCluster(t *testing.T, epochs uint64, edits ...func(*Past)) (*cluster, *
 	for _, edit := range edits {
 		edit(past)
 	}
+	c.hooks = past.Hooks
 	var replicas []*node.Self
 	for _, name := range c.Accord.Names(wire.Replica) {
 		replicas = append(replicas, c.Self(name))
@@ -45,6 +46,7 @@ func agedCluster(t *testing.T, epochs uint64, edits ...func(*Past)) (*cluster, *
 	}
 	past.Write(t, replicas...)
 	from := nodedisk.Of(replicas[0], historyFolder)
+	must(t, disk.Make(from))
 	files, err := from.List()
 	must(t, err)
 	for _, file := range files {

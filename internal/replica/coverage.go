@@ -1,14 +1,17 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/proto/ballotpb"
 )
 
 // Inspectors must be shown all the real time in which a link was not recorded, including that in which the replicas
@@ -111,13 +114,18 @@ func (r *replica) certifyTime() task {
 			if awaited {
 				turn += takeOver
 			}
-			if timing == nil || !due.isOver(slot, turn) {
+			if timing == nil && state.BacklogEnd() == 0 || !due.isOver(slot, turn) {
 				return nil
 			}
-			if err := r.decide(ctx, slot, timing.Marshal()); err != nil {
+			if state.BacklogEnd() > 0 {
+				err = r.certifyBacklog(ctx, state)
+			} else {
+				err = r.decide(ctx, slot, state.WithBacklog(timing))
+			}
+			if err != nil {
 				return err
 			}
-			// The last sealer may be dead. A replica that has had to take over does not wait again for each slot of a backlog.
+			// The last sealer may be dead. A replica that has had to take over does not wait again for each further slot.
 			state = r.local()
 			if state.LastTimed() < state.LastSealed() && !awaited {
 				due.slot = state.NextSlot(evidence.Time, 0)
@@ -125,4 +133,57 @@ func (r *replica) certifyTime() task {
 		}
 		return nil
 	}
+}
+
+// certifyBacklog gets a certificate for each timesheet of a state's backlog. Any replica may do so at any time.
+func (r *replica) certifyBacklog(ctx context.Context, state rules.State) error {
+	request := &ballotpb.Backlog{End: state.BacklogEnd()}
+	signed, err := fromMajority(ctx, state.Accord, 0, func(name string) ([]wire.Signed, error) {
+		reply, err := askVoter(ctx, r, name, voter.CosignBacklog, ballotpb.BallotsClient.CosignBacklog, request)
+		sheets := state.Backlog(request.End)
+		if len(reply.GetSignatures()) != len(sheets) {
+			return nil, cmp.Or(err, errors.New("it left some timesheets out"))
+		}
+		signatures := make([]wire.Signed, len(sheets))
+		for i := 0; i < len(sheets) && err == nil; i++ {
+			signatures[i], err = rules.SignatureIn(r.self.Accord(), sheets[i], name, reply.Signatures[i])
+		}
+		return signatures, err
+	})
+	if err != nil && r.local().LastTimed() < request.End {
+		return fmt.Errorf("certifying the timesheets up to epoch %d: %v", request.End, err)
+	} else if err != nil {
+		return nil
+	}
+	var certificates []wire.Fact
+	for i, sheet := range state.Backlog(request.End) {
+		var signatures []wire.Signed
+		for _, byOne := range signed {
+			signatures = append(signatures, byOne[i])
+		}
+		certificates = append(certificates, rules.Certify(sheet, signatures))
+	}
+	r.save(certificates...)
+	return r.spread(ctx, r.local())
+}
+
+// CosignBacklog follows step 2 in rules/backlog.go.
+func (v voter) CosignBacklog(ctx context.Context, req *ballotpb.Backlog) (*ballotpb.Cosignatures, error) {
+	state, reply := v.local(), new(ballotpb.Cosignatures)
+	err := cmp.Or(v.checkReady(), context.Cause(v.self.Current()))
+	if err == nil && state.BacklogEnd() != req.End {
+		state, err = v.fresh(ctx)
+	}
+	if err == nil {
+		err = v.spread(ctx, state)
+	}
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	for _, sheet := range state.Backlog(req.End) {
+		e := sheet.Endorsement()
+		v.sign(e)
+		reply.Signatures = append(reply.Signatures, e.Signature[:])
+	}
+	return reply, nil
 }

@@ -31,7 +31,7 @@ func TestAMillionEpochsSlowNoRestartAndNoShortPeriod(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--epoch=5m", "--taps=1", "--vaults=3", "--no-restart")
 	c.Down()
-	past := writePast(t, site.Dir(c.Dir))
+	past := writePast(t, site.Dir(c.Dir), &replica.Past{Epochs: *pastEpochs})
 	c.Up("--no-restart")
 	c.WaitServing()
 
@@ -69,8 +69,28 @@ func TestAMillionEpochsSlowNoRestartAndNoShortPeriod(t *testing.T) {
 	}
 }
 
+var oldEpochs = flag.Uint64("old-epochs", 5_000, "how long the history in TestALongPastOfFormat3 is")
+
+func TestALongPastOfFormat3IsSoonJudged(t *testing.T) {
+	longtest.Only(t)
+	c := harness.Start(t, "--epoch=5m", "--taps=1", "--vaults=3", "--no-restart")
+	c.Down()
+	past := writePast(t, site.Dir(c.Dir), &replica.Past{Epochs: *oldEpochs, Format3: true})
+	c.Up("--no-restart")
+	c.WaitServing()
+	began := time.Now()
+	from, to := past.End(past.Epochs-3).Format(time.RFC3339), past.End(past.Epochs-1).Format(time.RFC3339)
+	for !strings.Contains(c.Run("standing", "--from", from, "--to", to).Stdout, "coverage  HOLDS") {
+		if time.Since(began).Seconds() > float64(past.Epochs)/100 {
+			t.Fatal("the replicas certify fewer than 100 timesheets a second")
+		}
+		time.Sleep(time.Second)
+	}
+	t.Log("the last old epochs could be judged after", time.Since(began).Round(time.Second))
+}
+
 // writePast replaces the data of a cluster that is not running.
-func writePast(t *testing.T, dir site.Dir) *replica.Past {
+func writePast(t *testing.T, dir site.Dir, past *replica.Past) *replica.Past {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -81,7 +101,7 @@ func writePast(t *testing.T, dir site.Dir) *replica.Past {
 	must(err)
 	defer office.Close()
 	a := office.Accord()
-	past := &replica.Past{Epochs: *pastEpochs, ChapterEpochs: chapter.Epochs, Ended: time.Now()}
+	past.ChapterEpochs, past.Ended = chapter.Epochs, time.Now()
 	past.Cluster = &nodetest.Cluster{Accord: a, Secrets: map[string]config.Secrets{}}
 	var replicas []*node.Self
 	for _, n := range a.Nodes {
@@ -96,6 +116,9 @@ func writePast(t *testing.T, dir site.Dir) *replica.Past {
 	}
 	office.Dir = dir.Data(office.Name)
 	must(office.Save("accepted", wire.Marshal(past.Write(t, replicas...))))
+	if past.Format3 {
+		return past
+	}
 	for _, self := range replicas[1:] {
 		must(exec.Command("cp", "-Rl", filepath.Join(replicas[0].Dir, "history"), self.Dir).Run())
 	}

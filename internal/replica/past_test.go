@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -32,6 +34,8 @@ type Past struct {
 	ChapterEpochs uint64
 	Ended         time.Time
 	Ahead         map[uint64]time.Duration // of some epochs' timesheets
+	Format3       bool                     // it has that format's watches, and no timesheets or chapters
+	Hooks         rpc.Hooks                // of the replicas that start on it
 
 	keys sync.Map // by name, since deriving one costs more than signing
 }
@@ -65,7 +69,11 @@ func (p *Past) End(epoch uint64) time.Time {
 func (p *Past) length() time.Duration { return p.Accord.Latest().Policy.Epoch.Duration }
 
 func (p *Past) state(view *kv.View) rules.State {
-	return rules.State{View: view, Accord: p.Accord, Sign: func(s wire.Statement) { p.Sign(s, "replica-0") }}
+	state := rules.State{View: view, Accord: p.Accord, Sign: func(s wire.Statement) { p.Sign(s, "replica-0") }}
+	if p.Format3 { // Its watches say that ledger time has come so far.
+		state.Time = time.Duration(p.Epochs) * p.length()
+	}
+	return state
 }
 
 // Write adds the past to the folders of replicas that have just been created, and returns the last seal. Only the first
@@ -73,6 +81,9 @@ func (p *Past) state(view *kv.View) rules.State {
 func (p *Past) Write(t *testing.T, replicas ...*node.Self) *wire.Published {
 	h := newHistory(nodedisk.Of(replicas[0], historyFolder), p.Accord)
 	filed := max(p.Epochs/p.ChapterEpochs, 1)*p.ChapterEpochs - p.ChapterEpochs
+	if p.Format3 {
+		filed = 0
+	}
 	var writing errgroup.Group
 	writing.SetLimit(runtime.GOMAXPROCS(0))
 	var noting sync.Mutex
@@ -103,18 +114,48 @@ func (p *Past) Write(t *testing.T, replicas ...*node.Self) *wire.Published {
 	}
 	facts.Apply(rules.Forget(filed))
 	facts.Apply(rules.NoteFilled(filed))
+	if p.Format3 {
+		facts.Apply(rules.Forget(p.state(facts).LastExpired()))
+		facts.Apply(p.state(facts).Prune())
+	}
 	for _, self := range replicas {
 		store := newStore(nodedisk.Of(self), p.Accord)
 		must(t, store.Open())
 		store.Update(func(draft *kv.View) { draft.Apply(kv.Txn{Put: slices.Collect(facts.Since(0))}) })
+		if p.Format3 {
+			store.Update(func(draft *kv.View) { draft.Apply(p.oldWatches(self.Name)) })
+		}
 		must(t, store.Sync())
 		packs, _, err := blob.Open(nodedisk.Of(self, "lanes"))
 		must(t, err)
-		for _, data := range blobs {
-			must(t, packs.Put(blob.Permanent, [][]byte{data}))
+		for pack := range slices.Chunk(blobs, 1+len(blobs)/1024) { // Each costs a sync.
+			must(t, packs.Put(blob.Permanent, pack))
 		}
 	}
 	return last
+}
+
+// oldWatches returns a replica's watches as data format 3 has them, with one for each epoch.
+func (p *Past) oldWatches(replica string) (change kv.Txn) {
+	for epoch := uint64(1); epoch <= p.Epochs; epoch++ {
+		from := time.Duration(epoch-1) * p.length()
+		value := canon.Encode(func(c *canon.Coder) {
+			c.Name(new("watch"))
+			c.U64(&epoch)
+			for _, d := range []time.Duration{from, from + p.length(), p.length()} {
+				wire.CodeDuration(c, &d)
+			}
+			canon.I64(c, new(p.End(epoch-1).UnixMilli()))
+			canon.I64(c, new(p.End(epoch).UnixMilli()))
+			for range 2 { // No tap was silent.
+				canon.List(c, new([]string), func(tap *string, c *canon.Coder) { c.Name(tap) })
+			}
+			c.Name(&replica)
+			c.Fixed(make([]byte, ed25519.SignatureSize))
+		})
+		change.Put = append(change.Put, kv.Entry{Key: fmt.Sprintf("watch/%s/%020d", replica, from), Value: value})
+	}
+	return change
 }
 
 // seals returns a seal, which is nil at first, and the n after it.
@@ -160,9 +201,7 @@ func (p *Past) publish(seal *wire.Seal) *wire.Published {
 	return published
 }
 
-// close returns an epoch's bundle and its closing facts.
-func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle, []wire.Fact) {
-	epoch := seal.Epoch
+func (p *Past) timesheet(epoch uint64) *evidence.Certificate {
 	sheet := &evidence.Timesheet{Epoch: epoch, Start: p.End(epoch - 1), End: p.End(epoch), Ahead: p.Ahead[epoch]}
 	sheet.Length, sheet.Odometers = p.length(), make([]uint64, len(p.Accord.Names(wire.Replica)))
 	timing := &evidence.Timing{Timesheet: sheet}
@@ -171,6 +210,12 @@ func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle,
 		p.Sign(&w, replica)
 		timing.Watches = append(timing.Watches, w)
 	}
+	return p.certify(evidence.Slot{Matter: evidence.Time, Epoch: epoch}, timing.Marshal())
+}
+
+// close returns an epoch's bundle and its closing facts.
+func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle, []wire.Fact) {
+	epoch := seal.Epoch
 	draw, err := evidence.NewDraw(p.Accord, seal, p.Secrets["office-0"].Draw,
 		accord.CheckersDrawKey(p.Secrets["checker-0"]))
 	if err != nil {
@@ -178,11 +223,15 @@ func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle,
 	}
 	p.Sign(draw, "replica-0")
 	bundle := &evidence.Bundle{Previous: p.publish(previous), Published: *p.publish(seal), Draw: *draw}
-	bundle.Timing = p.certify(evidence.Slot{Matter: evidence.Time, Epoch: epoch}, timing.Marshal())
+	var closing []wire.Fact
+	if !p.Format3 {
+		bundle.Timing = p.timesheet(epoch)
+		closing = append(closing, bundle.Timing)
+	}
 	p.Sign(bundle, "replica-0")
 
 	archive := p.state(nil).ProposeArchive(bundle, []wire.Hash{sha256.Sum256(bundle.Pack())})
-	closing := []wire.Fact{bundle.Timing, p.certify(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive)}
+	closing = append(closing, p.certify(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive))
 	for _, checker := range p.Accord.Names(wire.Checker) {
 		closing = append(closing, p.Report(checker, epoch, 0))
 	}

@@ -45,6 +45,7 @@ func (r *replica) registerMetrics() {
 	r.self.Counter("replica_repairs_total", "Times that facts or old bundles were found damaged.",
 		monitor.Of(r.repairs.Load))
 	stage("published", rules.State.LastSealed)
+	stage("timed", rules.State.LastTimed)
 	stage("drawn", rules.State.LastDrawn)
 	stage("settled", rules.State.LastSettled)
 	stage("archived", rules.State.LastArchived)

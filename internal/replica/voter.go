@@ -21,6 +21,8 @@ var ballotAccess = rpc.Access{
 	ballotpb.Ballots_Close_FullMethodName:  {wire.Replica},
 	ballotpb.Ballots_Vote_FullMethodName:   {wire.Replica},
 	ballotpb.Ballots_Lead_FullMethodName:   {wire.Replica},
+
+	ballotpb.Ballots_CosignBacklog_FullMethodName: {wire.Replica},
 }
 
 // A voter answers the calls in proto/ballotpb/ballot.proto, which ballots.go makes. It answers Latest and Close also

@@ -309,6 +309,94 @@ func (x *Ballot) GetBallot() []byte {
 	return nil
 }
 
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"` // its last epoch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Backlog) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+type Cosignatures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // in the order of the epochs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cosignatures) Reset() {
+	*x = Cosignatures{}
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cosignatures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cosignatures) ProtoMessage() {}
+
+func (x *Cosignatures) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cosignatures.ProtoReflect.Descriptor instead.
+func (*Cosignatures) Descriptor() ([]byte, []int) {
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Cosignatures) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 type Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         []byte                 `protobuf:"bytes,1,opt,name=tally,proto3" json:"tally,omitempty"` // a rules.Tally, or nothing
@@ -318,7 +406,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +418,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +431,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{6}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tally) GetTally() []byte {
@@ -372,14 +460,21 @@ const file_proto_ballotpb_ballot_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\fR\bproposal\" \n" +
 	"\x06Ballot\x12\x16\n" +
-	"\x06ballot\x18\x01 \x01(\fR\x06ballot\"\x1d\n" +
+	"\x06ballot\x18\x01 \x01(\fR\x06ballot\"\x1b\n" +
+	"\aBacklog\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\".\n" +
+	"\fCosignatures\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x01 \x03(\fR\n" +
+	"signatures\"\x1d\n" +
 	"\x05Tally\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\fR\x05tally2\xea\x01\n" +
+	"\x05tally\x18\x01 \x01(\fR\x05tally2\xb2\x02\n" +
 	"\aBallots\x126\n" +
 	"\x06Latest\x12\x15.tapseal.ballot.Empty\x1a\x15.tapseal.ballot.Round\x127\n" +
 	"\x05Close\x12\x17.tapseal.ballot.Closing\x1a\x15.tapseal.ballot.Tally\x126\n" +
 	"\x04Vote\x12\x16.tapseal.ballot.Motion\x1a\x16.tapseal.ballot.Ballot\x126\n" +
-	"\x04Lead\x12\x17.tapseal.ballot.Leading\x1a\x15.tapseal.ballot.TallyB+Z)github.com/tapseal/tapseal/proto/ballotpbb\x06proto3"
+	"\x04Lead\x12\x17.tapseal.ballot.Leading\x1a\x15.tapseal.ballot.Tally\x12F\n" +
+	"\rCosignBacklog\x12\x17.tapseal.ballot.Backlog\x1a\x1c.tapseal.ballot.CosignaturesB+Z)github.com/tapseal/tapseal/proto/ballotpbb\x06proto3"
 
 var (
 	file_proto_ballotpb_ballot_proto_rawDescOnce sync.Once
@@ -393,27 +488,31 @@ func file_proto_ballotpb_ballot_proto_rawDescGZIP() []byte {
 	return file_proto_ballotpb_ballot_proto_rawDescData
 }
 
-var file_proto_ballotpb_ballot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_proto_ballotpb_ballot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_proto_ballotpb_ballot_proto_goTypes = []any{
-	(*Empty)(nil),   // 0: tapseal.ballot.Empty
-	(*Round)(nil),   // 1: tapseal.ballot.Round
-	(*Closing)(nil), // 2: tapseal.ballot.Closing
-	(*Motion)(nil),  // 3: tapseal.ballot.Motion
-	(*Leading)(nil), // 4: tapseal.ballot.Leading
-	(*Ballot)(nil),  // 5: tapseal.ballot.Ballot
-	(*Tally)(nil),   // 6: tapseal.ballot.Tally
+	(*Empty)(nil),        // 0: tapseal.ballot.Empty
+	(*Round)(nil),        // 1: tapseal.ballot.Round
+	(*Closing)(nil),      // 2: tapseal.ballot.Closing
+	(*Motion)(nil),       // 3: tapseal.ballot.Motion
+	(*Leading)(nil),      // 4: tapseal.ballot.Leading
+	(*Ballot)(nil),       // 5: tapseal.ballot.Ballot
+	(*Backlog)(nil),      // 6: tapseal.ballot.Backlog
+	(*Cosignatures)(nil), // 7: tapseal.ballot.Cosignatures
+	(*Tally)(nil),        // 8: tapseal.ballot.Tally
 }
 var file_proto_ballotpb_ballot_proto_depIdxs = []int32{
 	0, // 0: tapseal.ballot.Ballots.Latest:input_type -> tapseal.ballot.Empty
 	2, // 1: tapseal.ballot.Ballots.Close:input_type -> tapseal.ballot.Closing
 	3, // 2: tapseal.ballot.Ballots.Vote:input_type -> tapseal.ballot.Motion
 	4, // 3: tapseal.ballot.Ballots.Lead:input_type -> tapseal.ballot.Leading
-	1, // 4: tapseal.ballot.Ballots.Latest:output_type -> tapseal.ballot.Round
-	6, // 5: tapseal.ballot.Ballots.Close:output_type -> tapseal.ballot.Tally
-	5, // 6: tapseal.ballot.Ballots.Vote:output_type -> tapseal.ballot.Ballot
-	6, // 7: tapseal.ballot.Ballots.Lead:output_type -> tapseal.ballot.Tally
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	6, // 4: tapseal.ballot.Ballots.CosignBacklog:input_type -> tapseal.ballot.Backlog
+	1, // 5: tapseal.ballot.Ballots.Latest:output_type -> tapseal.ballot.Round
+	8, // 6: tapseal.ballot.Ballots.Close:output_type -> tapseal.ballot.Tally
+	5, // 7: tapseal.ballot.Ballots.Vote:output_type -> tapseal.ballot.Ballot
+	8, // 8: tapseal.ballot.Ballots.Lead:output_type -> tapseal.ballot.Tally
+	7, // 9: tapseal.ballot.Ballots.CosignBacklog:output_type -> tapseal.ballot.Cosignatures
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -430,7 +529,7 @@ func file_proto_ballotpb_ballot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_ballotpb_ballot_proto_rawDesc), len(file_proto_ballotpb_ballot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ballots_Latest_FullMethodName = "/tapseal.ballot.Ballots/Latest"
-	Ballots_Close_FullMethodName  = "/tapseal.ballot.Ballots/Close"
-	Ballots_Vote_FullMethodName   = "/tapseal.ballot.Ballots/Vote"
-	Ballots_Lead_FullMethodName   = "/tapseal.ballot.Ballots/Lead"
+	Ballots_Latest_FullMethodName        = "/tapseal.ballot.Ballots/Latest"
+	Ballots_Close_FullMethodName         = "/tapseal.ballot.Ballots/Close"
+	Ballots_Vote_FullMethodName          = "/tapseal.ballot.Ballots/Vote"
+	Ballots_Lead_FullMethodName          = "/tapseal.ballot.Ballots/Lead"
+	Ballots_CosignBacklog_FullMethodName = "/tapseal.ballot.Ballots/CosignBacklog"
 )
 
 // BallotsClient is the client API for Ballots service.
@@ -39,6 +40,8 @@ type BallotsClient interface {
 	Vote(ctx context.Context, in *Motion, opts ...grpc.CallOption) (*Ballot, error)
 	// Lead has the replica run a round that it leads, and returns the tally that chooses a proposal.
 	Lead(ctx context.Context, in *Leading, opts ...grpc.CallOption) (*Tally, error)
+	// CosignBacklog returns the replica's cosignature of each timesheet in a backlog that has been certified.
+	CosignBacklog(ctx context.Context, in *Backlog, opts ...grpc.CallOption) (*Cosignatures, error)
 }
 
 type ballotsClient struct {
@@ -89,6 +92,16 @@ func (c *ballotsClient) Lead(ctx context.Context, in *Leading, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *ballotsClient) CosignBacklog(ctx context.Context, in *Backlog, opts ...grpc.CallOption) (*Cosignatures, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cosignatures)
+	err := c.cc.Invoke(ctx, Ballots_CosignBacklog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BallotsServer is the server API for Ballots service.
 // All implementations must embed UnimplementedBallotsServer
 // for forward compatibility.
@@ -103,6 +116,8 @@ type BallotsServer interface {
 	Vote(context.Context, *Motion) (*Ballot, error)
 	// Lead has the replica run a round that it leads, and returns the tally that chooses a proposal.
 	Lead(context.Context, *Leading) (*Tally, error)
+	// CosignBacklog returns the replica's cosignature of each timesheet in a backlog that has been certified.
+	CosignBacklog(context.Context, *Backlog) (*Cosignatures, error)
 	mustEmbedUnimplementedBallotsServer()
 }
 
@@ -124,6 +139,9 @@ func (UnimplementedBallotsServer) Vote(context.Context, *Motion) (*Ballot, error
 }
 func (UnimplementedBallotsServer) Lead(context.Context, *Leading) (*Tally, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lead not implemented")
+}
+func (UnimplementedBallotsServer) CosignBacklog(context.Context, *Backlog) (*Cosignatures, error) {
+	return nil, status.Error(codes.Unimplemented, "method CosignBacklog not implemented")
 }
 func (UnimplementedBallotsServer) mustEmbedUnimplementedBallotsServer() {}
 func (UnimplementedBallotsServer) testEmbeddedByValue()                 {}
@@ -218,6 +236,24 @@ func _Ballots_Lead_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ballots_CosignBacklog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Backlog)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BallotsServer).CosignBacklog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ballots_CosignBacklog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BallotsServer).CosignBacklog(ctx, req.(*Backlog))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ballots_ServiceDesc is the grpc.ServiceDesc for Ballots service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +276,10 @@ var Ballots_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Lead",
 			Handler:    _Ballots_Lead_Handler,
+		},
+		{
+			MethodName: "CosignBacklog",
+			Handler:    _Ballots_CosignBacklog_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -55,6 +55,9 @@ var (
 	timesheets = byEpoch("timesheet/", statement[evidence.Certificate]())
 	datings    = byEpoch("time/", statement[evidence.Certificate]())
 
+	// backlog/EPOCH holds the certificate of the backlog that ends with the epoch, until that has its timesheet.
+	backlogs = byEpoch("backlog/", statement[evidence.Certificate]())
+
 	// probes/CHECKER/EPOCH/RUN holds the latest version of a checker's counts of its probes. RUN tells apart the checker's
 	// processes, which matters if it restarts.
 	probeReports = prefix[*evidence.ProbeReport]{"probes/", statement[evidence.ProbeReport]()}

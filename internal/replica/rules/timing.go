@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -56,29 +57,44 @@ func (s State) FinalWatches(replica string, limit int) (final []*evidence.Watch)
 // NextTimesheet returns the value that would certify the next timesheet, or nil if too few replicas have finished their
 // watches. awaited says that another which is running has not.
 func (s State) NextTimesheet() (t *evidence.Timing, awaited bool) {
+	return s.timesheetAfter(s.lastTimesheet())
+}
+
+// lastTimesheet returns the last that is certified, which is empty before the first.
+func (s State) lastTimesheet() *evidence.Timesheet {
+	return cmp.Or(timesheets.at(s.LastTimed()).get(s).Timesheet(), &evidence.Timesheet{Epoch: s.LastTimed()})
+}
+
+// timesheetAfter is like [State.NextTimesheet], after a timesheet that need not be certified.
+func (s State) timesheetAfter(previous *evidence.Timesheet) (t *evidence.Timing, awaited bool) {
 	var final []evidence.Watch
 	for _, replica := range slices.Sorted(slices.Values(s.Accord.Names(wire.Replica))) {
-		if w := watches(replica).at(s.LastTimed() + 1).get(s); w != nil && w.Final {
+		if w := watches(replica).at(previous.Epoch + 1).get(s); w != nil && w.Final {
 			final = append(final, *w)
 		} else if w != nil && s.Now()-w.To < 2*evidence.LongestStall {
 			awaited = true
 		}
 	}
-	return s.timesheetOf(final), awaited
+	return s.timesheetOf(previous, final), awaited
 }
 
-// timesheetOf returns the value that some final watches give the next timesheet, or nil.
-func (s State) timesheetOf(final []evidence.Watch) *evidence.Timing {
-	date, _, sealed := s.sealTime(s.LastTimed() + 1)
+// timesheetOf returns the value that some final watches give the timesheet after previous, or nil.
+func (s State) timesheetOf(previous *evidence.Timesheet, final []evidence.Watch) *evidence.Timing {
+	date, _, sealed := s.sealTime(previous.Epoch + 1)
 	if !sealed || len(final) < s.Accord.Majority() {
 		return nil
 	}
-	previous := timesheets.at(s.LastTimed()).get(s).Timesheet()
 	return &evidence.Timing{Timesheet: evidence.NewTimesheet(s.certifiedAccord(), previous, date, final), Watches: final}
 }
 
 // checkTiming checks a value for the next slot.
 func (s State) checkTiming(value []byte) error {
+	if s.BacklogEnd() > 0 {
+		return ErrDecided
+	}
+	if b := parseBacklog(value); b != nil {
+		return s.checkBacklog(b)
+	}
 	t, err := evidence.ParseTiming(value)
 	if err != nil {
 		return err
@@ -86,15 +102,20 @@ func (s State) checkTiming(value []byte) error {
 	if t.Timesheet == nil {
 		return s.checkDating(t.Dated)
 	}
-	for i, w := range t.Watches {
-		if w.Epoch != s.LastTimed()+1 || !w.Final || i > 0 && t.Watches[i-1].Signer >= w.Signer {
+	return s.checkTimesheet(s.lastTimesheet(), t.Watches, value)
+}
+
+// checkTimesheet checks that a value is what its watches give the timesheet after previous.
+func (s State) checkTimesheet(previous *evidence.Timesheet, watches []evidence.Watch, value []byte) error {
+	for i, w := range watches {
+		if w.Epoch != previous.Epoch+1 || !w.Final || i > 0 && watches[i-1].Signer >= w.Signer {
 			return errors.New("a timesheet needs different replicas' final watches of its epoch, in order")
 		}
 		if err := w.Verify(s.Accord); err != nil {
 			return err
 		}
 	}
-	if own := s.timesheetOf(t.Watches); own == nil || !bytes.Equal(own.Marshal(), value) {
+	if own := s.timesheetOf(previous, watches); own == nil || !bytes.Equal(own.Marshal(), value) {
 		return errors.New("the timesheet does not follow from a seal and a majority's watches")
 	}
 	return nil
