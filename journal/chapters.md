@@ -36,6 +36,17 @@ A note stays in memory for each chapter, which is 3,900 in ten years.
 
 **The price.** Memory used to mend a running replica's facts. An old epoch is now mended only from another replica, so damage to the same epoch on all of them is a loss, which they report. The scrub reads 32 epochs or 16 MiB a second, so a million small ones take nine hours.
 
+**An epoch that every replica has lost** [once kept out every new replica](bugs/lost-epoch-keeps-replicas-out.md), since certificates are saved only in order.
+
+| Option | Judgement |
+|---|---|
+| Note the hole in the chapter's hash | The file's name would change, so a backup could no longer be put back |
+| Let the new replica make its own note, with the lost epochs as failed | It would then refuse every list of failed epochs, which `standing` needs for any period. Not marking them could hide a violation |
+| **Take the note that two others have alike, and every epoch that any has left** | Chosen. The new replica ends as its peers are: it refuses the lost epochs, reports them, and mends them if a copy turns up |
+
+It first needs as many answers as a lost disk does, each with proof of the loss, so neither a liar nor a read error can make it skip an epoch. A lost epoch's bundle is copied on two replicas' word too.
+Two things lay in the skipped slots, and we nearly missed both. Findings' dates are now saved out of order. And a lane that a lost epoch closed would have looked open and empty, so that an old receipt accused its tap.
+
 ## Figures
 
     TAPSEAL_LONG=1 go test ./internal/replica -run AMillion -v -timeout 1h

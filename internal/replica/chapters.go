@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,17 +18,15 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/chapter"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// This file keeps the closing facts of old epochs in chapters, copies them, and mends them. rules/chapters.go says what
-// a chapter is, and oldbundles.go does the same for the bundles.
+// This file keeps the closing facts of old epochs in chapters, and copies them. rules/chapters.go says what a chapter
+// is, and oldbundles.go does the same for the bundles.
 
 // historyFolder is where in its data folder a replica keeps its chapters.
 const historyFolder = "history"
@@ -70,12 +67,19 @@ func (h *history) read(id rules.ChapterID, epoch uint64) (c rules.Closing, _ err
 	if err != nil {
 		h.misread.Store(true)
 		h.suspect.Store(id.First, nil)
-		return rules.Closing{}, fmt.Errorf("%w: %w", errChapter, err)
+		return rules.Closing{}, chapterError{err}
 	}
 	return c, nil
 }
 
 var errChapter = errors.New("this replica cannot read an old epoch, and will copy it from the others")
+
+// A chapterError is errChapter with its cause. If the two were joined, [disk.ProvenLoss] would find no loss in them.
+type chapterError struct{ cause error }
+
+func (e chapterError) Error() string        { return fmt.Sprintf("%v: %v", errChapter, e.cause) }
+func (e chapterError) Is(target error) bool { return target == errChapter }
+func (e chapterError) Unwrap() error        { return e.cause }
 
 // write makes a chapter's file durable, and returns its note.
 func (h *history) write(first uint64, closings []rules.Closing) (rules.Chapter, error) {
@@ -170,7 +174,8 @@ func (r *replica) copyChapters(ctx context.Context, name string, listed []byte) 
 	if len(listed) > 0 && canon.Decode(listed, list.Code) != nil {
 		return errors.New("its list of chapters is malformed")
 	}
-	for _, id := range list.New {
+	for _, ch := range list.New {
+		id := ch.ChapterID
 		if own, _ := r.local().Chapter(id.First); own.ChapterID == id {
 			continue
 		}
@@ -192,7 +197,9 @@ func (r *replica) copyChapter(ctx context.Context, name string, id rules.Chapter
 	}
 	for !at.done {
 		reply, err := r.askClosing(ctx, name, id.First, id.Last, at.cursor)
-		if err != nil {
+		if status.Code(err) == codes.NotFound {
+			return r.copyRemains(ctx, id)
+		} else if err != nil {
 			return err
 		}
 		page := r.local().WithoutFiled(reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)])
@@ -235,166 +242,7 @@ func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, er
 	return reply, toStatus(err)
 }
 
-// mendFacts reads all of a chapter's facts, and replaces those that are damaged.
-//
-// A certificate proves itself, but a liar could leave a report out. So it needs the answers of as many replicas as a
-// lost disk does, unless fewer give it the very reports that the chapter had.
-func (r *replica) mendFacts(ctx context.Context, id rules.ChapterID) error {
-	var closings []rules.Closing
-	var damaged []uint64
-	for epoch := id.First; epoch <= id.Last; epoch++ {
-		c, err := r.history.read(id, epoch)
-		if err != nil {
-			damaged = append(damaged, epoch)
-		}
-		closings = append(closings, c)
-	}
-	if len(damaged) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout/2)
-	defer cancel()
-	type answer struct {
-		facts map[uint64][]wire.Fact
-		err   error
-	}
-	others := r.others()
-	answers := make(chan answer, len(others))
-	for _, name := range others {
-		go func() {
-			facts := map[uint64][]wire.Fact{}
-			answers <- answer{facts, r.fetchClosings(ctx, name, damaged, facts)}
-		}()
-	}
-	copies, lacking, answered := map[uint64][]wire.Fact{}, slices.Clone(damaged), 0
-	enough := min(r.self.Accord().Majority(), len(others))
-	silent := false
-	for range others {
-		got := <-answers
-		if got.err == nil {
-			answered++
-		} else if status.Code(got.err) != codes.DataLoss {
-			silent = true
-		}
-		for epoch, facts := range got.facts {
-			for _, f := range facts {
-				closings[epoch-id.First].Add(epoch, f)
-			}
-			copies[epoch] = append(copies[epoch], facts...)
-		}
-		lacking = slices.DeleteFunc(lacking, func(epoch uint64) bool { return closings[epoch-id.First].IsWhole() })
-		if len(lacking) == 0 && (answered >= enough || rules.NewChapter(id.First, closings).ChapterID == id) {
-			r.repairs.Add(1)
-			r.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", len(copies))
-			return r.fileChapter(id, copies)
-		}
-	}
-	if len(lacking) > 0 && !silent {
-		r.noteLoss(lacking[0], "its certificates", lanes.ErrUnreadable)
-	}
-	return fmt.Errorf("too few other replicas have given the damaged epochs from %d to %d", id.First, id.Last)
-}
-
-// fetchClosings adds to found another replica's verified closing facts of some epochs, which are in order. It returns
-// nil if that replica has given all that it has not lost. A read error proves no loss.
-func (r *replica) fetchClosings(ctx context.Context, name string, epochs []uint64, found map[uint64][]wire.Fact) error {
-	news := make([]rules.Closing, len(epochs))
-	for reply := new(pb.Facts); ; {
-		var err error
-		reply, err = r.askClosing(ctx, name, epochs[0], epochs[len(epochs)-1], reply.Cursor)
-		switch code, half := status.Code(err), len(epochs)/2; {
-		case half > 0 && (code == codes.NotFound || code == codes.DataLoss): // It may have some of them.
-			first := r.fetchClosings(ctx, name, epochs[:half], found)
-			return cmp.Or(r.fetchClosings(ctx, name, epochs[half:], found), first)
-		case code == codes.NotFound:
-			return nil
-		case err != nil:
-			return err
-		}
-		for _, data := range reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)] {
-			f, err := evidence.ParseFact(data)
-			if err != nil || len(data) > evidence.MaxPageBytes {
-				continue
-			}
-			i, wanted := slices.BinarySearch(epochs, rules.EpochClosedBy(f))
-			if wanted && f.Verify(r.self.Accord()) == nil && news[i].Add(epochs[i], f) {
-				found[epochs[i]] = append(found[epochs[i]], f)
-			}
-		}
-		if ledger.IsLastPage(reply.Facts) {
-			return nil
-		}
-	}
-}
-
 // others names the other replicas.
 func (r *replica) others() []string {
 	return slices.DeleteFunc(r.self.Accord().Names(wire.Replica), func(name string) bool { return name == r.self.Name })
-}
-
-// These bound one round of scrubHistory, so that it costs the same however long the history is.
-const (
-	scrubEpochs = 32
-	scrubBytes  = 16 << 20
-)
-
-// scrubHistory returns the task that reads all the chapters in rotation, to find damage while other copies are sound.
-// It begins anywhere, so that a replica which often restarts still gets round.
-func (r *replica) scrubHistory() task {
-	epoch := r.runID
-	return func(_ context.Context, state rules.State) error {
-		filed := state.LastFiled()
-		for n, size := uint64(0), 0; n < min(scrubEpochs, filed) && size < scrubBytes; n++ {
-			epoch = epoch%filed + 1
-			if a := state.Archive(epoch); a != nil { // A read that fails makes its chapter suspect.
-				data, _ := r.filedBundle(state, epoch)
-				size += len(data)
-				if r.hasBlobOf(a) { // It was copied from a replica that had fallen behind.
-					ch, _ := state.Chapter(epoch)
-					r.history.suspect.Store(ch.First, nil)
-				}
-			}
-		}
-		return nil
-	}
-}
-
-// mendHistory is the task that checks and mends the suspect chapters. One that cannot be mended is tried again, and
-// holds up no other.
-func (r *replica) mendHistory(ctx context.Context, _ rules.State) (failure error) {
-	var suspects []uint64
-	for first := range r.history.suspect.Range {
-		suspects = append(suspects, first.(uint64))
-	}
-	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
-	for _, first := range suspects {
-		if ctx.Err() != nil {
-			break
-		}
-		r.history.suspect.Delete(first)
-		if err := r.mendChapter(ctx, first); err != nil {
-			r.history.suspect.Store(first, nil)
-			failure = cmp.Or(failure, err)
-		}
-	}
-	return failure
-}
-
-func (r *replica) mendChapter(ctx context.Context, first uint64) error {
-	ch, _ := r.local().Chapter(first)
-	defer func(before int64) {
-		if r.repairs.Load() > before { // Damage seldom comes alone, and the scrub is slow.
-			r.history.suspect.Store(ch.Last%r.local().LastFiled()+1, nil)
-		}
-	}(r.repairs.Load())
-	if err := r.mendFacts(ctx, ch.ChapterID); err != nil {
-		return err
-	}
-	if r.history.misread.Swap(false) { // A late vote may have been refused, for want of its epoch's archive.
-		r.cursors.Clear()
-	}
-	if ch.Last > r.local().LastFilled() {
-		return nil
-	}
-	return r.fill(ctx, ch.ChapterID, r.others())
 }

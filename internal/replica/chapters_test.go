@@ -66,14 +66,8 @@ func agedCluster(t *testing.T, epochs uint64, edits ...func(*Past)) (*cluster, *
 // hasChapters reports whether a replica's disk has the facts and the bundles of the epochs up to the given one. It
 // leaves damage for the replica to find.
 func (c *cluster) hasChapters(name string, through uint64) bool {
-	r := c.replicas[name]
 	for epoch := uint64(1); epoch <= through; epoch++ {
-		ch, ok := r.local().Chapter(epoch)
-		if !ok {
-			return false
-		}
-		_, inFacts := r.history.facts(ch.ChapterID).Get(epoch)
-		if _, inBundles := r.history.bundles(ch.ChapterID).Get(epoch); inFacts != nil || inBundles != nil {
+		if !c.hasEpoch(name, epoch) {
 			return false
 		}
 	}

@@ -15,8 +15,12 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -183,8 +187,79 @@ func TestAnEmptyReplicaJoinsAfterEveryOtherHasLostAChaptersFacts(t *testing.T) {
 		c.Wipe("replica-3")
 		c.start("replica-3")
 		c.pass(10 * time.Second)
-		knownbug.Shows(t, c.replicas["replica-3"].self.Ready(), "copying epochs 1 to 8")
+		must(t, c.replicas["replica-3"].self.Ready())
 	})
+}
+
+// hasEpoch reports whether a replica's disk has an old epoch's facts and bundle.
+func (c *cluster) hasEpoch(name string, epoch uint64) bool {
+	r := c.replicas[name]
+	ch, filed := r.local().Chapter(epoch)
+	if !filed {
+		return false
+	}
+	_, inFacts := r.history.facts(ch.ChapterID).Get(epoch)
+	_, inBundles := r.history.bundles(ch.ChapterID).Get(epoch)
+	return inFacts == nil && inBundles == nil
+}
+
+// Epoch 11 is lost, and a finding was dated just before its timesheet. At the end, a backup of the chapter turns up.
+func TestReplacingEveryDiskLosesNothingBesideALostEpoch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		const lost = 11
+		c, past := agedCluster(t, 32)
+		names, path := c.Accord.Names(wire.Replica), c.chapterFiles("replica-0", lost)[0]
+		backup := c.file("replica-0", path)
+		dating := past.certify(evidence.Slot{Matter: evidence.Time, Epoch: lost}, new(evidence.Timing).Marshal())
+		for _, name := range names {
+			c.replicas[name].change(func(rules.State) kv.Txn {
+				return kv.Txn{Put: []kv.Entry{{Key: dating.Key(), Value: wire.Marshal(dating)}}}
+			})
+			c.drive(name).Flip(path, 8*20*(lost-shortChapter-1)) // in its slot
+		}
+		for _, name := range names {
+			c.stops[name]()
+			c.Wipe(name)
+			c.start(name)
+			c.awaitReady(name)
+		}
+		c.pass(3 * time.Second)
+		for name, r := range c.replicas {
+			for epoch := uint64(1); epoch <= 24; epoch++ {
+				if c.hasEpoch(name, epoch) == (epoch == lost) || r.hasLostBlob(epoch) != (epoch == lost) {
+					t.Errorf("%s is wrong about epoch %d", name, epoch)
+				}
+			}
+			if !r.local().HasSaved(dating.Key()) {
+				t.Errorf("%s lacks the finding's date", name)
+			}
+			r.change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{dating.Key()}} }) // It dates nothing.
+		}
+		if _, err := c.office.Epochs(c.ctx, lost, 1); err == nil {
+			t.Error("the lost epoch is not refused")
+		}
+		s, _, err := recount.NewReader(c.office.Self, "").Judge(c.ctx, past.End(27), past.End(30))
+		if err != nil || s.Claims.Coverage.State != standing.Holds {
+			t.Errorf("a later period: %s: %v", s.Claims.Coverage.Because, err)
+		}
+
+		must(t, disk.Replace(c.drive("replica-2"), path, backup))
+		for name, r := range c.replicas {
+			c.eventually(name+" is mended", func() bool { return c.hasEpoch(name, lost) && !r.hasLostBlob(lost) })
+		}
+	})
+}
+
+func TestALaneThatALostEpochClosedStaysClosedAndAccusesNobody(t *testing.T) {
+	lane := wire.LaneID{Tap: "tap-0", Number: 1}
+	state := rules.State{View: kv.Empty()}
+	state.View.Apply(state.FileRemains(rules.Chapter{ChapterID: rules.ChapterID{First: 1, Last: shortChapter}}, nil))
+	state.View.Apply(state.Save(&wire.LaneClaim{Lane: lane}))
+	state.View.Apply(state.Save(&wire.Published{Seal: wire.Seal{Epoch: shortChapter + 1, Latest: []wire.LaneID{lane}}}))
+	state.View.Apply(rules.Forget(shortChapter))
+	if at := state.Locate(lane, 7, state.Seal); state.IsOpen(lane) || !at.Expired {
+		t.Errorf("the lane is open, or a receipt's record is at %+v", at)
+	}
 }
 
 // The console and the register hold such a reading.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -123,7 +124,11 @@ func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []s
 	for asked, heard := 0, 0; heard < len(from); {
 		if asked < len(from) {
 			go func(name string) {
-				data, err := r.askOneFiledBundle(ctx, name, a)
+				var data chunks
+				record, err := r.askOneFiledBundle(ctx, name, a.Summary.Epoch)
+				if err == nil {
+					data, err = chunksIn(record, a)
+				}
 				answers <- answer{data, err}
 			}(from[(int(a.Summary.Epoch)+asked)%len(from)])
 			asked++
@@ -143,18 +148,19 @@ func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []s
 	return nil, failure
 }
 
-func (r *replica) askOneFiledBundle(ctx context.Context, name string, a *rules.Archive) (chunks, error) {
+// askOneFiledBundle is like filedBundle on another replica.
+func (r *replica) askOneFiledBundle(ctx context.Context, name string, epoch uint64) ([]byte, error) {
 	open := pb.NewReplicaClient(r.self.RPC.Dial(name)).Bundle
-	data, err := quorum.New(r.self).ReadEpoch(ctx, open, &pb.Epoch{Epoch: a.Summary.Epoch, Stored: true})
+	data, err := quorum.New(r.self).ReadEpoch(ctx, open, &pb.Epoch{Epoch: epoch, Stored: true})
 	switch {
 	case status.Code(err) == codes.DataLoss:
 		return nil, lanes.ErrUnreadable
 	case status.Code(err) == codes.NotFound:
 		return nil, lanes.ErrNoBlob
 	case err != nil:
-		return nil, fmt.Errorf("asking %s for the bundle of epoch %d: %v", name, a.Summary.Epoch, err)
+		return nil, fmt.Errorf("asking %s for the bundle of epoch %d: %v", name, epoch, err)
 	}
-	return chunksIn(data, a)
+	return data, nil
 }
 
 // sendFiledBundle answers askOneFiledBundle.
@@ -195,7 +201,10 @@ func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) e
 	}
 	for epoch := id.First; epoch <= id.Last && ctx.Err() == nil; epoch++ {
 		a := state.Archive(epoch)
-		if a == nil {
+		if a == nil && r.hasLostFacts(state, epoch) {
+			failure = cmp.Or(failure, r.fillUncertified(ctx, file, epoch, from))
+			continue
+		} else if a == nil {
 			return errChapter
 		}
 		_, damage := file.Get(epoch)
@@ -232,6 +241,22 @@ func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) e
 		failure = cmp.Or(flush(), failure)
 	}
 	return cmp.Or(failure, ctx.Err())
+}
+
+// fillUncertified is like fill, for one epoch whose facts are lost.
+func (r *replica) fillUncertified(ctx context.Context, file chapter.File, epoch uint64, from []string) error {
+	if _, err := file.Get(epoch); err == nil {
+		return nil
+	}
+	record, err := twoAlike(from, bytes.Equal, func(name string) ([]byte, error) {
+		return r.askOneFiledBundle(ctx, name, epoch)
+	})
+	if err == errNoTwoAlike {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(r.putBundle(file, epoch, record), file.Sync())
 }
 
 // putBundle leaves the last of the disk to the audit.

@@ -54,6 +54,12 @@ func (ch *Chapter) code(c *canon.Coder) {
 	}
 }
 
+// Agrees reports whether two notes say the same of the same epochs, whatever reports they have.
+func (ch Chapter) Agrees(other Chapter) bool {
+	other.Reports = ch.Reports
+	return bytes.Equal(canon.Encode(ch.code), canon.Encode(other.code))
+}
+
 // A Closing has one epoch's closing facts, encoded.
 type Closing struct {
 	timesheet, archive []byte
@@ -264,6 +270,21 @@ func (s State) File(ch Chapter, from State) (change kv.Txn) {
 	return change
 }
 
+// FileRemains returns the change that notes the next chapter, although the store has not reached its end and never can,
+// since some of its closings are lost. Its file must have the rest. The slots of all its epochs then count as decided.
+func (s State) FileRemains(ch Chapter, closings []Closing) kv.Txn {
+	if ch.First != s.LastFiled()+1 {
+		return kv.Txn{}
+	}
+	change := put(chapters.at(ch.Last).entry(ch), passedKey.entry(""))
+	for _, c := range closings {
+		if len(c.archive) > 0 {
+			change.Put = append(change.Put, s.noteArchive(certificateIn(c.archive)).Put...)
+		}
+	}
+	return change
+}
+
 // LastFilled returns the last epoch up to which this replica's chapters have had every bundle that could be found.
 func (s State) LastFilled() uint64 { return filledKey.get(s) }
 
@@ -272,14 +293,14 @@ func NoteFilled(epoch uint64) kv.Txn { return put(filledKey.entry(epoch)) }
 
 // A ChapterList is what a replica tells another of its chapters.
 type ChapterList struct {
-	Filed, Filled uint64      // the last such epochs
-	New           []ChapterID // in order
+	Filed, Filled uint64    // the last such epochs
+	New           []Chapter // in order
 }
 
 func (l *ChapterList) Code(c *canon.Coder) {
 	c.U64(&l.Filed)
 	c.U64(&l.Filled)
-	canon.List(c, &l.New, (*ChapterID).Code)
+	canon.List(c, &l.New, (*Chapter).code)
 }
 
 // ChaptersSince lists the chapters that were written after a revision. With [State.SavedPage], that is all the news.
@@ -287,10 +308,10 @@ func (s State) ChaptersSince(after uint64) *ChapterList {
 	l := &ChapterList{Filed: s.LastFiled(), Filled: s.LastFilled()}
 	for e := range s.View.Since(after) {
 		if chapters.contains(e.Key) {
-			l.New = append(l.New, chapters.parse(e).ChapterID)
+			l.New = append(l.New, chapters.parse(e))
 		}
 	}
-	slices.SortFunc(l.New, func(x, y ChapterID) int { return cmp.Compare(x.First, y.First) })
+	slices.SortFunc(l.New, func(x, y Chapter) int { return cmp.Compare(x.First, y.First) })
 	return l
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 func FuzzChapterList(f *testing.F) {
-	f.Add(canon.Encode((&rules.ChapterList{Filed: 8, New: []rules.ChapterID{{First: 1, Last: 8}}}).Code))
+	first := rules.Chapter{ChapterID: rules.ChapterID{First: 1, Last: 8}}
+	f.Add(canon.Encode((&rules.ChapterList{Filed: 8, New: []rules.Chapter{first}}).Code))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var list rules.ChapterList
 		if canon.Decode(data, list.Code) == nil && !bytes.Equal(canon.Encode(list.Code), data) {

@@ -105,7 +105,8 @@ func (s State) isFinished(id wire.LaneID) bool {
 	if s.LaneClaim(successor(id)) == nil {
 		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(evidence.TapRetired, id)))
 	}
-	return final && closedLanes.at(id).exists(s)
+	_, closed := s.Closed(id)
+	return final && closed
 }
 
 // ClearGaps deletes the gaps that are finished. Until then a gap stays, so that a replica which restarts still measures it.

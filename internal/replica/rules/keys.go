@@ -149,6 +149,9 @@ var (
 	chapters  = byEpoch(own+"chapter/", record((*Chapter).code))
 	filledKey = key[uint64]{own + "filled", expiredKey.codec}
 
+	// passed is there if this replica has gone past an epoch whose closing facts no replica had.
+	passedKey = key[string]{own + "passed", text}
+
 	// review/EPOCH says how far a drawn epoch's reveals have come, and reveal/EPOCH/INDEX holds each.
 	reviews        = byEpoch(own+"review/", record((*review).code))
 	indexedReveals = byEpoch(own+"reveal/", statement[wire.Reveal]())

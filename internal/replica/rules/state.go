@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -142,7 +143,7 @@ func (s State) LastSettled() uint64 {
 }
 
 // LastArchived returns the last epoch whose facts have moved to an evidence bundle.
-func (s State) LastArchived() uint64 { return archives.lastNumber(s) }
+func (s State) LastArchived() uint64 { return max(archives.lastNumber(s), s.LastFiled()) }
 
 // LastForgotten returns the last epoch whose records have expired, and whose seal is now only in its bundle.
 func (s State) LastForgotten() uint64 { return expiredKey.get(s) }
@@ -184,11 +185,21 @@ func (s State) OpenLanes() (ids []wire.LaneID) {
 
 // IsOpen reports whether a lane has been claimed, and no seal has closed it.
 func (s State) IsOpen(id wire.LaneID) bool {
-	return laneClaims.at(id).exists(s) && !closedLanes.at(id).exists(s)
+	_, closed := s.Closed(id)
+	return laneClaims.at(id).exists(s) && !closed
 }
 
 // Closed returns where a lane ended, if a seal has closed it.
-func (s State) Closed(id wire.LaneID) (ClosedLane, bool) { return closedLanes.at(id).lookup(s) }
+//
+// If that seal and its epoch's facts are lost, the lane ends in epoch 0, and beyond every record. Its receipts have then
+// expired, and none is missing.
+func (s State) Closed(id wire.LaneID) (ClosedLane, bool) {
+	closed, ok := closedLanes.at(id).lookup(s)
+	if !ok && passedKey.exists(s) && id.Number > 0 && cmp.Or(s.Seal(s.LastSealed()), new(wire.Seal)).ClosedEarlier(id) {
+		return ClosedLane{Lane: id, Size: math.MaxUint64}, true
+	}
+	return closed, ok
+}
 
 // page returns the values of the wanted entries that were written after a revision, oldest first. It stops at limit
 // values or at [evidence.MaxPageBytes]. cursor is the revision up to which it has looked, from which the next page starts.

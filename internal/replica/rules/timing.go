@@ -18,7 +18,7 @@ import (
 // needs no clock, and what one liar says to it cannot make it refuse an honest proposal.
 
 // LastTimed returns the last epoch whose timesheet is certified.
-func (s State) LastTimed() uint64 { return timesheets.lastNumber(s) }
+func (s State) LastTimed() uint64 { return max(timesheets.lastNumber(s), s.LastFiled()) }
 
 func (s State) nextTimeSlot() evidence.Slot {
 	epoch := s.LastTimed() + 1
