@@ -111,6 +111,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [cached-tokens](cached-tokens.md) | How does a count that cannot be replayed reach the bill? | Beside the frame, rounded, and counted as signalling |
 | [model-updates](model-updates.md) | How do weights change under one name, with no failed request? | The tap names the profile, and four rules go |
 | [retirement](retirement.md) | When does a retired node leave, and which amendments are refused? | At a point in the audit's progress; each party asks its own nodes what they can spare |
+| [simpler-amendments](simpler-amendments.md) | Can moves and retirements be stated outright? | One step of four was taken. The others break the guide's commands |
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes. **Its coordinator was replaced by [certificates](certificates.md)** |

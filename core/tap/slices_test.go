@@ -7,12 +7,13 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestEverySlicedPromptArrivesWholeThoughSmallerOnesNeverStop(t *testing.T) {
 	var q slicing
-	var arriving link.Arriving
+	var arriving gateway.Arriving
 	hashed := *link.NewTranscript(nodetest.New(t, nil).Accord, new(link.Exchange))
 	random, sent := rand.NewChaCha8([32]byte{}), map[uint64][]byte{}
 	for number := uint64(1); number == 1 || sent[1] != nil; number++ {

@@ -84,17 +84,6 @@ func (r *Reminder) Reach() (least Reach) {
 	return least
 }
 
-// Progress returns what a verified reminder proves about retirements.
-func (r *Reminder) Progress() Progress {
-	p := Progress{Sealed: r.Reach().Sealed}
-	for i, m := range r.Milestones {
-		if i == 0 || m.Released < p.Released {
-			p.Released = m.Released
-		}
-	}
-	return p
-}
-
 // IsUnder reports whether a has every version of the accord that the reminder names.
 func (r *Reminder) IsUnder(a *Accord) bool {
 	strange := slices.ContainsFunc(r.Milestones, func(m Milestone) bool { return !a.Includes(m.Version) })

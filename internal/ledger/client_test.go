@@ -26,6 +26,7 @@ import (
 type fake struct {
 	pb.UnimplementedReplicaServer
 	paused bool
+	held   bool // it holds a long poll of its status
 	delay  time.Duration
 	facts  [][]byte
 	bundle []byte
@@ -34,7 +35,10 @@ type fake struct {
 	calls  atomic.Int32
 }
 
-func (f *fake) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.Progress, error) {
+func (f *fake) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	if f.held && req.GetKnown() != nil {
+		time.Sleep(quorum.PollHold)
+	}
 	if f.paused {
 		<-ctx.Done()
 	}

@@ -148,8 +148,19 @@ func (c *Client) ProvedProgress(ctx context.Context) (wire.Progress, error) {
 		if err = canon.Decode(reply.Reminder, proof.Code); err == nil {
 			_, err = proof.Verify(c.Self.Accord())
 		}
-		return proof.Progress(), err
+		return progressOf(proof), err
 	})
+}
+
+// progressOf returns what a verified reminder proves about retirements.
+func progressOf(r *wire.Reminder) wire.Progress {
+	p := wire.Progress{Sealed: r.Reach().Sealed}
+	for i, m := range r.Milestones {
+		if i == 0 || m.Released < p.Released {
+			p.Released = m.Released
+		}
+	}
+	return p
 }
 
 // progressFile is the state file where a gateway or a vault saves the audit's progress, once the accord has retirements.

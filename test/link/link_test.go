@@ -31,6 +31,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/receipt/bodies"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -123,7 +124,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 			time.Sleep(link.HeartbeatInterval)
 		}
 	}()
-	for arriving := new(link.Arriving); ; {
+	for arriving := new(gateway.Arriving); ; {
 		var batch link.RequestBatch
 		msg, err := stream.Recv()
 		if err != nil || canon.Decode(msg.Data, batch.Code) != nil {

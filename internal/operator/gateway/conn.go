@@ -65,7 +65,7 @@ type conn struct {
 
 	// Owned by receive.
 	last     uint64 // the highest exchange number so far
-	arriving link.Arriving
+	arriving Arriving
 
 	// mu guards the fields below, and the fields of every exchange.
 	mu      sync.Mutex

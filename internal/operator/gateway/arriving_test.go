@@ -1,26 +1,27 @@
-package link
+package gateway
 
 import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 func FuzzSlicesMakeOnlyThePromptThatTheFirstAnnounced(f *testing.F) {
 	slice := func(exchange uint64, text string, rest uint32) []byte {
-		return canon.Encode((&Slice{Exchange: exchange, Text: []byte(text), Rest: rest}).Code)
+		return canon.Encode((&link.Slice{Exchange: exchange, Text: []byte(text), Rest: rest}).Code)
 	}
 	for _, second := range [][]byte{slice(1, "c", 0), slice(1, "cd", 0), slice(1, "", 0), slice(2, "c", 0), {1}} {
 		f.Add(slice(1, "ab", 1), second)
 		f.Add(slice(1, "ab", 0), second)
-		f.Add(slice(1, "ab", MaxSliced), second)
+		f.Add(slice(1, "ab", link.MaxSliced), second)
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var a Arriving
-		var announced Slice
-		a.Awaits(&Exchange{Number: 1})
+		var announced link.Slice
+		a.Awaits(&link.Exchange{Number: 1})
 		early, err := a.Add(first)
-		if a.bytes > MaxSliced {
+		if a.bytes > link.MaxSliced {
 			t.Fatalf("it holds %d bytes", a.bytes)
 		} else if err != nil || canon.Decode(first, announced.Code) != nil {
 			return
