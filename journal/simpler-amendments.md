@@ -23,4 +23,4 @@ The last three were weighed on paper. A party can have the fourth today, by chan
 - **Amendments travel in three ways:** a call to a replica, an exchange that accepts any key, and packets ahead of a stream's messages. The second could replace the first, but at a handshake for each fetch, and a tap that goes over its 16 connections loses its oldest, which may carry its lane.
 - **`progress.toml`** could become the [reminder](reminders.md), which holds the same numbers. But released files have no signatures, so a node that was upgraded during its only tap's retirement would [refuse that tap](bugs/restart-admits-no-retiring-tap.md).
 - **A tap's file `lane`** stays beside its reminder, since no majority signs a lane's size. It is one node's word, and so gives a finding where a reminder stops the replicas.
-- **About 470 lines of `core/` are out of the tap's reach,** by a walk of the references from its `main`. They are some 65 declarations, mostly small methods that need their type's private fields, or are one half of a pair such as masking and unmasking. So the tap cannot get near 20,000 lines by unlinking. It would have to lose features.
+- **About 500 lines of `core/` are out of the tap's reach,** by a walk of the references from its `main`. They are some 70 declarations, mostly small methods that need their type's private fields, or are one half of a pair such as masking and unmasking. So the tap cannot get near 20,000 lines by unlinking. It would have to lose features.
