@@ -40,7 +40,7 @@ func (s *server) drain(port io.Closer) {
 	}
 	s.balanced.Store(s.Linger > 0)
 	s.draining.Store(true)
-	s.impatient.Store(linger == 0)
+	s.hurried.Store(linger == 0)
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
@@ -91,7 +91,7 @@ func (s *server) noteHost(host string, from *socket) {
 // sendsAway reports whether a connection's client is to be told to leave. While the port is open it would only come
 // back, unless whatever polls /health steers it away. So it is then told at most once.
 func (s *server) sendsAway(from *socket) bool {
-	return s.leaving.Err() != nil && (s.balanced.Load() || !from.late && !s.impatient.Load())
+	return s.leaving.Err() != nil && (s.balanced.Load() || !from.late && !s.hurried.Load())
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline. While clients are connected, there must have

@@ -59,7 +59,7 @@ const longestWait = time.Hour
 // time. One that is disconnected gets no error event, so that happens only when others need what it holds.
 func (s *server) mayWait(since time.Time) bool {
 	// A shortage has clients cut that are only briefly behind, so those who cause it must not keep it up.
-	if s.impatient.Load() || s.shortOfMemory() && time.Since(since) > time.Minute {
+	if s.hurried.Load() || s.shortOfMemory() && time.Since(since) > time.Minute {
 		return false
 	}
 	return time.Since(since) < longestWait && s.calls.Load() <= int64(s.MaxCalls/2) && s.bytes.Load() <= s.MaxBytes/2 &&

@@ -98,7 +98,7 @@ type server struct {
 	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
-	impatient  atomic.Bool               // it is draining, with no linger
+	hurried    atomic.Bool               // it is draining, with no linger
 	balanced   atomic.Bool               // it is draining, and a balancer needs its port to close
 
 	// These are the stages of [server.drain], in order.
@@ -150,12 +150,12 @@ func newServer(backend Backend, o Options) *server {
 // maxConns returns how many connections clients may have. That leaves the process some files, without which it could not
 // connect to a replica again, and bounds the memory that idle connections take.
 func maxConns() int {
-	const most, spare = 1 << 17, 1024
+	const most, slack = 1 << 17, 1024
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return most
 	}
-	return int(min(files.Cur-min(files.Cur/2, spare), most))
+	return int(min(files.Cur-min(files.Cur/2, slack), most))
 }
 
 // Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.

@@ -217,7 +217,7 @@ func (c *checker) take(ctx context.Context) {
 		}
 	}
 	wg.Go(func() {
-		for epochs := new(epochCache); sleep.Beat(ctx, lookAgainAfter); {
+		for epochs := new(epochCache); sleep.Beat(ctx, sleep.Tick); {
 			for reveals := range c.foundAgain(ctx) {
 				start(epochs, reveals)
 			}

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
@@ -18,8 +17,7 @@ import (
 // So only their reveals are kept, and they enter the window again once a replica has the opening.
 
 const (
-	lookAgainAfter = 200 * time.Millisecond // between rounds of looking for them all
-	lookers        = 16                     // how many are looked for at once
+	lookers = 16 // how many are looked for at once
 )
 
 // missingList holds the challenges that wait for their openings. It is safe for concurrent use.
