@@ -83,16 +83,11 @@ func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
 		return err
 	}
 	d, err := recount.ReadDossier(a, in)
-	if _, end := in.Peek(1); err == nil && end == nil {
-		err = errors.New("it goes on after its signature")
-	}
-	switch _, unreadable := errors.AsType[*fs.PathError](err); {
-	case unreadable || errors.Is(err, recount.ErrDossierVersion):
-		return fmt.Errorf("%s: %w", c.File, err)
-	case errors.Is(err, recount.ErrOtherAccord):
+	if errors.Is(err, recount.ErrOtherAccord) {
 		return c.otherAccord(a)
-	case err != nil:
-		return c.unsound(err)
+	}
+	if err := c.checkRead(in, err); err != nil {
+		return err
 	}
 	report := dossierReport(d)
 	if err := c.show(d, report); err != nil {
@@ -102,6 +97,19 @@ func (c verifyCmd) verifyDossier(a *wire.Accord, in *bufio.Reader) error {
 		return nil
 	}
 	return gradeError(report.Grade)
+}
+
+// checkRead takes the outcome of reading a dossier, which must end the file. One that cannot be read is not unsound.
+func (c verifyCmd) checkRead(in *bufio.Reader, err error) error {
+	if _, end := in.Peek(1); err == nil && end == nil {
+		err = errors.New("it goes on after its signature")
+	}
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, recount.ErrDossierVersion) {
+		return fmt.Errorf("%s: %w", c.File, err)
+	} else if err != nil {
+		return c.unsound(err)
+	}
+	return nil
 }
 
 func (c verifyCmd) show(d *recount.Dossier, report *console.PeriodReport) error {

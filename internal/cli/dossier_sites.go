@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -66,18 +65,13 @@ func (c verifyCmd) verifySites(in *bufio.Reader) error {
 	if err == nil && s.Span != nil {
 		d, err = s.ReadDossier(in)
 	}
-	if _, end := in.Peek(1); err == nil && end == nil {
-		err = errors.New("it goes on after its end")
-	}
-	switch _, unreadable := errors.AsType[*fs.PathError](err); {
-	case unreadable || errors.Is(err, recount.ErrDossierVersion):
-		return fmt.Errorf("%s: %w", c.File, err)
-	case errors.Is(err, register.ErrOtherRoster):
+	if errors.Is(err, register.ErrOtherRoster) {
 		fmt.Printf("OTHER ROSTER: nothing was checked, since %s is not of the roster %s.\n", c.File, roster.ID())
 		return Failed(fmt.Errorf("%s: %w", c.File, err))
-	case err != nil:
-		return c.unsound(err)
-	case d == nil:
+	}
+	if err := c.checkRead(in, err); err != nil {
+		return err
+	} else if d == nil {
 		return c.showSnapshot(s)
 	}
 	j := d.Judge(roster)
