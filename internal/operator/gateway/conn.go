@@ -76,7 +76,6 @@ type conn struct {
 	holds   map[uint64]*hold // see hold.go
 	putBack int              // how many of next are left from the last flush
 
-	servers map[string]string // a cache for serverName
 }
 
 // An exchange is the gateway's state for one exchange that has not had its last piece.
@@ -118,7 +117,7 @@ func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) 
 	c := &conn{
 		gateway: g, stream: stream, writer: w,
 		frameDue: make(chan struct{}, 1), frames: make(chan pendingFrame, maxRetaining), slots: make(chan struct{}, maxRetaining),
-		open: map[uint64]*exchange{}, holds: map[uint64]*hold{}, servers: map[string]string{},
+		open: map[uint64]*exchange{}, holds: map[uint64]*hold{},
 	}
 	c.flushTimer = time.AfterFunc(smallFrameDelay, c.markDue)
 	return c
@@ -232,10 +231,10 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 		old := c.addPiece()
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
-	c.next[e.pieceIndex].Extend(p)
 	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
-		c.next[e.pieceIndex].Server = c.serverName(p.Server)
+		c.next[e.pieceIndex].Server = c.self.Name
 	}
+	c.next[e.pieceIndex].Extend(p)
 	if e.perMetadata > 0 {
 		if e.due.IsZero() {
 			e.due = time.Now()
@@ -255,15 +254,6 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 func (c *conn) addPiece() *link.Piece {
 	c.next = slices.Grow(c.next, 1)[:len(c.next)+1]
 	return &c.next[len(c.next)-1]
-}
-
-// serverName returns what the vaults record of where an answer was made: the gateway's name, a space, and what the engine
-// called its server. The caller holds c.mu.
-func (c *conn) serverName(engine string) string {
-	if c.servers[engine] == "" {
-		c.servers[engine] = c.self.Name + " " + engine
-	}
-	return c.servers[engine]
 }
 
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
