@@ -154,7 +154,7 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	case own < share && all < mostLanes:
 	case all >= min(common, mostLanes):
 		return fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, own)
-	case s.Now()-s.marked(claimedAt.named(tap)) < laneInterval:
+	case s.Now()-s.timeOf(claimedAt.named(tap)) < laneInterval:
 		return fmt.Errorf("%s has %d lanes open, and may open only one lane a second", tap, own)
 	}
 	return nil

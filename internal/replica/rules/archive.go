@@ -76,7 +76,7 @@ func NoteBundled(epoch uint64) kv.Txn { return put(bundledKey.entry(epoch)) }
 func (s State) NoteVerdicts(counts *VoteCountCache) (change kv.Txn) {
 	for epoch := range reviews.epochs(s) {
 		if !verdictTimes.at(epoch).exists(s) && s.Unrevealed(epoch) == 0 && counts.Get(s, epoch).Pending() == 0 {
-			change.Put = append(change.Put, s.mark(verdictTimes.at(epoch)))
+			change.Put = append(change.Put, s.stamp(verdictTimes.at(epoch)))
 		}
 	}
 	return change
@@ -84,7 +84,7 @@ func (s State) NoteVerdicts(counts *VoteCountCache) (change kv.Txn) {
 
 // graceIsOver reports whether an epoch has had its verdicts for the policy's Grace, and for some time more.
 func (s State) graceIsOver(epoch uint64, more time.Duration) bool {
-	return verdictTimes.at(epoch).exists(s) && s.Now()-s.marked(verdictTimes.at(epoch)) >= s.policy(epoch).Grace.Duration+more
+	return verdictTimes.at(epoch).exists(s) && s.Now()-s.timeOf(verdictTimes.at(epoch)) >= s.policy(epoch).Grace.Duration+more
 }
 
 // MayArchive reports whether an epoch under review has its timesheet, and either all its votes, or its verdicts and its grace.

@@ -62,7 +62,7 @@ func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 	kept, closed := map[wire.LaneID]bool{}, map[string]uint32{}
 	for n, i := range slices.Concat(recent, older) {
 		id, counts := cut.Edges[i].Previous.Lane, cut.Heads[i].Size > 0
-		due := final || s.Now()-s.marked(gaps.at(id)) >= evidence.LongestPutOff
+		due := final || s.Now()-s.timeOf(gaps.at(id)) >= evidence.LongestPutOff
 		if n < len(recent) {
 			due = due || restarts[id.Tap] > budget
 		} else if counts && closed[id.Tap] >= max(1, budget) {

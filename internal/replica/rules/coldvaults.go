@@ -20,7 +20,7 @@ func (s State) awaitVaults() []kv.Entry {
 	if s.AwaitsVaults() {
 		return nil
 	}
-	return []kv.Entry{s.mark(coldAt)}
+	return []kv.Entry{s.stamp(coldAt)}
 }
 
 // EndWaitForVaults returns the change that ends it.
@@ -46,7 +46,7 @@ func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []str
 		}
 		enough = 2*len(silent) < len(vaults) || places >= VaultsToHear(wire.WidestStripe)
 	}
-	if timedOut && enough || s.Now()-s.marked(coldAt) >= evidence.LongestPutOff {
+	if timedOut && enough || s.Now()-s.timeOf(coldAt) >= evidence.LongestPutOff {
 		return nil
 	}
 	return slices.DeleteFunc(silent, func(vault string) bool { return !s.HasReminded(vault) })

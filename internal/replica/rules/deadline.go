@@ -59,12 +59,12 @@ func (s State) window(epoch uint64) time.Duration {
 
 // dueAt returns when an epoch's openings are due.
 func (s State) dueAt(epoch uint64) time.Duration {
-	return max(s.marked(drawTimes.at(epoch)), s.noRoomAt(epoch)) + s.window(epoch)
+	return max(s.timeOf(drawTimes.at(epoch)), s.noRoomAt(epoch)) + s.window(epoch)
 }
 
 // quietSince returns when an epoch's present window began.
 func (s State) quietSince(epoch uint64) time.Duration {
-	return max(s.marked(drawTimes.at(epoch)), s.noRoomAt(epoch), s.marked(openingTimes.at(epoch)))
+	return max(s.timeOf(drawTimes.at(epoch)), s.noRoomAt(epoch), s.timeOf(openingTimes.at(epoch)))
 }
 
 // Deadline returns the ledger time after which an epoch's outstanding reveals are missed,
@@ -90,7 +90,7 @@ func (s State) StalledEpoch() uint64 {
 }
 
 // noRoomAt returns the last ledger time at which this replica had no room for an epoch's openings, or 0.
-func (s State) noRoomAt(epoch uint64) time.Duration { return s.marked(noRoomTimes.at(epoch)) }
+func (s State) noRoomAt(epoch uint64) time.Duration { return s.timeOf(noRoomTimes.at(epoch)) }
 
 // NoRoomFor reports whether this replica has just had no room for an epoch's openings.
 func (s State) NoRoomFor(epoch uint64) bool {
@@ -102,7 +102,7 @@ func (s State) NoRoomFor(epoch uint64) bool {
 func (s State) NoteNoRoom(from uint64) (change kv.Txn) {
 	for epoch, drawn := max(from, s.LastArchived()+1), s.LastDrawn(); epoch <= drawn+1; epoch++ {
 		if epoch > drawn || s.Unrevealed(epoch) > 0 {
-			change.Put = append(change.Put, s.mark(noRoomTimes.at(epoch)))
+			change.Put = append(change.Put, s.stamp(noRoomTimes.at(epoch)))
 		}
 	}
 	return change

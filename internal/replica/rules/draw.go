@@ -59,7 +59,7 @@ const inFlight = 3
 func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 	halfEpoch := s.policy(epoch).Epoch.Duration / 2
 	if s.Unrevealed(epoch-1) > 0 {
-		until = s.marked(drawTimes.at(epoch-1)) + halfEpoch
+		until = s.timeOf(drawTimes.at(epoch-1)) + halfEpoch
 	}
 	if old := epoch - inFlight; epoch > inFlight && s.Unrevealed(old) > 0 {
 		until = max(until, min(s.quietSince(old)+halfEpoch, s.dueAt(old)))

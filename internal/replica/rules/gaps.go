@@ -139,7 +139,7 @@ func (s State) Links(heard LastHeard) (links []Link) {
 		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
 		if s.HasGap(id) {
-			link.Gap, link.Silence = true, s.Now()-s.marked(gaps.at(id))
+			link.Gap, link.Silence = true, s.Now()-s.timeOf(gaps.at(id))
 		} else if s.isSilent(heard, id) {
 			link.Gap, link.Silence = true, s.Now()-heard[id]
 		}

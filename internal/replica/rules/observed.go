@@ -114,7 +114,7 @@ func (o *Observer) resume(s State) {
 		}
 	}
 	if e := o.epochs[s.LastSealed()]; e != nil { // The open epoch may be older than this process.
-		e.publishedReal = min(e.publishedReal, o.realTime-(s.Now()-s.marked(sealedAt)))
+		e.publishedReal = min(e.publishedReal, o.realTime-(s.Now()-s.timeOf(sealedAt)))
 	} else if s.LastSealed() == 0 {
 		o.beganReal = min(o.beganReal, o.realTime-s.Now())
 	}

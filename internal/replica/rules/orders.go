@@ -128,7 +128,7 @@ func (s State) checkOrders(seal *wire.Seal) error {
 	inForce.Orders = slices.DeleteFunc(slices.Clone(seal.Orders), func(o wire.Order) bool { return !s.InForce(&o) })
 	for _, o := range waiting {
 		included := slices.ContainsFunc(seal.Orders, func(p wire.Order) bool { return p.Key() == o.Key() })
-		inTime := s.marked(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
+		inTime := s.timeOf(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
 		if !included && inTime && (s.ordersFit(seal, o) || s.InForce(&o) && s.ordersFit(&inForce, o)) {
 			return fmt.Errorf("the seal leaves out the order for %s in epoch %d", o.Link, o.Draw.Epoch)
 		}

@@ -139,7 +139,7 @@ func (s State) noteReveals(f *evidence.Certificate) (change kv.Txn) {
 	}
 	if opened {
 		r.restarts++
-		change.Put = append(append(change.Put, s.mark(openingTimes.at(epoch))), s.restartWindows(epoch)...)
+		change.Put = append(append(change.Put, s.stamp(openingTimes.at(epoch))), s.restartWindows(epoch)...)
 	}
 	change.Put = append(change.Put, reviews.at(epoch).entry(r))
 	return change
@@ -150,7 +150,7 @@ func (s State) restartWindows(after uint64) (entries []kv.Entry) {
 	for epoch := range reviews.epochs(s) {
 		if r := reviews.at(epoch).get(s); epoch > after && r.unrevealed > 0 {
 			r.restarts++
-			entries = append(entries, reviews.at(epoch).entry(r), s.mark(openingTimes.at(epoch)))
+			entries = append(entries, reviews.at(epoch).entry(r), s.stamp(openingTimes.at(epoch)))
 		}
 	}
 	return entries

@@ -73,7 +73,7 @@ func closedBy(seal *wire.Seal) (closed []ClosedLane) {
 func (s State) noteClosed(closed []ClosedLane) (entries []kv.Entry) {
 	for _, l := range closed {
 		if !closedLanes.at(l.Lane).exists(s) && !s.HasGap(l.Lane) {
-			entries = append(entries, s.mark(gaps.at(l.Lane)))
+			entries = append(entries, s.stamp(gaps.at(l.Lane)))
 		}
 		entries = append(entries, closedLanes.at(l.Lane).entry(l))
 	}
@@ -87,7 +87,7 @@ func (s State) notePublished(seal *wire.Seal) kv.Txn {
 		change.Put = append(change.Put, openedReserves.below(o.Draw.Epoch).named(o.Link).entry(""))
 	}
 	if seal.Epoch > s.LastSealed() {
-		change.Put = append(change.Put, s.mark(sealedAt))
+		change.Put = append(change.Put, s.stamp(sealedAt))
 	}
 	return change
 }
@@ -127,7 +127,7 @@ func (s State) Seal(epoch uint64) *wire.Seal {
 }
 
 // SealedAt returns the ledger time at which the last seal came, or 0 if there is none.
-func (s State) SealedAt() time.Duration { return s.marked(sealedAt) }
+func (s State) SealedAt() time.Duration { return s.timeOf(sealedAt) }
 
 // BackdateSeal returns the change that corrects [State.SealedAt], if this replica saved the last seal only well after two others had, as
 // it does when it catches up. Otherwise the open epoch would seem younger, and get too few samples.

@@ -48,16 +48,16 @@ func (s State) Now() time.Duration { return s.Time }
 // replaces it. Otherwise the jump that follows would count towards a deadline.
 const undated time.Duration = -1
 
-// mark returns the entry that notes the present moment.
-func (s State) mark(k key[time.Duration]) kv.Entry {
+// stamp returns the entry that notes the present moment.
+func (s State) stamp(k key[time.Duration]) kv.Entry {
 	if s.TimeIsOld {
 		return k.entry(undated)
 	}
 	return k.entry(s.Now())
 }
 
-// marked returns the moment that a key notes, or 0 if it is absent.
-func (s State) marked(k key[time.Duration]) time.Duration {
+// timeOf returns the moment that a key notes, or 0 if it is absent.
+func (s State) timeOf(k key[time.Duration]) time.Duration {
 	if at := k.get(s); at != undated {
 		return at
 	}
