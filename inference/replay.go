@@ -40,16 +40,16 @@ type Replayer interface {
 // all. The fault is the operator's, so a retry will not help.
 var ErrImpossible = errors.New("impossible metadata")
 
-type patienceKey struct{}
+type timeoutFactorKey struct{}
 
-// WithPatience returns a context under which a [Replayer] waits so many times as long as usual for its engine.
-func WithPatience(ctx context.Context, times int) context.Context {
-	return context.WithValue(ctx, patienceKey{}, times)
+// WithTimeoutFactor returns a context under which a [Replayer] waits so many times as long as usual for its engine.
+func WithTimeoutFactor(ctx context.Context, times int) context.Context {
+	return context.WithValue(ctx, timeoutFactorKey{}, times)
 }
 
-// Patience returns what [WithPatience] has set, and at least 1.
-func Patience(ctx context.Context) int {
-	times, _ := ctx.Value(patienceKey{}).(int)
+// TimeoutFactor returns what [WithTimeoutFactor] has set, and at least 1.
+func TimeoutFactor(ctx context.Context) int {
+	times, _ := ctx.Value(timeoutFactorKey{}).(int)
 	return max(times, 1)
 }
 

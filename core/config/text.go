@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -33,3 +34,7 @@ func ReadText(path string) (string, error) {
 	}
 	return text, err
 }
+
+// RereadEvery is how often a running node reads a file that people may change. Polling, unlike a watch on a file,
+// works however it is replaced: in place, by a rename, or by moving a symbolic link as Kubernetes does.
+const RereadEvery = 500 * time.Millisecond

@@ -26,10 +26,6 @@ type TLSFlags struct {
 	TLSKey  string `name:"tls-key" type:"path" placeholder:"FILE" and:"tls" help:"And that certificate's key."`
 }
 
-// certificatePoll is how often the files are read. Polling, unlike a watch on a file, works however they
-// are replaced: in place, by a rename, or by moving a symbolic link as Kubernetes does.
-const certificatePoll = 500 * time.Millisecond
-
 // PublicTLS returns the TLS settings for the node's public address, or nil for plain HTTP. Until ctx ends,
 // new connections get a renewed certificate soon after it appears in the files. Open connections are left alone.
 func (f TLSFlags) PublicTLS(ctx context.Context, self *node.Self) (*tls.Config, error) {
@@ -59,7 +55,7 @@ func (f TLSFlags) TLSFor(ctx context.Context, self *node.Self, n wire.Node) (*tl
 		return nil, err
 	}
 	go func() {
-		for sleep.Beat(ctx, certificatePoll) {
+		for sleep.Beat(ctx, config.RereadEvery) {
 			c.poll(time.Now())
 		}
 	}()

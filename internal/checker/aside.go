@@ -43,8 +43,8 @@ const (
 	// A request that kills engines must leave them time to work.
 	latestRerun = time.Hour
 
-	// maxPatience is the most times its usual timeout that an engine gets.
-	maxPatience = 16
+	// maxTimeoutFactor is the most times its usual timeout that an engine gets.
+	maxTimeoutFactor = 16
 )
 
 // A replayError is the failure of a replay, as opposed to a failure to fetch its opening.
@@ -203,7 +203,7 @@ func (c *checker) retryInTurn(ctx context.Context) {
 		var rs rulings
 		ch, err := c.challenge(ctx, epochs, &due[0].reveal)
 		if err == nil {
-			rs, err = c.judgeBlob(inference.WithPatience(ctx, min(1<<min(due[0].reruns, 8), maxPatience)), ch, true)
+			rs, err = c.judgeBlob(inference.WithTimeoutFactor(ctx, min(1<<min(due[0].reruns, 8), maxTimeoutFactor)), ch, true)
 		}
 		ch.reveal = due[0].reveal
 		c.endRetry(ctx, ch, rs, err)

@@ -17,7 +17,7 @@ import (
 // looks the same as a true one from a server with more memory, so the vote is [evidence.NotReplayable].
 
 // A checker that returns from an outage must not give up old challenges while its engines are starting. So a process
-// must itself have failed leastTries times, which reaches maxPatience, and for one ownShare of the policy's term.
+// must itself have failed leastTries times, which reaches maxTimeoutFactor, and for one ownShare of the policy's term.
 const (
 	leastTries = 5
 	ownShare   = 24

@@ -151,12 +151,14 @@ func (p *pool) server() *rpc.Server {
 // It waits for a slot while all are busy, or while there is no replayer at all. It returns errLacking if
 // the replayers do not have the job's profile, or if the job is pinned to one that does not have it now.
 //
-// The replayer waits for its engine with the [inference.Patience] of ctx.
+// The replayer waits for its engine with the [inference.TimeoutFactor] of ctx.
 func (p *pool) replay(ctx context.Context, j *inference.Job, confirm, retry bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
 	o := offer{
 		exchange: exchangeID{j.Exchange.TextSalt, j.Exchange.Number}, retry: retry,
-		job:    &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm, Patience: uint32(inference.Patience(ctx))},
+		job: &checkerpb.Job{
+			Data: canon.Append(buf, j.Code), Confirm: confirm, TimeoutFactor: uint32(inference.TimeoutFactor(ctx)),
+		},
 		answer: make(chan *checkerpb.Report, 1),
 	}
 	if err := p.hand(ctx, queueID{j.Profile, p.pinnedTo(o.exchange)}, o); err != nil {

@@ -326,7 +326,7 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 	if j.Exchange.Idle() {
 		res, err = replayIdle(ctx, r.worker, &j)
 	} else {
-		res, err = r.replay(inference.WithPatience(ctx, int(job.Patience)), r.self.Accord(), engine.Replayer, &j)
+		res, err = r.replay(inference.WithTimeoutFactor(ctx, int(job.TimeoutFactor)), r.self.Accord(), engine.Replayer, &j)
 	}
 	if job.Confirm || err != nil && ctx.Err() == nil {
 		err = cmp.Or(engine.recheck(ctx, &engine.all), err)

@@ -77,21 +77,6 @@ func Connect(addresses []Address, keyFile string, o Options) (Servers, error) {
 	return servers, nil
 }
 
-// TrustEarlier leaves it to the known answers and the context whether the server at an address has a profile of a first dialect.
-// Every other server is still compared in full, so that no spare is taken for it. Call it before the servers are used.
-func (all Servers) TrustEarlier(a Address) error {
-	named, err := NewServer(a.URL, Options{})
-	if err != nil {
-		return err
-	}
-	i := slices.IndexFunc(all, func(s *Server) bool { return s.model == a.Model && s.url == named.url })
-	if i < 0 {
-		return fmt.Errorf("--trust-earlier-profile names %s, which is not one of this node's engines", a)
-	}
-	all[i].trustEarlier = true
-	return nil
-}
-
 // ReadKey returns the API key on a file's first line that is not blank, or "" if path is "".
 func ReadKey(path string) (string, error) {
 	if path == "" {

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -24,9 +23,6 @@ const (
 	filePrefix = "@"    // the rest is a file with a URL on each line, and perhaps a weight after it
 	dnsPrefix  = "dns+" // the rest is a URL, and each of its host's addresses is a server
 )
-
-// relistInterval is how often a list is read again.
-const relistInterval = 500 * time.Millisecond
 
 // A Directory has the servers at a gateway's addresses, which come and go as their lists change.
 type Directory struct {
@@ -81,7 +77,7 @@ func (d *Directory) Watch(ctx context.Context, log *slog.Logger) {
 // watch follows one list. A list that cannot be read changes nothing. A server leaves only once two readings in a row
 // have lacked it, because a file may be caught half written.
 func (d *Directory) watch(ctx context.Context, a Address, last []string, log *slog.Logger) {
-	for listed, logged := last, ""; sleep.For(ctx, relistInterval); {
+	for listed, logged := last, ""; sleep.For(ctx, config.RereadEvery); {
 		urls, err := d.read(ctx, a)
 		if err != nil {
 			if logged == "" || logged != err.Error() && strings.HasPrefix(a.URL, filePrefix) {

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/core/config"
 )
 
 func wantListed(t *testing.T, d *Directory, want ...string) {
@@ -36,7 +38,7 @@ func TestServersFollowAFileAndOutlastItsMistakes(t *testing.T) {
 			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			time.Sleep(readings * relistInterval)
+			time.Sleep(readings * config.RereadEvery)
 			synctest.Wait()
 		}
 		addresses := []Address{{"m", "@" + path}, {"m", "http://a:1"}}
@@ -89,7 +91,7 @@ func TestServersFollowAHostsAddresses(t *testing.T) {
 			{"127.0.0.3", "https://127.0.0.3:443"},
 		} {
 			records.Store(step[0])
-			time.Sleep(3 * relistInterval)
+			time.Sleep(3 * config.RereadEvery)
 			wantListed(t, d, step[1:]...)
 		}
 	})

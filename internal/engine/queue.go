@@ -14,9 +14,9 @@ import (
 // A client's request counts only while its long prompt is being read. A server whose slots stay full of clients' answers
 // is overloaded, and the next client should be told so.
 type queue struct {
-	mu      sync.Mutex
-	waiting map[*watchdog]struct{} // those that have had no event yet
-	patient map[*watchdog]struct{} // those that are allowed longer than the timeout
+	mu       sync.Mutex
+	waiting  map[*watchdog]struct{} // those that have had no event yet
+	extended map[*watchdog]struct{} // those that are allowed longer than the timeout
 
 	slowest time.Duration // the longest that the server has taken over readPerTimeout bytes, or 0 until it has read any
 }
@@ -36,14 +36,15 @@ type watchdog struct {
 	ofClient bool // it is not a replay or a check
 }
 
-// join adds a request that may take patience times the timeout over each event. It calls expire if the request takes longer.
-func (q *queue) join(timeout time.Duration, patience int, expire func()) *watchdog {
+// join adds a request that may take factor times the timeout over each event. It calls expire if the request takes
+// longer.
+func (q *queue) join(timeout time.Duration, factor int, expire func()) *watchdog {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.waiting == nil {
-		q.waiting, q.patient = map[*watchdog]struct{}{}, map[*watchdog]struct{}{}
+		q.waiting, q.extended = map[*watchdog]struct{}{}, map[*watchdog]struct{}{}
 	}
-	w := &watchdog{queue: q, timeout: timeout, allowed: timeout * time.Duration(patience), joined: time.Now()}
+	w := &watchdog{queue: q, timeout: timeout, allowed: timeout * time.Duration(factor), joined: time.Now()}
 	w.due = w.joined.Add(w.allowed)
 	w.timer = time.AfterFunc(w.allowed, func() {
 		if w.expired() {
@@ -51,8 +52,8 @@ func (q *queue) join(timeout time.Duration, patience int, expire func()) *watchd
 		}
 	})
 	q.waiting[w] = struct{}{}
-	if patience > 1 {
-		q.patient[w] = struct{}{}
+	if factor > 1 {
+		q.extended[w] = struct{}{}
 	}
 	return w
 }
@@ -77,7 +78,7 @@ func (w *watchdog) allowToRead(size int, others func() int) {
 	w.reading = w.timeout * time.Duration(min(unread/readPerTimeout, maxReadTimeouts))
 	w.due = w.due.Add(w.reading)
 	if w.reading > 0 {
-		w.queue.patient[w] = struct{}{}
+		w.queue.extended[w] = struct{}{}
 	}
 }
 
@@ -88,7 +89,7 @@ func (w *watchdog) expired() bool {
 	defer q.mu.Unlock()
 	left := time.Until(w.due)
 	if _, waits := q.waiting[w]; waits {
-		for other := range q.patient {
+		for other := range q.extended {
 			if other.joined.Before(w.joined) {
 				left = max(left, min(time.Until(other.due), w.timeout))
 			}
@@ -129,7 +130,7 @@ func (w *watchdog) progress() {
 		q.slowest = max(q.slowest, now.Sub(w.joined)/time.Duration(units))
 	}
 	if w.ofClient {
-		delete(q.patient, w)
+		delete(q.extended, w)
 		if !first || w.reading == 0 {
 			return
 		}
@@ -149,5 +150,5 @@ func (w *watchdog) leave() {
 	w.timer.Stop()
 	w.due = time.Time{}
 	delete(q.waiting, w)
-	delete(q.patient, w)
+	delete(q.extended, w)
 }

@@ -30,6 +30,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
@@ -68,7 +69,6 @@ type Server struct {
 	local         bool   // it is on this machine
 	authorization string // for our own requests
 	timeout       time.Duration
-	trustEarlier  bool // see [Servers.TrustEarlier]
 	created       time.Time
 	client        *http.Client
 	preparing     [3]chan struct{}        // semaphores of one place, for long, large and huge prompts; see prepare
@@ -101,7 +101,7 @@ func NewServer(address string, o Options) (*Server, error) {
 	for i := range s.preparing {
 		s.preparing[i] = make(chan struct{}, 1)
 	}
-	s.local = u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
+	s.local = config.IsLoopback(u.Hostname())
 	if s.timeout <= 0 {
 		s.timeout = DefaultTimeout
 	}
@@ -266,7 +266,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 func (t *target) complete(ctx context.Context, d *dialect, body []byte, header http.Header, a *answer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // closing the connection is what stops the server
-	watchdog := t.queue.join(t.timeout, inference.Patience(ctx), func() { cancel(errTimeout) })
+	watchdog := t.queue.join(t.timeout, inference.TimeoutFactor(ctx), func() { cancel(errTimeout) })
 	defer watchdog.leave()
 	watchdog.ofClient = !t.replaying
 	watchdog.allowToRead(len(body), t.unread)

@@ -126,9 +126,9 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 	differs := func(format string, args ...any) error {
 		return fmt.Errorf("%w: "+format, append([]any{inference.ErrWrongAnswer}, args...)...)
 	}
-	earlier, hint := firstVersions[m.Engine] != nil, ""
-	if earlier {
-		hint = "; if the profile was made from this very server, see --trust-earlier-profile"
+	var hint string
+	if firstVersions[m.Engine] != nil {
+		hint = "; if the profile was made from this very server, declare the model again under a new name"
 	}
 	switch {
 	case err != nil:
@@ -143,7 +143,6 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 		return st, differs("%w", st.flaw)
 	case m.Engine == SGLang && st.flags != "" && DescribeBuild(st.flags, m.Flags) != m.Flags:
 		return st, differs("its flags are %q, and those of %s are %q", st.flags, m.Name, m.Flags)
-	case earlier && s.trustEarlier:
 	case st.build != "" && namesVersion(&m.Profile) && !namesBuild(&m.Profile, st.build):
 		return st, differs("its build is %q, and that of %s is %q%s", st.build, m.Name, m.Build, hint)
 	case st.template != "" && m.Template != wire.Hash{} && !isTemplate(m.Template, st.template):

@@ -142,35 +142,30 @@ func TestAnEarlierProfileWhoseBuildIsInAPersonsWordsStillReplays(t *testing.T) {
 func TestAnEarlierProfileIsNotRefusedForHowItsServerWritesTheSameThing(t *testing.T) {
 	for name, c := range map[string]struct {
 		engine, build, template, about string
-		replays, replaysIfTrusted      bool
+		replays                        bool
 	}{
-		"a version without its suffix":  {firstVLLM, "0.32.0, CPU", "", `{"version":"0.32.0+cpu"}`, true, true},
-		"another suffix":                {firstVLLM, "0.32.0+cu129", "", `{"version":"0.32.0+cpu"}`, false, true},
-		"another version":               {firstVLLM, "0.32.0", "", `{"version":"0.32.01+cpu"}`, false, true},
-		"a later profile's version":     {VLLM, "0.32.0", "", `{"version":"0.32.0+cpu"}`, false, false},
-		"CRLF":                          {firstLlamaCpp, "", "a\r\nb\r\n", `{"chat_template":"a\nb"}`, true, true},
-		"CRLF, but not at the end":      {firstLlamaCpp, "", "a\r\nb", `{"chat_template":"a\nb"}`, true, true},
-		"a template that it has edited": {firstLlamaCpp, "", "if a", `{"chat_template":"if false"}`, false, true},
-		"a later profile's template":    {LlamaCpp, "", "if a", `{"chat_template":"if false"}`, false, false},
+		"a version without its suffix":  {firstVLLM, "0.32.0, CPU", "", `{"version":"0.32.0+cpu"}`, true},
+		"another suffix":                {firstVLLM, "0.32.0+cu129", "", `{"version":"0.32.0+cpu"}`, false},
+		"another version":               {firstVLLM, "0.32.0", "", `{"version":"0.32.01+cpu"}`, false},
+		"a later profile's version":     {VLLM, "0.32.0", "", `{"version":"0.32.0+cpu"}`, false},
+		"CRLF":                          {firstLlamaCpp, "", "a\r\nb\r\n", `{"chat_template":"a\nb"}`, true},
+		"CRLF, but not at the end":      {firstLlamaCpp, "", "a\r\nb", `{"chat_template":"a\nb"}`, true},
+		"a template that it has edited": {firstLlamaCpp, "", "if a", `{"chat_template":"if false"}`, false},
+		"a later profile's template":    {LlamaCpp, "", "if a", `{"chat_template":"if false"}`, false},
 	} {
 		mux := http.NewServeMux()
 		mux.Handle("/v1/models", respond(200, `{"data":[{"id":"m","owned_by":"`+dialects[c.engine].owner+`","max_model_len":100}]}`))
 		mux.Handle("/v1/chat/completions", answering)
 		mux.Handle(dialects[c.engine].aboutPath, respond(200, c.about))
-		mux.Handle("/spare/", http.StripPrefix("/spare", mux))
 		server := httptest.NewServer(mux)
 		m := declared(c.engine)
 		m.Build, m.Template = c.build, sha256.Sum256([]byte(c.template))
-		trusted := Address{"m", server.URL}
-		addresses := []Address{{"another", server.URL}, {"m", server.URL + "/spare"}, trusted}
-		servers, err := Connect(addresses, "", Options{})
-		if err != nil || servers.TrustEarlier(trusted) != nil || servers.TrustEarlier(Address{"unknown", server.URL}) == nil {
-			t.Fatalf("not just the servers that it has can be trusted: %v", err)
+		servers, err := Connect([]Address{{"m", server.URL}}, "", Options{})
+		if err != nil {
+			t.Fatal(err)
 		}
-		for i, want := range []bool{c.replays, c.replays, c.replaysIfTrusted} {
-			if err := replayError(t, servers[i], m, exchange(true)); (err == nil) != want {
-				t.Errorf("%s, at %s: got %v", name, addresses[i], err)
-			}
+		if err := replayError(t, servers[0], m, exchange(true)); (err == nil) != c.replays {
+			t.Errorf("%s: got %v", name, err)
 		}
 		server.Close()
 	}

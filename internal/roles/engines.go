@@ -19,31 +19,16 @@ type EngineFlags struct {
 	ReplayEngineKeyFile string           `type:"path" placeholder:"FILE" help:"Replayer: a file with its servers' API key."`
 	EngineTimeout       time.Duration    `default:"1m" help:"Gateway or replayer: how long a server may take over a token. A long prompt gets more."`
 	EngineRestartTime   time.Duration    `default:"5m" help:"Gateway: how long a server may be down, perhaps by a client's doing, before refusals count against the operator."`
-	TrustEarlierProfile []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Gateway or replayer: do not compare this one server's version and template with a profile whose engine has no /2, since that may state them otherwise. Remove it before you load anything else there."`
 }
 
 func (f EngineFlags) options(self *node.Self) engine.Options {
 	return engine.Options{Timeout: f.EngineTimeout, Network: self.Machine}
 }
 
-// trustEarlier applies --trust-earlier-profile.
-func (f EngineFlags) trustEarlier(self *node.Self, servers engine.Servers) error {
-	for _, a := range f.TrustEarlierProfile {
-		if err := servers.TrustEarlier(a); err != nil {
-			return err
-		}
-		self.Log.Warn("this server's version and template are not compared with an earlier profile", "engine", a)
-	}
-	return nil
-}
-
 // Route returns an engine that sends the models of --engine to their servers, and the others to builtIn, which may be nil.
 // It watches the servers until ctx ends.
 func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inference.Engine) (*engine.Router, error) {
 	servers, err := engine.OpenDirectory(ctx, f.Engine, f.EngineKeyFile, f.options(self))
-	if err == nil {
-		err = f.trustEarlier(self, servers.Servers())
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +49,6 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 // replayers returns the function by which a replayer finds the engines that may replay a declared model.
 func (f EngineFlags) replayers(self *node.Self, builtIn func(*wire.Model) inference.Replayer) (func(*wire.Model) []inference.Replayer, error) {
 	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.options(self))
-	if err == nil {
-		err = f.trustEarlier(self, servers)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,7 @@
 # An earlier profile still had no server, if it wrote its version or its template otherwise
 
+Partly replaced: `--trust-earlier-profile` [has been removed](../smaller.md#the-second-pass).
+
 **Found by** an independent test of the upgrade.
 
 **How it showed.** A profile was made at 8404ab6a with `--build "b1, AVX2"`, or with a `--template` whose lines end in CRLF. After the upgrade, every node refused the unchanged server. Requests got 503, and the samples from before the upgrade stayed pending for good.

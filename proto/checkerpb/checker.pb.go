@@ -75,9 +75,9 @@ func (Report_State) EnumDescriptor() ([]byte, []int) {
 
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`          // a request and its metadata, never the text that the operator claimed
-	Confirm       bool                   `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`   // check the known answers just before and just after the replay, and fail unless both pass
-	Patience      uint32                 `protobuf:"varint,3,opt,name=patience,proto3" json:"patience,omitempty"` // wait so many times as long as usual for the engine; 0 is as 1
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                                         // a request and its metadata, never the text that the operator claimed
+	Confirm       bool                   `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`                                  // check the known answers just before and just after the replay, and fail unless both pass
+	TimeoutFactor uint32                 `protobuf:"varint,3,opt,name=timeout_factor,json=timeoutFactor,proto3" json:"timeout_factor,omitempty"` // wait so many times as long as usual for the engine; 0 is as 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,9 +126,9 @@ func (x *Job) GetConfirm() bool {
 	return false
 }
 
-func (x *Job) GetPatience() uint32 {
+func (x *Job) GetTimeoutFactor() uint32 {
 	if x != nil {
-		return x.Patience
+		return x.TimeoutFactor
 	}
 	return 0
 }
@@ -213,11 +213,11 @@ var File_proto_checkerpb_checker_proto protoreflect.FileDescriptor
 
 const file_proto_checkerpb_checker_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/checkerpb/checker.proto\x12\x0ftapseal.checker\"O\n" +
+	"\x1dproto/checkerpb/checker.proto\x12\x0ftapseal.checker\"Z\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1a\n" +
-	"\bpatience\x18\x03 \x01(\rR\bpatience\"\xef\x01\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12%\n" +
+	"\x0etimeout_factor\x18\x03 \x01(\rR\rtimeoutFactor\"\xef\x01\n" +
 	"\x06Report\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.tapseal.checker.Report.StateR\x05state\x12\x1b\n" +
 	"\ttext_hash\x18\x02 \x01(\fR\btextHash\x12#\n" +

@@ -186,7 +186,7 @@ func TestAReplayThatTimesOutGetsLongerUntilItEnds(t *testing.T) {
 		c := start(t, "--vaults=3", "--samples=4", "--policy=probe=1000h")
 		for n := range wire.Checkers {
 			c.replaceEngine(n, func(ctx context.Context, x *link.Exchange) bool {
-				allowed := engineTimeout * time.Duration(inference.Patience(ctx))
+				allowed := engineTimeout * time.Duration(inference.TimeoutFactor(ctx))
 				return asks(x, "slow") && (!sleep.For(ctx, min(allowed, needed)) || allowed < needed)
 			})
 		}
