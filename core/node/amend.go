@@ -34,7 +34,8 @@ const retiredGrace = time.Second
 func (s *Self) SetAccord(a *wire.Accord) {
 	before := s.Node()
 	after, _ := a.LastListed(s.Name)
-	if after.Key != before.Key || after.Addr != before.Addr || after.Public != before.Public {
+	moved := after.Addr != before.Addr || after.Public != before.Public
+	if after.Key != before.Key || moved && before.Role != wire.Replayer { // A replayer only dials that address.
 		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
 	}
 	// Store the accord last, so that whoever sees it also sees that Current has ended.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a node had no address left to call, and nobody called it.
 
-**Fix.** Once a replica has ever moved, replicas post the amendments to the console of an office that has been silent for ten seconds. A signed amendment may have been refused, so the office uses only its addresses, and adopts what enough replicas there hold. A replayer reads samples, so it still listens nowhere and trusts only its checker. While that is silent, it asks one replica a second for the amendments, as a hint of where its checker is. A checker names its replayers' key in its TLS certificate, so a replica knows that key for as long as the checker is connected, and gives it a quota of its own.
+**Fix.** Once a replica has ever moved, replicas post the amendments to the console of an office that has been silent for ten seconds. A signed amendment may have been refused, so the office uses only its addresses, and adopts what enough replicas there hold. A replayer reads samples, so it still listens nowhere and trusts only its checker. While that is silent, it asks one replica a second for the amendments, as a hint of where its checker is. A checker names its replayers' key in its TLS certificate, so a replica knows that key for as long as the checker is connected, and gives it a quota of its own. The replayer then dials the new address. It used to exit, as if it had moved itself, which the fake clock's supervisor hid and real processes showed.
 
 Our first fix was a flag, `--checker HOST:PORT`. It left the default stranded, and is gone. We did not build three others: the console's public copy of the accord, since a console may serve only its own machine; a signed pass in the replayer's key file, which existing files lack; and amendments for any key, which would let strangers draw on a replica with no quota.
 

@@ -89,7 +89,11 @@ func TestAReplayerThatMissedItsCheckersMoveFindsItUnaided(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.Kill("office-0", "replica-0")
 		c.Restart("replayer") // with their first accord
+		first := c.Self("replayer-0")
 		c.WaitReady("replayer")
+		if c.Self("replayer-0") != first {
+			t.Error("it needed a supervisor to start it again")
+		}
 		c.Restart("office-0", "replica-0")
 		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 		c.WantClean()
