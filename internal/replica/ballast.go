@@ -15,8 +15,8 @@ const maxBallast = 64 << 20
 
 // holdBallast sets space aside as soon as the disk has room, and gives it back when ctx ends. That is before
 // handOver runs. A replica works without the space, so failures are only retried.
-func (r *replica) holdBallast(ctx context.Context) {
-	folder := nodedisk.Of(r.self)
+func (b *base) holdBallast(ctx context.Context) {
+	folder := nodedisk.Of(b.self)
 	for ctx.Err() == nil {
 		// A start on a full disk needs the space that the last stop gave back, so take it only if plenty is left.
 		free, total, err := folder.Space()

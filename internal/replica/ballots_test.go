@@ -124,7 +124,7 @@ func (c *cluster) keepClosing(slot evidence.Slot) {
 		for _, ahead := range []uint64{1, 2, math.MaxInt64} {
 			go func() {
 				for sleep.For(c.ctx, 50*time.Millisecond) {
-					_, _ = liar.askToClose(c.ctx, name, slot, liar.local().Round()+ahead)
+					_, _ = liar.decider.askToClose(c.ctx, name, slot, liar.local().Round()+ahead)
 				}
 			}()
 		}
@@ -177,7 +177,7 @@ func TestAChoiceOutlivesTheDisksOfThoseWhoMadeIt(t *testing.T) {
 					c.stops[name]()
 					restores[name+fault]()
 					c.start(name)
-					c.eventually("it is back", func() bool { return c.replicas[name].checkReady() == nil })
+					c.eventually("it is back", func() bool { return c.replicas[name].guard.checkReady() == nil })
 					if lock := c.replicas[name].local().Lock(slot); lock == nil {
 						t.Fatalf("%s has no lock", name)
 					}
@@ -215,7 +215,7 @@ func TestALiarCannotCloseASlotForLong(t *testing.T) {
 		slot, rivals := c.contest()
 		for _, name := range c.honest() {
 			for _, round := range []uint64{1000, math.MaxInt64, math.MaxUint64} {
-				_, err := c.replicas[liarName].askToClose(c.ctx, name, slot, round)
+				_, err := c.replicas[liarName].decider.askToClose(c.ctx, name, slot, round)
 				must(t, err)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -25,28 +24,33 @@ const (
 	openingsAfter   = 5 * time.Second // how long an epoch must have held up the archiving before its openings are looked for
 )
 
-// A blobCheck is the state of the task checkBlobs.
+// A blobCheck looks for the blobs that the ledger names.
 type blobCheck struct {
-	*replica
+	*base
+	copier  *copier
+	history *history
+	losses  *losses
+
+	// Only its task uses these.
 	next    uint64 // the archived epoch that is to be looked at again next
 	later   uint64 // the epoch that checkLaterOpenings looked at last
 	waiting wait
 }
 
-// checkBlobs returns the task that keeps r.lostBlobs up to date.
-func (r *replica) checkBlobs() task {
-	c := &blobCheck{replica: r}
-	return func(ctx context.Context, state rules.State) error {
-		if r.lanes.Err() != nil {
-			return nil
-		}
-		c.checkBundles(ctx, state)
-		if slot := state.NextSlot(evidence.Archive, 0); slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, openingsAfter) {
-			c.waiting = wait{}
-			return errors.Join(c.checkOpenings(ctx, state, slot.Epoch), c.checkLaterOpenings(ctx, state, slot.Epoch))
-		}
+func (c *blobCheck) start(t *tasks) { t.repeat("looking for lost blobs", time.Second, c.checkBlobs) }
+
+// checkBlobs is the task that keeps c.losses up to date.
+func (c *blobCheck) checkBlobs(ctx context.Context, state rules.State) error {
+	if c.lanes.Err() != nil {
 		return nil
 	}
+	c.checkBundles(ctx, state)
+	slot := state.NextSlot(evidence.Archive, 0)
+	if slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, openingsAfter) {
+		c.waiting = wait{}
+		return errors.Join(c.checkOpenings(ctx, state, slot.Epoch), c.checkLaterOpenings(ctx, state, slot.Epoch))
+	}
+	return nil
 }
 
 // checkBundles notes how far this replica has its own copies, and looks at some more bundles, in rotation.
@@ -68,14 +72,14 @@ func (c *blobCheck) checkBundles(ctx context.Context, state rules.State) {
 	for range min(bundlesPerRound, state.LastArchived()-filed) { // The task scrubHistory looks at the rest.
 		c.next = max(c.next%state.LastArchived(), filed) + 1
 		if len(lacking(c.next)) == 0 {
-			c.lostBlobs.Delete(c.next)
+			c.losses.found(c.next)
 			continue
 		}
-		_, absence := c.findBundle(ctx, state.Archive(c.next), c.others())
+		_, absence := c.history.findBundle(ctx, state.Archive(c.next), c.others())
 		if !isAbsence(absence) {
 			return // It has been fetched, or a replica is silent. Either is too costly to repeat in this round.
 		}
-		c.noteLoss(c.next, "its bundle", absence)
+		c.losses.note(c.next, "its bundle", absence)
 	}
 }
 
@@ -103,75 +107,27 @@ func (c *blobCheck) checkOpenings(ctx context.Context, state rules.State, epoch 
 		if !awaitsReplay(ch) || c.lanes.BlobSize(epoch, ch.Reveal.Blob) > 0 {
 			continue
 		}
-		absence := c.absence(ctx, epoch, ch.Reveal.Blob)
-		if absence == nil {
+		_, absence := c.lanes.Blob(ctx, epoch, ch.Reveal.Blob)
+		if !isAbsence(absence) {
 			return nil // It is about to be copied, or a replica is silent.
 		}
-		state, err := c.fresh(ctx) // The others may have deleted it because of votes that this replica lacked.
+		state, err := c.copier.fresh(ctx) // The others may have deleted it because of votes that this replica lacked.
 		if err == nil && epoch > state.LastArchived() && awaitsReplay(state.Challenges(epoch)[i]) {
-			c.noteLoss(epoch, "an opening", absence)
+			c.losses.note(epoch, "an opening", absence)
 		}
 		return err
 	}
-	c.lostBlobs.Delete(epoch)
+	c.losses.found(epoch)
 	return nil
-}
-
-// absence returns ErrNoBlob or ErrUnreadable if every replica says that it cannot give a blob, and otherwise nil.
-func (c *blobCheck) absence(ctx context.Context, epoch uint64, hash wire.Hash) error {
-	if _, err := c.lanes.Blob(ctx, epoch, hash); errors.Is(err, lanes.ErrNoBlob) || errors.Is(err, lanes.ErrUnreadable) {
-		return err
-	}
-	return nil
-}
-
-// A lostBlob is a value of r.lostBlobs.
-type lostBlob struct {
-	since    time.Time
-	reported bool
-}
-
-// noteLoss has the vaults asked for their copies at once. But read errors may pass, so it reports them only once they
-// have lasted.
-func (r *replica) noteLoss(epoch uint64, what string, absence error) {
-	noted, _ := r.lostBlobs.LoadOrStore(epoch, lostBlob{since: time.Now()})
-	switch lost := noted.(lostBlob); {
-	case lost.reported:
-		return
-	case errors.Is(absence, lanes.ErrNoBlob):
-		r.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
-	case time.Since(lost.since) >= unreadableFor:
-		r.self.Log.Error("evidence cannot be read", "reason", "disk errors keep every replica from giving "+what,
-			"epoch", epoch)
-	default:
-		return
-	}
-	r.lostBlobs.Store(epoch, lostBlob{reported: true})
-}
-
-// hasLostBlob reports whether no replica could give one of an epoch's blobs, even if that has not been reported yet.
-func (r *replica) hasLostBlob(epoch uint64) bool {
-	_, lost := r.lostBlobs.Load(epoch)
-	return lost
-}
-
-// firstLostBlob returns the first such epoch after the given one, or 0.
-func (r *replica) firstLostBlob(after uint64) (first uint64) {
-	for key := range r.lostBlobs.Range {
-		if epoch := key.(uint64); epoch > after && (first == 0 || epoch < first) {
-			first = epoch
-		}
-	}
-	return first
 }
 
 // mostLost is how many openings one answer to Lost names. The rest follow as those are restored or given up.
 const mostLost = 1 << 14
 
 // Lost needs no quorum, because the tap asks a majority.
-func (s service) Lost(context.Context, *pb.Empty) (*pb.LostOpenings, error) {
+func (s *service) Lost(context.Context, *pb.Empty) (*pb.LostOpenings, error) {
 	state, reply, named := s.local(), new(pb.LostOpenings), map[wire.Hash]bool{}
-	for epoch := s.firstLostBlob(state.LastArchived()); epoch > 0; epoch = s.firstLostBlob(epoch) {
+	for epoch := s.losses.first(state.LastArchived()); epoch > 0; epoch = s.losses.first(epoch) {
 		for _, ch := range state.Challenges(epoch) {
 			if r := ch.Reveal; awaitsReplay(ch) && !named[r.Blob] && s.lanes.BlobSize(epoch, r.Blob) == 0 {
 				named[r.Blob] = true
@@ -186,34 +142,9 @@ func (s service) Lost(context.Context, *pb.Empty) (*pb.LostOpenings, error) {
 	return reply, nil
 }
 
-// restoreOpenings stores again those of a tap's blobs that an epoch's reveals name, and that this replica lacks.
-func (r *replica) restoreOpenings(ctx context.Context, epoch uint64, reveals []wire.Reveal, blobs map[wire.Hash][]byte) error {
-	state, lacking := r.local(), map[wire.Hash][]byte{}
-	for _, offered := range reveals {
-		if held := state.Reveal(epoch, offered.Index); held != nil && blobs[held.Blob] != nil && r.lanes.BlobSize(epoch, held.Blob) == 0 {
-			lacking[held.Blob] = blobs[held.Blob]
-		}
-	}
-	if len(lacking) == 0 {
-		return nil
-	}
-	_, err := r.lanes.PutBlobs(ctx, epoch, slices.Collect(maps.Values(lacking))...)
-	return err
-}
-
-// epochsWithLostBlobs counts the epochs of which a bundle, or an opening that has no verdict, is gone from every replica or stays unreadable.
-func (r *replica) epochsWithLostBlobs() (n int) {
-	for _, lost := range r.lostBlobs.Range {
-		if lost.(lostBlob).reported {
-			n++
-		}
-	}
-	return n
-}
-
 // checkOwnHistory returns an error if the folder of a replica that is not running lacks a bundle that it once had, or
 // any of a chapter's facts.
-func checkOwnHistory(dir string, h *history, state rules.State) error {
+func checkOwnHistory(dir string, h *chapterFiles, state rules.State) error {
 	held, err := lanes.PermanentBlobs(dir)
 	var lacking []uint64
 	for epoch := uint64(1); epoch <= max(state.LastBundled(), state.LastFiled()) && err == nil; epoch++ {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,53 +19,47 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/chapter"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// This file keeps the closing facts of old epochs in chapters, and copies them. rules/chapters.go says what a chapter
-// is, and oldbundles.go does the same for the bundles.
+// This file keeps the closing facts of old epochs in chapters. rules/chapters.go says what a chapter is, mend.go
+// repairs them, and oldbundles.go does the same for the bundles.
 
 // historyFolder is where in its data folder a replica keeps its chapters.
 const historyFolder = "history"
 
-// A history is the files of a replica's chapters. It is safe for concurrent use.
-type history struct {
+// chapterFiles are the files of a replica's chapters. They are safe for concurrent use.
+type chapterFiles struct {
 	disk   disk.Disk
 	domain []byte
 
-	filing  sleep.Mutex // held while a file of facts is written
-	filling sleep.Mutex // held while a file of bundles is written
 	suspect sync.Map    // the first epoch of each chapter in which a read has failed, since it was last checked
-	copied  sync.Map    // from another replica's name to a *sync.Map, from a chapter's last epoch to a chapterCopy
-
-	misread atomic.Bool   // a read of facts has failed
-	rescued atomic.Uint64 // how far fillScarceChapters has come
+	misread atomic.Bool // a read of facts has failed
 }
 
-func newHistory(d disk.Disk, a *wire.Accord) *history {
-	return &history{disk: d, domain: a.Domain(historyFolder)}
+func newChapterFiles(d disk.Disk, a *wire.Accord) *chapterFiles {
+	return &chapterFiles{disk: d, domain: a.Domain(historyFolder)}
 }
 
 // facts returns the file of a chapter's facts. Its name depends on them, so that no older version passes for it.
-func (h *history) facts(id rules.ChapterID) chapter.File {
-	return chapter.Of(h.disk, h.domain, fmt.Sprintf("%x.facts", id.Reports[:8]), id.Last-id.First+1, id.First)
+func (f *chapterFiles) facts(id rules.ChapterID) chapter.File {
+	return chapter.Of(f.disk, f.domain, fmt.Sprintf("%x.facts", id.Reports[:8]), id.Last-id.First+1, id.First)
 }
 
-func (h *history) bundles(id rules.ChapterID) chapter.File {
-	return chapter.Of(h.disk, h.domain, "bundles", id.Last-id.First+1, id.First)
+func (f *chapterFiles) bundles(id rules.ChapterID) chapter.File {
+	return chapter.Of(f.disk, f.domain, "bundles", id.Last-id.First+1, id.First)
 }
 
 // read is [rules.State.ReadChapter].
-func (h *history) read(id rules.ChapterID, epoch uint64) (c rules.Closing, _ error) {
-	data, err := h.facts(id).Get(epoch)
+func (f *chapterFiles) read(id rules.ChapterID, epoch uint64) (c rules.Closing, _ error) {
+	data, err := f.facts(id).Get(epoch)
 	if err == nil {
 		err = canon.Decode(data, c.Code)
 	}
 	if err != nil {
-		h.misread.Store(true)
-		h.suspect.Store(id.First, nil)
+		f.misread.Store(true)
+		f.suspect.Store(id.First, nil)
 		return rules.Closing{}, chapterError{err}
 	}
 	return c, nil
@@ -82,43 +75,61 @@ func (e chapterError) Is(target error) bool { return target == errChapter }
 func (e chapterError) Unwrap() error        { return e.cause }
 
 // write makes a chapter's file durable, and returns its note.
-func (h *history) write(first uint64, closings []rules.Closing) (rules.Chapter, error) {
+func (f *chapterFiles) write(first uint64, closings []rules.Closing) (rules.Chapter, error) {
 	ch, records := rules.NewChapter(first, closings), make([][]byte, len(closings))
 	for i := range closings {
 		records[i] = canon.Encode(closings[i].Code)
 	}
-	return ch, h.facts(ch.ChapterID).Replace(records)
+	return ch, f.facts(ch.ChapterID).Replace(records)
 }
 
-func (r *replica) chapterEpochs() uint64 { return cmp.Or(r.options.ChapterEpochs, chapter.Epochs) }
+// A history moves old epochs into chapters, and keeps those sound. It needs no majority.
+type history struct {
+	*base
+	losses    *losses
+	copyAgain func() // has the other replicas' facts listed from the start
+
+	filing  sleep.Mutex   // held while a file of facts is written
+	filling sleep.Mutex   // held while a file of bundles is written
+	rescued atomic.Uint64 // how far fillScarceChapters has come
+}
+
+func (h *history) start(t *tasks) {
+	t.repeat("filing old facts", time.Second, h.fileChapters)
+	t.repeat("filing old bundles", time.Second, h.fillChapters)
+	t.repeat("checking old epochs", time.Second, h.scrubHistory())
+	t.repeat("mending old epochs", time.Second, h.mendHistory)
+}
+
+func (b *base) chapterEpochs() uint64 { return cmp.Or(b.options.ChapterEpochs, chapter.Epochs) }
 
 // refilingPause is how long a replica waits once late reports have changed a chapter. The others must then fetch all of
 // that, and a lying checker can send such reports without end.
 const refilingPause = 30 * time.Second
 
 // fileChapters is the task that moves closing facts out of the store.
-func (r *replica) fileChapters(ctx context.Context, _ rules.State) error {
-	if err := r.fileDueChapters(ctx); err != nil {
+func (h *history) fileChapters(ctx context.Context, _ rules.State) error {
+	if err := h.fileDueChapters(ctx); err != nil {
 		return err
 	}
-	ch, ok := r.local().Chapter(r.local().Unfiled())
+	ch, ok := h.local().Chapter(h.local().Unfiled())
 	if !ok {
 		return nil
 	}
-	err := r.fileChapter(ch.ChapterID, nil)
-	if now, _ := r.local().Chapter(ch.First); now.ChapterID != ch.ChapterID {
+	err := h.fileChapter(ch.ChapterID, nil)
+	if now, _ := h.local().Chapter(ch.First); now.ChapterID != ch.ChapterID {
 		sleep.For(ctx, refilingPause)
 	}
 	return err
 }
 
-func (r *replica) fileDueChapters(ctx context.Context) error {
+func (h *history) fileDueChapters(ctx context.Context) error {
 	for ctx.Err() == nil {
-		first := r.local().DueChapter(r.chapterEpochs())
+		first := h.local().DueChapter(h.chapterEpochs())
 		if first == 0 {
 			return nil
 		}
-		if err := r.fileChapter(rules.ChapterID{First: first, Last: first + r.chapterEpochs() - 1}, nil); err != nil {
+		if err := h.fileChapter(rules.ChapterID{First: first, Last: first + h.chapterEpochs() - 1}, nil); err != nil {
 			return err
 		}
 	}
@@ -129,10 +140,10 @@ func (r *replica) fileDueChapters(ctx context.Context) error {
 // epochs that cannot be read here.
 //
 // The commit point is the store's sync of the note. A crash before that leaves the facts where they were.
-func (r *replica) fileChapter(in rules.ChapterID, copies map[uint64][]wire.Fact) error {
-	r.history.filing.Lock()
-	defer r.history.filing.Unlock()
-	from := r.local()
+func (h *history) fileChapter(in rules.ChapterID, copies map[uint64][]wire.Fact) error {
+	h.filing.Lock()
+	defer h.filing.Unlock()
+	from := h.local()
 	var closings []rules.Closing
 	for epoch := in.First; epoch <= in.Last; epoch++ {
 		c, err := from.Closing(epoch)
@@ -144,93 +155,34 @@ func (r *replica) fileChapter(in rules.ChapterID, copies map[uint64][]wire.Fact)
 		}
 		closings = append(closings, c)
 	}
-	ch, err := r.history.write(in.First, closings)
+	ch, err := h.chapters.write(in.First, closings)
 	if err != nil {
 		return err
 	}
-	r.change(func(state rules.State) kv.Txn { return state.File(ch, from) })
+	h.change(func(state rules.State) kv.Txn { return state.File(ch, from) })
 	old, existed := from.Chapter(in.First)
 	if !existed || old.ChapterID == ch.ChapterID {
 		return nil
 	}
-	if err := r.store.Sync(); err != nil {
+	if err := h.store.Sync(); err != nil {
 		return err
 	}
-	return r.history.disk.Remove(r.history.facts(old.ChapterID).Name)
-}
-
-// A chapterCopy says how far another replica's chapter has been copied, so that a call which runs out of time loses
-// nothing.
-type chapterCopy struct {
-	id     rules.ChapterID
-	cursor uint64
-	done   bool
-}
-
-// copyChapters saves the facts in those of another replica's listed chapters that differ from this one's. Whatever else
-// it lists comes after them.
-func (r *replica) copyChapters(ctx context.Context, name string, listed []byte) error {
-	var list rules.ChapterList
-	if len(listed) > 0 && canon.Decode(listed, list.Code) != nil {
-		return errors.New("its list of chapters is malformed")
-	}
-	for _, ch := range list.New {
-		id := ch.ChapterID
-		if own, _ := r.local().Chapter(id.First); own.ChapterID == id {
-			continue
-		}
-		if err := r.copyChapter(ctx, name, id); err != nil {
-			return fmt.Errorf("copying epochs %d to %d: %w", id.First, id.Last, err)
-		}
-	}
-	return nil
-}
-
-func (r *replica) copyChapter(ctx context.Context, name string, id rules.ChapterID) error {
-	if id.First > r.local().LastArchived()+1 || id.Last-id.First >= chapter.Epochs {
-		return errors.New("that is not the next chapter")
-	}
-	stored, _ := r.history.copied.LoadOrStore(name, new(sync.Map))
-	progress, at := stored.(*sync.Map), chapterCopy{id: id}
-	if before, ok := progress.Load(id.Last); ok && before.(chapterCopy).id == id {
-		at = before.(chapterCopy)
-	}
-	for !at.done {
-		reply, err := r.askClosing(ctx, name, id.First, id.Last, at.cursor)
-		if status.Code(err) == codes.NotFound {
-			return r.copyRemains(ctx, id)
-		} else if err != nil {
-			return err
-		}
-		page := r.local().WithoutFiled(reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)])
-		if state := r.local(); !state.IsWhole() { // It has nothing else to do, and package wire remembers the result.
-			verifyEach(len(page), func(i int) { state.Wanted(page[i]) })
-		}
-		if err := r.savePage(ctx, name, page); err != nil {
-			return err
-		}
-		at.cursor, at.done = reply.Cursor, ledger.IsLastPage(reply.Facts)
-		if state := r.local(); at.done && min(state.LastArchived(), state.LastTimed()) < id.Last {
-			progress.Delete(id.Last)
-			return errors.New("it left some out")
-		}
-		progress.Store(id.Last, at)
-	}
-	return nil
+	return h.chapters.disk.Remove(h.chapters.facts(old.ChapterID).Name)
 }
 
 // askClosing gets a page of [rules.State.ClosingPage] from another replica, unverified.
-func (r *replica) askClosing(ctx context.Context, name string, first, last, cursor uint64) (*pb.Facts, error) {
-	request := &pb.Cursor{Skip: first - 1, Through: last, After: cursor, Limit: uint32(r.local().AmendmentCount())}
-	return pb.NewReplicaClient(r.self.RPC.Dial(name)).Saved(ctx, request)
+func (h *history) askClosing(ctx context.Context, name string, first, last, cursor uint64) (*pb.Facts, error) {
+	request := &pb.Cursor{Skip: first - 1, Through: last, After: cursor, Limit: uint32(h.local().AmendmentCount())}
+	return h.dial(name).Saved(ctx, request)
 }
 
 // closingPage answers askClosing.
-func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+func (s *service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	if req.Through-req.Skip > chapter.Epochs {
 		return nil, toStatus(rejected(errors.New("that is more than a chapter")))
 	}
-	reply, err := inQueue(ctx, &s.queue, s.local(), func(state rules.State) (*pb.Facts, error) {
+	reply, err := inQueue(ctx, &s.queue, func() (*pb.Facts, error) {
+		state := s.local()
 		page, cursor, err := state.ClosingPage(req.Skip+1, req.Through, uint64(req.Limit), req.After, quorum.MaxBatch)
 		return factsReply(state, cursor, page...), err
 	})
@@ -240,9 +192,4 @@ func (s service) closingPage(ctx context.Context, req *pb.Cursor) (*pb.Facts, er
 		return nil, status.Error(codes.DataLoss, err.Error())
 	}
 	return reply, toStatus(err)
-}
-
-// others names the other replicas.
-func (r *replica) others() []string {
-	return slices.DeleteFunc(r.self.Accord().Names(wire.Replica), func(name string) bool { return name == r.self.Name })
 }

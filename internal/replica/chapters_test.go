@@ -78,7 +78,7 @@ func (c *cluster) hasChapters(name string, through uint64) bool {
 func (c *cluster) chapterFiles(name string, epoch uint64) []string {
 	r := c.replicas[name]
 	ch, _ := r.local().Chapter(epoch)
-	return []string{"history/" + r.history.facts(ch.ChapterID).Name, "history/" + r.history.bundles(ch.ChapterID).Name}
+	return []string{"history/" + r.chapters.facts(ch.ChapterID).Name, "history/" + r.chapters.bundles(ch.ChapterID).Name}
 }
 
 // wantWhole checks that a replica alone gives a reader every epoch, and so many probe reports.
@@ -164,7 +164,7 @@ func TestReplacingEveryDiskInTurnLosesNoOldEpoch(t *testing.T) {
 			c.stops[name]()
 			c.Wipe(name)
 			c.start(name)
-			for c.replicas[name].checkReady() != nil && sleep.For(c.ctx, time.Millisecond) {
+			for c.replicas[name].guard.checkReady() != nil && sleep.For(c.ctx, time.Millisecond) {
 			}
 		}
 		c.awaitReady()
@@ -232,7 +232,7 @@ func TestAnOldBundleThatIsGoneEverywhereIsReportedAndStopsNoReplica(t *testing.T
 		c.start("replica-3")
 		c.awaitReady()
 		for name, r := range c.replicas {
-			c.eventually(name+" reports the loss", func() bool { return r.epochsWithLostBlobs() == shortChapter })
+			c.eventually(name+" reports the loss", func() bool { return r.losses.reported() == shortChapter })
 		}
 	})
 }

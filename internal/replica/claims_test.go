@@ -64,9 +64,9 @@ func TestAMaskedReceiptIsLookedUpByTheClaimOfItsOwnKey(t *testing.T) {
 		for _, claim := range []*wire.LaneClaim{stale, own} {
 			r.change(func(state rules.State) kv.Txn { return state.Save(claim) })
 		}
-		state, err := r.read(c.ctx)
+		state, err := r.copier.read(c.ctx)
 		must(t, err)
-		lookups, err := r.lookUp(c.ctx, state, []wire.Release{release})
+		lookups, err := r.receipts.lookUp(c.ctx, state, []wire.Release{release})
 		must(t, err)
 		if lookups[0].index != 7 {
 			t.Errorf("it is looked up at index %d", lookups[0].index)

@@ -3,37 +3,46 @@ package replica
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// This file deletes from the disk what certificates have shown that the audit no longer needs.
-
-// A cleaner is the state of the task cleanDisk. Every step is idempotent, so after a restart they are all done again.
+// A cleaner deletes from the disk what certificates have shown that the audit no longer needs. Every step is
+// idempotent, so after a restart they are all done again.
 type cleaner struct {
-	*replica
+	*base
+	proved atomic.Pointer[lanes.Proved] // how far it may go; replaced, and never modified
+
+	// Only its task uses these.
 	revision uint64 // of the store, as far as it has been read
 	expired  uint64
 	dropped  uint64 // the last epoch whose blobs have been deleted
 	toClose  []wire.Head
 }
 
-// cleanDisk returns the task that closes the lanes that seals have closed, prunes expired records, and deletes the blobs of
+func newCleaner(b *base) *cleaner {
+	c := &cleaner{base: b}
+	c.proved.Store(new(lanes.Proved))
+	return c
+}
+
+func (c *cleaner) start(t *tasks) { t.repeat("cleaning the disk", rules.TickEvery, c.cleanDisk) }
+
+// cleanDisk is the task that closes the lanes that seals have closed, prunes expired records, and deletes the blobs of
 // archived epochs.
 //
-// It first stores in r.proved how far it may go. That step works even while the replica's lanes are catching up, because they
-// need its result in order to catch up.
-func (r *replica) cleanDisk() task {
-	c := &cleaner{replica: r}
-	return func(_ context.Context, state rules.State) error {
-		if state.View.Revision() != c.revision {
-			c.prove(state)
-		}
-		return c.clean(state)
+// It first stores in c.proved how far it may go. That step works even while the replica's lanes are catching up,
+// because they need its result in order to catch up.
+func (c *cleaner) cleanDisk(_ context.Context, state rules.State) error {
+	if state.View.Revision() != c.revision {
+		c.prove(state)
 	}
+	return c.clean(state)
 }
 
 func (c *cleaner) prove(state rules.State) {

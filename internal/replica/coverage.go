@@ -16,51 +16,65 @@ import (
 
 // Inspectors must be shown all the real time in which a link was not recorded, including that in which the replicas
 // were down. So each replica keeps a watch of the open epoch (rules/watcher.go), and together they certify a timesheet
-// for each sealed one (rules/timing.go). This file has the two tasks.
+// for each sealed one (rules/timing.go).
+
+// A timekeeper does both.
+type timekeeper struct {
+	*base
+	copier   *copier
+	decider  *decider
+	observer *rules.Observer
+	watcher  *rules.Watcher
+}
+
+func (t *timekeeper) start(tasks *tasks) {
+	tasks.repeat("keeping watch", rules.LookEvery, t.keepWatch())
+	tasks.repeat("certifying time", rules.TickEvery, t.certifyTime())
+}
 
 // saveWatchEvery is how often the open watch is saved. After a crash, about this much more of it counts as down.
 const saveWatchEvery = time.Second
 
 // keepWatch returns the task that looks at the lanes, and saves this replica's watches.
-func (r *replica) keepWatch() task {
+func (t *timekeeper) keepWatch() task {
 	var saved time.Time
 	caughtUp := false
 	return func(_ context.Context, state rules.State) error {
-		if !caughtUp && r.lanes.Err() == nil {
+		if !caughtUp && t.lanes.Err() == nil {
 			// A final watch does not say how far ledger time had come, so the clock must read the open one first.
-			state = r.local()
-			caughtUp = state.WatchedUntil(r.self.Name, state.Now()) < state.Now()+rules.TickEvery
+			state = t.local()
+			caughtUp = state.WatchedUntil(t.self.Name, state.Now()) < state.Now()+rules.TickEvery
 		}
 		if !caughtUp {
 			return nil
 		}
-		sights, err := r.sights(state)
+		sights, err := t.sights(state)
 		if err != nil {
 			return err
 		}
-		state = r.local() // Reading the lanes may have taken a while, and the two clocks must be read together.
-		now := time.Since(r.started)
-		watches := r.watcher.Look(state, now, sights)
+		state = t.local() // Reading the lanes may have taken a while, and the two clocks must be read together.
+		now := t.uptime()
+		watches := t.watcher.Look(state, now, sights)
 		if !state.TimeIsOld && (len(watches) > 0 || time.Since(saved) >= saveWatchEvery) {
-			watches, saved = append(watches, r.watcher.Open(state, now)), time.Now()
+			watches, saved = append(watches, t.watcher.Open(state, now)), time.Now()
 		}
 		var facts []wire.Fact
 		for _, w := range watches {
-			r.sign(w)
+			t.sign(w)
 			facts = append(facts, w)
 		}
-		r.save(facts...) // The task copying syncs them. To wait for a slow disk here would look like being down.
+		t.save(facts...) // The task copying syncs them. To wait for a slow disk here would look like being down.
 		return nil
 	}
 }
 
 // sights returns what this replica sees of each tap.
-func (r *replica) sights(state rules.State) (map[string]rules.Sight, error) {
+func (t *timekeeper) sights(state rules.State) (map[string]rules.Sight, error) {
 	sights := map[string]rules.Sight{}
 	for _, tap := range state.Accord.NamesSince(wire.Tap, state.LastSealed()) {
-		s := rules.Sight{Lane: state.LatestLane(tap), Calling: !r.observer.IsAway(tap, time.Since(r.started))}
+		s := rules.Sight{Lane: state.LatestLane(tap), Calling: !t.observer.IsAway(tap, t.uptime())}
 		if s.Lane > 0 {
-			head, err := r.lanes.Head(wire.LaneID{Tap: tap, Number: s.Lane})
+			head, err := t.lanes.Head(wire.LaneID{Tap: tap, Number: s.Lane})
 			if err != nil {
 				return nil, err
 			}
@@ -71,7 +85,7 @@ func (r *replica) sights(state rules.State) (map[string]rules.Sight, error) {
 	// A claim alone ends no lane, so a tap may still be writing an earlier one.
 	for _, id := range slices.Backward(state.OpenLanes()) {
 		if latest := sights[id.Tap]; latest.Size == 0 && id.Number < latest.Lane {
-			head, _ := r.lanes.Head(id)
+			head, _ := t.lanes.Head(id)
 			sights[id.Tap] = rules.Sight{Lane: id.Number, Size: head.Size, Credit: head.Counters.Credit, Calling: latest.Calling}
 		}
 	}
@@ -83,31 +97,31 @@ const mostUntimed = 16
 
 // ownWatches returns this replica's encoded watches of the epochs that have no timesheet, the last of them up to the
 // present.
-func (r *replica) ownWatches(state rules.State) (encoded [][]byte, _ error) {
-	open := r.watcher.Open(r.local(), time.Since(r.started))
+func (t *timekeeper) ownWatches(state rules.State) (encoded [][]byte, _ error) {
+	open := t.watcher.Open(t.local(), t.uptime())
 	if open == nil {
 		return nil, errors.New("this replica has not begun to watch the links")
 	}
-	r.sign(open)
-	for _, w := range append(state.FinalWatches(r.self.Name, mostUntimed), open) {
+	t.sign(open)
+	for _, w := range append(state.FinalWatches(t.self.Name, mostUntimed), open) {
 		encoded = append(encoded, wire.Marshal(w))
 	}
 	return encoded, nil
 }
 
 // certifyTime returns the task that proposes findings' dates and epochs' timesheets.
-func (r *replica) certifyTime() task {
+func (t *timekeeper) certifyTime() task {
 	var due wait
 	return func(ctx context.Context, state rules.State) (err error) {
-		for state.LastTimed() < state.LastSealed() || r.observer.HasUndated() {
-			turn := r.turn(lastSealer(state))
+		for state.LastTimed() < state.LastSealed() || t.observer.HasUndated() {
+			turn := t.decider.turn(lastSealer(state))
 			if turn <= 0 { // The others can wait for the task copying.
-				if state, err = r.fresh(ctx); err != nil {
+				if state, err = t.copier.fresh(ctx); err != nil {
 					return err
 				}
 			}
 			slot := state.NextSlot(evidence.Time, 0)
-			timing, awaited := r.observer.NextDating(state), false
+			timing, awaited := t.observer.NextDating(state), false
 			if timing == nil {
 				timing, awaited = state.NextTimesheet()
 			}
@@ -118,15 +132,15 @@ func (r *replica) certifyTime() task {
 				return nil
 			}
 			if state.BacklogEnd() > 0 {
-				err = r.certifyBacklog(ctx, state)
+				err = t.certifyBacklog(ctx, state)
 			} else {
-				err = r.decide(ctx, slot, state.WithBacklog(timing))
+				err = t.decider.decide(ctx, slot, state.WithBacklog(timing))
 			}
 			if err != nil {
 				return err
 			}
 			// The last sealer may be dead. A replica that has had to take over does not wait again for each further slot.
-			state = r.local()
+			state = t.local()
 			if state.LastTimed() < state.LastSealed() && !awaited {
 				due.slot = state.NextSlot(evidence.Time, 0)
 			}
@@ -136,21 +150,21 @@ func (r *replica) certifyTime() task {
 }
 
 // certifyBacklog gets a certificate for each timesheet of a state's backlog. Any replica may do so at any time.
-func (r *replica) certifyBacklog(ctx context.Context, state rules.State) error {
+func (t *timekeeper) certifyBacklog(ctx context.Context, state rules.State) error {
 	request := &ballotpb.Backlog{End: state.BacklogEnd()}
 	signed, err := fromMajority(ctx, state.Accord, 0, func(name string) ([]wire.Signed, error) {
-		reply, err := askVoter(ctx, r, name, voter.CosignBacklog, ballotpb.BallotsClient.CosignBacklog, request)
+		reply, err := askVoter(ctx, t.decider, name, voter.CosignBacklog, ballotpb.BallotsClient.CosignBacklog, request)
 		sheets := state.Backlog(request.End)
 		if len(reply.GetSignatures()) != len(sheets) {
 			return nil, cmp.Or(err, errors.New("it left some timesheets out"))
 		}
 		signatures := make([]wire.Signed, len(sheets))
 		for i := 0; i < len(sheets) && err == nil; i++ {
-			signatures[i], err = rules.SignatureIn(r.self.Accord(), sheets[i], name, reply.Signatures[i])
+			signatures[i], err = rules.SignatureIn(t.self.Accord(), sheets[i], name, reply.Signatures[i])
 		}
 		return signatures, err
 	})
-	if err != nil && r.local().LastTimed() < request.End {
+	if err != nil && t.local().LastTimed() < request.End {
 		return fmt.Errorf("certifying the timesheets up to epoch %d: %v", request.End, err)
 	} else if err != nil {
 		return nil
@@ -163,19 +177,19 @@ func (r *replica) certifyBacklog(ctx context.Context, state rules.State) error {
 		}
 		certificates = append(certificates, rules.Certify(sheet, signatures))
 	}
-	r.save(certificates...)
-	return r.spread(ctx, r.local())
+	t.save(certificates...)
+	return t.copier.spread(ctx, t.local())
 }
 
 // CosignBacklog follows step 2 in rules/backlog.go.
 func (v voter) CosignBacklog(ctx context.Context, req *ballotpb.Backlog) (*ballotpb.Cosignatures, error) {
 	state, reply := v.local(), new(ballotpb.Cosignatures)
-	err := cmp.Or(v.checkReady(), context.Cause(v.self.Current()))
+	err := v.guard.checkMaySign()
 	if err == nil && state.BacklogEnd() != req.End {
-		state, err = v.fresh(ctx)
+		state, err = v.copier.fresh(ctx)
 	}
 	if err == nil {
-		err = v.spread(ctx, state)
+		err = v.copier.spread(ctx, state)
 	}
 	if err != nil {
 		return nil, toStatus(err)

@@ -9,58 +9,60 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // This file makes and lists the facts from which readers derive findings.
 
+// A measurer signs what this replica has seen of gaps, delays and probes. The other parts tell the observer of those.
+type measurer struct {
+	*base
+	copier   *copier
+	observer *rules.Observer
+}
+
+func (m *measurer) start(t *tasks) {
+	t.repeat("measuring", rules.TickEvery, m.measure)
+	t.repeat("saving facts on a majority", time.Second, m.trySaving)
+}
+
 // measure is the task that saves what this replica's observer has measured, and the exhibits that the saved probes make.
-func (r *replica) measure(_ context.Context, state rules.State) error {
+func (m *measurer) measure(_ context.Context, state rules.State) error {
 	var facts []wire.Fact
 	for _, e := range state.BypassExhibits() {
-		r.sign(e)
+		m.sign(e)
 		facts = append(facts, e)
 	}
-	for _, m := range r.observer.Follow(state, time.Since(r.started)) {
-		facts = append(facts, m)
+	for _, measurement := range m.observer.Follow(state, m.uptime()) {
+		facts = append(facts, measurement)
 	}
-	r.change(r.observer.Save) // The task copying syncs it.
-	if r.options.Invent != nil {
-		facts = append(facts, r.options.Invent(state)...)
+	m.change(m.observer.Save) // The task copying syncs it.
+	if m.options.Invent != nil {
+		facts = append(facts, m.options.Invent(state)...)
 	}
-	return r.saveOwn(facts...)
+	return m.saveOwn(facts...)
 }
 
 // trySaving is the task that tells the observer whether the replicas can save facts. It finds out only while an epoch is waiting for some.
-func (r *replica) trySaving(ctx context.Context, state rules.State) error {
+func (m *measurer) trySaving(ctx context.Context, state rules.State) error {
 	if state.LastDrawn() > state.LastArchived() {
-		if err := r.spread(ctx, state); err != nil {
+		if err := m.copier.spread(ctx, state); err != nil {
 			return err
 		}
 	}
-	r.observer.Spread(time.Since(r.started))
+	m.observer.Spread(m.uptime())
 	return nil
 }
 
-// saveExhibit signs and saves an exhibit, unless it is nil or its topic has one.
-func (r *replica) saveExhibit(e *evidence.Exhibit) error {
-	if e == nil || r.local().HasSaved(e.Key()) {
-		return nil
-	}
-	r.sign(e)
-	return r.saveOwn(e)
-}
-
-func (s service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+func (s *service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.evidenceOf(1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
 		return s.page(state, req.After, rules.State.IncidentsPage), nil
 	})
 }
 
-func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
+func (s *service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.copier.read, func(state rules.State) (*pb.Facts, error) {
 		if req.Date != nil {
 			sheets, err := state.TimesheetsBy(time.UnixMicro(*req.Date))
 			return factsReply(state, 0, sheets...), err
@@ -77,13 +79,13 @@ func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 		if req.Through > 0 || !ledger.IsLastPage(page.Facts) {
 			return page, nil
 		}
-		watches, err := s.ownWatches(state)
+		watches, err := s.timekeeper.ownWatches(state)
 		page.Facts = append(page.Facts, watches...)
 		return page, err
 	})
 }
 
 // Notes needs no quorum, since the office asks every replica.
-func (s service) Notes(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+func (s *service) Notes(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return s.page(s.local(), req.After, rules.State.NotesPage), nil
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // slotsPerCaller is how many of one node's calls a replica works on at a time.
@@ -30,13 +29,12 @@ func (q *fairQueue) slots(caller string) *semaphore.Weighted {
 	return slots.(*semaphore.Weighted)
 }
 
-// inQueue waits for one of the caller's slots, and runs do while holding it. do gets the state as it was before the
-// wait.
-func inQueue[T any](ctx context.Context, q *fairQueue, state rules.State, do func(rules.State) (*T, error)) (*T, error) {
+// inQueue waits for one of the caller's slots, and runs do while holding it.
+func inQueue[T any](ctx context.Context, q *fairQueue, do func() (*T, error)) (*T, error) {
 	slots := q.slots(rpc.Caller(ctx).Name)
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer slots.Release(1)
-	return do(state)
+	return do()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,20 +16,32 @@ import (
 )
 
 // A gap is a period in which a link's tap is not recording. When a tap's lane falls silent, the replicas fence the
-// lane, so that a majority refuses any more of its records, and each notes the gap. This file has the task
-// that does so. rules/gaps.go has the decisions.
+// lane, so that a majority refuses any more of its records, and each notes the gap.
+
+// A fencer does that. rules/gaps.go has the decisions.
+type fencer struct {
+	*base
+	observer *rules.Observer
+
+	heard atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
+}
+
+func (f *fencer) start(t *tasks) { t.repeat("watching lanes", rules.TickEvery, f.watchLanes()) }
+
+// lastHeard returns when each live lane was last heard. The caller must not change that.
+func (f *fencer) lastHeard() rules.LastHeard { return *cmp.Or(f.heard.Load(), new(rules.LastHeard)) }
 
 // watchLanes returns the task that listens for silent lanes, and fences them. Every replica runs it, so that each has its own
 // measure of a gap.
-func (r *replica) watchLanes() task {
+func (f *fencer) watchLanes() task {
 	var dueSince map[wire.LaneID]time.Duration
-	listener := r.lanes.Listener()
+	listener := f.lanes.Listener()
 	return func(ctx context.Context, state rules.State) error {
-		heard, err := r.listen(ctx, state, listener)
+		heard, err := f.listen(ctx, state, listener)
 		if err != nil || state.TimeIsOld {
 			return err
 		}
-		r.change(rules.State.ClearGaps)
+		f.change(rules.State.ClearGaps)
 		edges, due := state.LanesToFence(heard), map[wire.LaneID]time.Duration{}
 		for _, e := range edges {
 			due[e.Previous.Lane] = cmp.Or(dueSince[e.Previous.Lane], state.Now())
@@ -37,48 +50,51 @@ func (r *replica) watchLanes() task {
 		if len(edges) == 0 {
 			return nil
 		}
-		return r.fence(ctx, state, edges, heard, dueSince)
+		return f.fence(ctx, state, edges, heard, dueSince)
 	}
 }
 
 // listen finds out how long each open lane has been silent, and returns when the live ones were last heard.
-func (r *replica) listen(ctx context.Context, state rules.State, l *lanes.Listener) (rules.LastHeard, error) {
+func (f *fencer) listen(ctx context.Context, state rules.State, l *lanes.Listener) (rules.LastHeard, error) {
 	ids := state.OpenLanes()
 	silences, atMost, err := l.Silence(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	r.observer.Hear(state, ids, atMost)
-	heard := state.UpdateLastHeard(*r.lastHeard.Load(), ids, silences)
+	f.observer.Hear(state, ids, atMost)
+	heard := state.UpdateLastHeard(f.lastHeard(), ids, silences)
 	maps.DeleteFunc(heard, func(id wire.LaneID, _ time.Duration) bool { return state.HasGap(id) })
-	r.lastHeard.Store(&heard)
+	f.heard.Store(&heard)
 	return heard, nil
 }
 
 // fence fences lanes, and records their gaps. dueSince has the ledger time since which each lane should have been fenced.
-func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard, dueSince map[wire.LaneID]time.Duration) error {
+func (f *fencer) fence(
+	ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard,
+	dueSince map[wire.LaneID]time.Duration,
+) error {
 	// Every one of these edges asks for a fence, so taking their heads is what fences the lanes.
-	heads, err := r.cut(ctx, edges)
+	heads, err := f.cut(ctx, edges)
 	if err != nil && len(edges) > 1 {
 		// The others may see no grounds for one of the fences, which must not hold up the rest.
 		var each errgroup.Group
 		each.SetLimit(readers())
 		for i := range edges {
-			each.Go(func() error { return r.fence(ctx, state, edges[i:i+1], heard, dueSince) })
+			each.Go(func() error { return f.fence(ctx, state, edges[i:i+1], heard, dueSince) })
 		}
 		return each.Wait()
 	}
 	if err != nil {
 		id := edges[0].Previous.Lane
-		own, fenced := r.lanes.FencedHead(id)
+		own, fenced := f.lanes.FencedHead(id)
 		if !fenced || state.Now()-dueSince[id] < fenceSpoiledAfter {
 			return err
 		}
 		heads = []wire.Head{own}
 	}
 	for _, head := range heads {
-		r.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)
-		r.change(func(state rules.State) kv.Txn { return state.OpenGap(head.Lane, heard[head.Lane]) })
+		f.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)
+		f.change(func(state rules.State) kv.Txn { return state.OpenGap(head.Lane, heard[head.Lane]) })
 	}
 	return nil
 }

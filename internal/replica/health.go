@@ -23,30 +23,37 @@ const (
 	archivingTime = time.Minute
 )
 
-// vitals are the times at which a replica last did each kind of work, as durations since it started.
-type vitals struct {
-	copied, ticked atomic.Int64
-	archived       atomic.Int64 // or had nothing to archive
+// health is the part that answers health checks.
+type health struct {
+	*base
+	copier *copier
+	losses *losses
+	counts *rules.VoteCountCache
+
+	ticked   vital
+	archived vital // or had nothing to archive
 }
 
-func (r *replica) note(vital *atomic.Int64) { vital.Store(int64(time.Since(r.started))) }
+func (h *health) start(t *tasks) { t.repeat("watching its health", time.Second/2, h.watchVitals()) }
 
-func (r *replica) since(vital *atomic.Int64) time.Duration {
-	return time.Since(r.started) - time.Duration(vital.Load())
-}
+// A vital is the uptime at which some work was last done.
+type vital struct{ at atomic.Int64 }
+
+func (v *vital) note(now time.Duration)              { v.at.Store(int64(now)) }
+func (v *vital) age(now time.Duration) time.Duration { return now - time.Duration(v.at.Load()) }
 
 // watchVitals returns the task that notes what other tasks cannot, since they would be the ones that hang.
-func (r *replica) watchVitals() task {
+func (h *health) watchVitals() task {
 	var archived uint64
 	var now time.Duration
 	return func(_ context.Context, state rules.State) error {
-		if later := r.clock.Now(); later != now {
+		if later := h.clock.Now(); later != now {
 			now = later
-			r.note(&r.vitals.ticked)
+			h.ticked.note(h.uptime())
 		}
 		next := state.LastArchived() + 1
-		if next != archived+1 || !state.MayArchive(next, r.counts.Get(state, next)) {
-			r.note(&r.vitals.archived)
+		if next != archived+1 || !state.MayArchive(next, h.counts.Get(state, next)) {
+			h.archived.note(h.uptime())
 		}
 		archived = next - 1
 		return nil
@@ -54,48 +61,48 @@ func (r *replica) watchVitals() task {
 }
 
 // checkWorking returns an error unless the replica has lately done its work.
-func (r *replica) checkWorking() error {
-	state := r.local()
+func (h *health) checkWorking() error {
+	state := h.local()
 	if seal := state.Seal(state.LastSealed()); seal != nil {
 		if err := state.Accord.CheckVersion(seal); err != nil { // It can then endorse nothing.
 			return fmt.Errorf(`%w, so the ledger never took that: see "A lying replica" in docs/operate/replicas.md`, err)
 		}
 	}
-	if r.since(&r.vitals.copied) > lately {
+	if h.copier.worked.age(h.uptime()) > lately {
 		return errors.New("it cannot copy and save the facts of a majority of the replicas: check that they run, that it can dial them, and that its disk answers")
 	}
-	if r.since(&r.vitals.ticked) > lately {
+	if h.ticked.age(h.uptime()) > lately {
 		return errors.New("its ledger time stands still: check that its disk answers, and that a majority of the replicas is ready")
 	}
 	return nil
 }
 
 // answer answers the questions of package ledger, which come as health checks.
-func (r *replica) answer(question string) bool {
+func (h *health) answer(question string) bool {
 	if other, ok := strings.CutPrefix(question, ledger.AskWorksWithout); ok {
-		return r.worksWithout(other)
+		return h.worksWithout(other)
 	}
 	switch question {
 	case ledger.AskEvidenceKept:
-		return r.epochsWithLostBlobs() == 0
+		return h.losses.reported() == 0
 	case ledger.AskArchiving:
-		return r.since(&r.vitals.archived) < archivingTime
+		return h.archived.age(h.uptime()) < archivingTime
 	}
 	return false
 }
 
 // worksWithout tries whether this replica can sync its disk now, and copy from a majority that lacks the named one.
-func (r *replica) worksWithout(other string) bool {
+func (h *health) worksWithout(other string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
-	a, ticked := r.self.Accord(), r.clock.Changed()
+	a, ticked := h.self.Accord(), h.clock.Changed()
 	replicas := a.Names(wire.Replica)
 	copied := make(chan bool, len(replicas))
 	for _, name := range replicas {
 		go func() {
-			run, err := r.runIfReady(), error(nil)
-			if name != r.self.Name && name != other {
-				run, err = r.copyPeer(ctx, name, 0)
+			run, err := h.runIfReady(), error(nil)
+			if name != h.self.Name && name != other {
+				run, err = h.copier.copyPeer(ctx, name, 0)
 			}
 			copied <- name != other && err == nil && run != 0
 		}()

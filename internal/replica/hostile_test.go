@@ -40,7 +40,7 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		r := c.replicas["replica-0"]
-		_, err := r.read(c.ctx)
+		_, err := r.copier.read(c.ctx)
 		must(t, err)
 		hungUp, cancel := context.WithCancel(c.ctx)
 		cancel()
@@ -55,7 +55,7 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 				c.Sign(reveal, "tap-0")
 				offers.Facts, offers.Blobs, hashes = append(offers.Facts, wire.Marshal(reveal)), append(offers.Blobs, blob), append(hashes, reveal.Blob)
 			}
-			calls.Go(func() { r.reveal(hungUp, "tap-0", offers) })
+			calls.Go(func() { r.revealer.reveal(hungUp, "tap-0", offers) })
 			if call == 3 {
 				calls.Wait()
 			}
@@ -80,7 +80,7 @@ func TestACallerThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
 			return err
 		}
 		c.eventually("the replica answers", func() bool { return links("tap-1", time.Minute) == nil })
-		slots := c.replicas["replica-0"].queue.slots("tap-1")
+		slots := c.replicas["replica-0"].service.queue.slots("tap-1")
 		must(t, slots.Acquire(c.ctx, slotsPerCaller))
 		if links("tap-1", time.Second) == nil {
 			t.Error("a caller got more than its slots")

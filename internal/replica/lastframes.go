@@ -17,8 +17,8 @@ const (
 )
 
 // LastFrames tells a tap that has restarted how far its earlier lanes came, so that the vaults can check that they hold that much.
-func (s service) LastFrames(ctx context.Context, req *pb.LastFramesRequest) (*pb.LastFramesReply, error) {
-	if err := s.checkReady(); err != nil {
+func (s *service) LastFrames(ctx context.Context, req *pb.LastFramesRequest) (*pb.LastFramesReply, error) {
+	if err := s.guard.checkReady(); err != nil {
 		return nil, toStatus(err)
 	}
 	reply, tap := new(pb.LastFramesReply), rpc.Caller(ctx).Name

@@ -13,8 +13,6 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
-	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -34,6 +32,38 @@ import (
 const lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
 	`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
 
+// A guard says whether this replica's disk can be trusted enough to count in a majority, and to publish.
+type guard struct {
+	*base
+	wait           atomic.Pointer[reminderWait]
+	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
+	allowCosigning func()
+}
+
+func newGuard(b *base) *guard {
+	g := &guard{base: b, mayCosign: make(chan struct{})}
+	g.allowCosigning = sync.OnceFunc(func() { close(g.mayCosign) })
+	g.wait.Store(new(reminderWait))
+	return g
+}
+
+// checkReady returns an error unless this replica may count in a majority.
+func (g *guard) checkReady() error {
+	return cmp.Or(g.lost(), g.lanes.Err(), g.checkReminded(g.local()))
+}
+
+// checkMaySign is like checkReady, and also returns an error once an amendment has retired this replica's key.
+func (g *guard) checkMaySign() error { return cmp.Or(g.checkReady(), context.Cause(g.self.Current())) }
+
+// fitToKeepTime returns an error unless this replica could archive an epoch, and has copied the facts that say how far ledger
+// time had come. That time stands still unless a majority is fit.
+func (g *guard) fitToKeepTime() error {
+	if !g.local().IsWhole() {
+		return lanes.ErrCatchingUp
+	}
+	return cmp.Or(g.halted(), g.lanes.HasRoom(lanes.Permanent))
+}
+
 // A reminderWait is what a replica has heard since its cold start, or since the process began.
 type reminderWait struct {
 	heard sync.Map                  // from each node that has found nothing missing, to its rules.Memory
@@ -50,53 +80,44 @@ func checkNotRolledBack(state rules.State) error {
 }
 
 // lost returns an error that wraps [quorum.ErrHistoryLost] and says what to do, if this replica knows of a loss.
-func (r *replica) lost() error {
-	if errors.Is(r.lanes.Err(), lanes.ErrDisksLost) {
+func (g *guard) lost() error {
+	if errors.Is(g.lanes.Err(), lanes.ErrDisksLost) {
 		return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", quorum.ErrHistoryLost, lossRemedy)
 	}
-	return checkNotRolledBack(r.local())
+	return checkNotRolledBack(g.local())
 }
 
 // halted is like lost, but also returns an error while this replica awaits reminders.
-func (r *replica) halted() error { return cmp.Or(r.lost(), r.checkReminded(r.local())) }
+func (g *guard) halted() error { return cmp.Or(g.lost(), g.checkReminded(g.local())) }
 
-func (r *replica) checkReminded(state rules.State) error {
+func (g *guard) checkReminded(state rules.State) error {
 	if !state.AwaitsReminders() {
 		return nil
 	}
-	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s", strings.Join(r.awaited(state), ", "))
-}
-
-// noteColdStart is the hook by which the lane store reports one: see [lanes.Hooks]. The wait is saved, so that no restart ends it.
-func (r *replica) noteColdStart(sizes map[wire.LaneID]uint64) error {
-	r.renewNotice(nil)
-	r.reminders.Store(new(reminderWait))
-	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes) })
-	r.endWaitIfOver()
-	return r.store.Sync()
+	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s", strings.Join(g.awaited(state), ", "))
 }
 
 // inheritColdNotes takes over, with its sources' history, what they have noted about that history. Otherwise replacing the disks one
 // at a time would make the replicas forget that it is in doubt.
-func (r *replica) inheritColdNotes(ctx context.Context, sources []string) error {
+func (g *guard) inheritColdNotes(ctx context.Context, sources []string) error {
 	notes := make([]rules.ColdNotes, len(sources))
 	for i, name := range sources {
 		var err error
-		if notes[i], err = askColdNotes(ctx, pb.NewReplicaClient(r.self.RPC.Dial(name))); err != nil {
+		if notes[i], err = askColdNotes(ctx, g.dial(name)); err != nil {
 			return fmt.Errorf("copying the notes of %s: %v", name, err)
 		}
 	}
-	r.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+	g.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
 	return nil
 }
 
 // learnColdNotes is like inheritColdNotes, for a replica that is running. It may have been cut off while the others had a cold start.
-func (r *replica) learnColdNotes(ctx context.Context) error {
-	notes, err := quorum.FromMajority(ctx, quorum.New(r.self), func(ctx context.Context, replica *quorum.Client) (rules.ColdNotes, error) {
+func (g *guard) learnColdNotes(ctx context.Context) error {
+	notes, err := quorum.FromMajority(ctx, quorum.New(g.self), func(ctx context.Context, replica *quorum.Client) (rules.ColdNotes, error) {
 		return quorum.Call(ctx, replica, askColdNotes)
 	})
 	if err == nil {
-		r.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+		g.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
 	}
 	return err
 }
@@ -107,12 +128,6 @@ func askColdNotes(ctx context.Context, replica pb.ReplicaClient) (notes rules.Co
 		return rules.ColdNotes{}, err
 	}
 	return notes, nil
-}
-
-// laneSize returns how many records of a lane this replica has, or 0 if it cannot tell.
-func (r *replica) laneSize(id wire.LaneID) uint64 {
-	head, _ := r.lanes.Head(id)
-	return head.Size
 }
 
 // said returns what a node's last reminder has shown.
@@ -129,78 +144,36 @@ func (w *reminderWait) waited() time.Duration {
 	return 0
 }
 
-func (r *replica) awaited(state rules.State) []string {
-	wait := r.reminders.Load()
-	return state.Awaited(wait.waited(), wait.said, r.laneSize)
+func (g *guard) awaited(state rules.State) []string {
+	wait := g.wait.Load()
+	return state.Awaited(wait.waited(), wait.said, g.laneSize)
 }
 
-func (r *replica) awaitedVaults(state rules.State) []string {
-	wait := r.reminders.Load()
+func (g *guard) awaitedVaults(state rules.State) []string {
+	wait := g.wait.Load()
 	heard := func(name string) bool { return wait.said(name).Heard }
 	return state.AwaitedVaults(wait.waited() >= rules.ReminderWait, heard)
 }
 
 // checkVaultsHeard returns an error while this replica may publish no seal, for want of the vaults' reminders.
-func (r *replica) checkVaultsHeard(state rules.State) error {
+func (g *guard) checkVaultsHeard(state rules.State) error {
 	if !state.AwaitsVaults() {
 		return nil
 	}
 	return fmt.Errorf("most replicas have restarted together, so no epoch is sealed until a tap has heard from %s",
-		strings.Join(r.awaitedVaults(state), ", "))
+		strings.Join(g.awaitedVaults(state), ", "))
 }
 
-func (r *replica) endWaitIfOver() {
-	if state := r.local(); state.AwaitsReminders() && len(r.awaited(state)) == 0 {
-		r.change(func(rules.State) kv.Txn { return rules.EndWait() })
+func (g *guard) endWaitIfOver() {
+	if state := g.local(); state.AwaitsReminders() && len(g.awaited(state)) == 0 {
+		g.change(func(rules.State) kv.Txn { return rules.EndWait() })
 	}
-	if state := r.local(); state.AwaitsVaults() && len(r.awaitedVaults(state)) == 0 {
-		r.change(func(rules.State) kv.Txn { return rules.EndWaitForVaults() })
-	}
-}
-
-// timeWait is the task that ends the wait for reminders that do not come. Time counts once this replica could act on one.
-func (r *replica) timeWait(ctx context.Context, state rules.State) error {
-	if wait := r.reminders.Load(); (state.AwaitsReminders() || state.AwaitsVaults()) && wait.since.Load() == nil {
-		if _, err := r.freshWhileHalted(ctx); err == nil {
-			wait.since.Store(new(time.Now()))
-		}
-	}
-	r.endWaitIfOver()
-	if due := state.TidyColdNotes(r.laneSize); len(due.DeletePrefix)+len(due.Put) > 0 {
-		r.change(func(state rules.State) kv.Txn { return state.TidyColdNotes(r.laneSize) })
-	}
-	return nil
-}
-
-func (r *replica) recordRollback(why string) error {
-	r.change(func(rules.State) kv.Txn { return rules.RecordRollback(why) })
-	return errors.Join(r.lost(), r.store.Sync())
-}
-
-// awaitReminder lets cosigning begin even if the office sends no reminder. Cosigning is what publishes a seal, so after any start the
-// office first has [rules.ReminderWait], even if this replica has never heard of it.
-func (r *replica) awaitReminder(ctx context.Context) {
-	for {
-		if _, err := r.freshWhileHalted(ctx); err == nil {
-			break
-		}
-		if !sleep.For(ctx, rules.TickEvery/2) {
-			return
-		}
-	}
-	if sleep.For(ctx, rules.ReminderWait) {
-		r.allowCosigning()
+	if state := g.local(); state.AwaitsVaults() && len(g.awaitedVaults(state)) == 0 {
+		g.change(func(rules.State) kv.Txn { return rules.EndWaitForVaults() })
 	}
 }
 
-// logLoss logs an error whenever this replica learns of a loss, until ctx ends.
-func (r *replica) logLoss(ctx context.Context) {
-	for logged := false; sleep.Beat(ctx, rules.TickEvery); {
-		err := r.lost()
-		if err != nil && !logged {
-			r.self.Log.Error("refusing to serve or publish", "reason", err)
-			r.renewNotice(nil) // ends the reminders that are being held
-		}
-		logged = err != nil
-	}
+func (g *guard) recordRollback(why string) error {
+	g.change(func(rules.State) kv.Txn { return rules.RecordRollback(why) })
+	return errors.Join(g.lost(), g.store.Sync())
 }

@@ -41,13 +41,13 @@ type salvage struct {
 //
 // A certificate proves itself, but a liar could leave a report out. So it returns an error too, unless it has the
 // answers of as many replicas as a lost disk needs, or fewer have given it the very reports that the chapter had.
-func (r *replica) salvage(ctx context.Context, id rules.ChapterID) (*salvage, error) {
+func (h *history) salvage(ctx context.Context, id rules.ChapterID) (*salvage, error) {
 	s := &salvage{copies: map[uint64][]wire.Fact{}}
 	for epoch := id.First; epoch <= id.Last; epoch++ {
-		c, err := r.history.read(id, epoch)
+		c, err := h.chapters.read(id, epoch)
 		if err != nil {
 			s.damaged = append(s.damaged, epoch)
-			c, _ = r.local().Closing(epoch) // whatever is in the store
+			c, _ = h.local().Closing(epoch) // whatever is in the store
 		}
 		s.closings = append(s.closings, c)
 	}
@@ -60,12 +60,12 @@ func (r *replica) salvage(ctx context.Context, id rules.ChapterID) (*salvage, er
 		facts [][]wire.Fact
 		err   error
 	}
-	others := r.others()
-	answers, answered, enough := make(chan answer, len(others)), 0, min(r.self.Accord().Majority(), len(others))
+	others := h.others()
+	answers, answered, enough := make(chan answer, len(others)), 0, min(h.self.Accord().Majority(), len(others))
 	for _, name := range others {
 		go func() {
 			facts := make([][]wire.Fact, len(s.damaged))
-			answers <- answer{facts, r.fetchClosings(ctx, name, s.damaged, facts)}
+			answers <- answer{facts, h.fetchClosings(ctx, name, s.damaged, facts)}
 		}()
 	}
 	s.lost = slices.Clone(s.damaged)
@@ -94,48 +94,48 @@ func (r *replica) salvage(ctx context.Context, id rules.ChapterID) (*salvage, er
 }
 
 // mendFacts reads all of a chapter's facts, and replaces those that are damaged.
-func (r *replica) mendFacts(ctx context.Context, id rules.ChapterID) error {
-	s, err := r.salvage(ctx, id)
-	r.noteLostFacts(s)
+func (h *history) mendFacts(ctx context.Context, id rules.ChapterID) error {
+	s, err := h.salvage(ctx, id)
+	h.noteLostFacts(s)
 	if err != nil || len(s.damaged) == 0 {
 		return err
 	}
 	if found := len(s.damaged) - len(s.lost); found > 0 {
-		r.repairs.Add(1)
-		r.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", found)
+		h.repairs.Add(1)
+		h.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", found)
 	}
 	if len(s.lost) == 0 {
-		return r.fileChapter(id, s.copies)
+		return h.fileChapter(id, s.copies)
 	}
-	return cmp.Or(r.keepSalvage(id, s), fmt.Errorf("%w, from epoch %d on", errLostFacts, s.lost[0]))
+	return cmp.Or(h.keepSalvage(id, s), fmt.Errorf("%w, from epoch %d on", errLostFacts, s.lost[0]))
 }
 
 var errLostFacts = errors.New("no replica has given some old facts")
 
-func (r *replica) noteLostFacts(s *salvage) {
+func (h *history) noteLostFacts(s *salvage) {
 	for _, epoch := range s.lost {
 		if !s.silent {
-			r.noteLoss(epoch, "its certificates", lanes.ErrUnreadable)
+			h.losses.note(epoch, "its certificates", lanes.ErrUnreadable)
 		}
 	}
 }
 
 // hasLostFacts reports whether an epoch's facts are gone from this replica's disk, and no other could give them.
-func (r *replica) hasLostFacts(state rules.State, epoch uint64) bool {
+func (h *history) hasLostFacts(state rules.State, epoch uint64) bool {
 	_, err := state.Closing(epoch)
 	_, gone := disk.ProvenLoss(err)
-	return gone && r.hasLostBlob(epoch)
+	return gone && h.losses.has(epoch)
 }
 
 // keepSalvage durably adds the epochs that were found to a chapter's file, if it must go on lacking others. The file
 // keeps its name, so that a backup can be put in its place.
-func (r *replica) keepSalvage(id rules.ChapterID, s *salvage) error {
+func (h *history) keepSalvage(id rules.ChapterID, s *salvage) error {
 	if len(s.lost) == len(s.damaged) {
 		return nil
 	}
-	r.history.filing.Lock()
-	defer r.history.filing.Unlock()
-	file := r.history.facts(id)
+	h.filing.Lock()
+	defer h.filing.Unlock()
+	file := h.chapters.facts(id)
 	for _, epoch := range s.damaged {
 		if c := s.closings[epoch-id.First]; c.IsWhole() {
 			if err := file.Put(epoch, canon.Encode(c.Code)); err != nil {
@@ -150,36 +150,36 @@ func (r *replica) keepSalvage(id rules.ChapterID, s *salvage) error {
 // saved only in order, so a replica that is new or behind could otherwise never get past those.
 //
 // The commit point is the store's sync of the chapter's note.
-func (r *replica) copyRemains(ctx context.Context, id rules.ChapterID) error {
-	s, err := r.salvage(ctx, id)
+func (h *history) copyRemains(ctx context.Context, id rules.ChapterID) error {
+	s, err := h.salvage(ctx, id)
 	if err != nil || len(s.lost) == 0 {
 		return cmp.Or(err, errors.New("it has yet to mend some of them"))
 	}
-	if id.Last <= r.local().LastFiled() { // The two chapters differ only by late reports.
-		r.save(slices.Concat(slices.Collect(maps.Values(s.copies))...)...)
+	if id.Last <= h.local().LastFiled() { // The two chapters differ only by late reports.
+		h.save(slices.Concat(slices.Collect(maps.Values(s.copies))...)...)
 		return nil
 	}
-	ch, err := r.agreedChapter(ctx, id)
-	for first := r.local().LastFiled() + 1; first < id.First && err == nil; first += r.chapterEpochs() {
-		err = r.fileChapter(rules.ChapterID{First: first, Last: first + r.chapterEpochs() - 1}, nil)
+	ch, err := h.agreedChapter(ctx, id)
+	for first := h.local().LastFiled() + 1; first < id.First && err == nil; first += h.chapterEpochs() {
+		err = h.fileChapter(rules.ChapterID{First: first, Last: first + h.chapterEpochs() - 1}, nil)
 	}
 	if err == nil {
-		err = r.keepSalvage(ch.ChapterID, s)
+		err = h.keepSalvage(ch.ChapterID, s)
 	}
 	if err != nil {
 		return err
 	}
-	r.noteLostFacts(s)
-	r.change(func(state rules.State) kv.Txn { return state.FileRemains(ch, s.closings) }, rules.State.Prune)
+	h.noteLostFacts(s)
+	h.change(func(state rules.State) kv.Txn { return state.FileRemains(ch, s.closings) }, rules.State.Prune)
 	return nil
 }
 
 // agreedChapter returns the note of some epochs that two other replicas have alike. Nothing else can now show their
 // dates, and which of them had a failed verdict.
-func (r *replica) agreedChapter(ctx context.Context, id rules.ChapterID) (rules.Chapter, error) {
-	return twoAlike(r.others(), rules.Chapter.Agrees, func(name string) (rules.Chapter, error) {
+func (h *history) agreedChapter(ctx context.Context, id rules.ChapterID) (rules.Chapter, error) {
+	return twoAlike(h.others(), rules.Chapter.Agrees, func(name string) (rules.Chapter, error) {
 		var list rules.ChapterList
-		reply, err := pb.NewReplicaClient(r.self.RPC.Dial(name)).Saved(ctx, new(pb.Cursor))
+		reply, err := h.dial(name).Saved(ctx, new(pb.Cursor))
 		_ = canon.Decode(reply.GetChapters(), list.Code)
 		for _, ch := range list.New {
 			if ch.First == id.First && ch.Last == id.Last {
@@ -213,16 +213,16 @@ func twoAlike[T any](names []string, same func(T, T) bool, ask func(name string)
 
 // fetchClosings puts in found another replica's verified closing facts of each of some epochs, which are in order. It
 // returns nil if that replica has given all that it has not lost. A read error proves no loss.
-func (r *replica) fetchClosings(ctx context.Context, name string, epochs []uint64, found [][]wire.Fact) error {
+func (h *history) fetchClosings(ctx context.Context, name string, epochs []uint64, found [][]wire.Fact) error {
 	news := make([]rules.Closing, len(epochs))
 	for reply := new(pb.Facts); ; {
 		var err error
-		reply, err = r.askClosing(ctx, name, epochs[0], epochs[len(epochs)-1], reply.Cursor)
+		reply, err = h.askClosing(ctx, name, epochs[0], epochs[len(epochs)-1], reply.Cursor)
 		switch code, half := status.Code(err), len(epochs)/2; {
 		case half > 0 && (code == codes.NotFound || code == codes.DataLoss): // It may have some of them.
 			var halves sync.WaitGroup
-			halves.Go(func() { err = r.fetchClosings(ctx, name, epochs[:half], found[:half]) })
-			second := r.fetchClosings(ctx, name, epochs[half:], found[half:])
+			halves.Go(func() { err = h.fetchClosings(ctx, name, epochs[:half], found[:half]) })
+			second := h.fetchClosings(ctx, name, epochs[half:], found[half:])
 			halves.Wait()
 			return cmp.Or(second, err)
 		case code == codes.NotFound:
@@ -236,7 +236,7 @@ func (r *replica) fetchClosings(ctx context.Context, name string, epochs []uint6
 				continue
 			}
 			i, wanted := slices.BinarySearch(epochs, rules.EpochClosedBy(f))
-			if wanted && f.Verify(r.self.Accord()) == nil && news[i].Add(epochs[i], f) {
+			if wanted && f.Verify(h.self.Accord()) == nil && news[i].Add(epochs[i], f) {
 				found[i] = append(found[i], f)
 			}
 		}
@@ -254,18 +254,18 @@ const (
 
 // scrubHistory returns the task that reads all the chapters in rotation, to find damage while other copies are sound.
 // It begins anywhere, so that a replica which often restarts still gets round.
-func (r *replica) scrubHistory() task {
-	epoch := r.runID
+func (h *history) scrubHistory() task {
+	epoch := h.runID
 	return func(_ context.Context, state rules.State) error {
 		filed := state.LastFiled()
 		for n, size := uint64(0), 0; n < min(scrubEpochs, filed) && size < scrubBytes; n++ {
 			epoch = epoch%filed + 1
 			if a := state.Archive(epoch); a != nil { // A read that fails makes its chapter suspect.
-				data, _ := r.filedBundle(state, epoch)
+				data, _ := h.filedBundle(state, epoch)
 				size += len(data)
-				if r.hasBlobOf(a) { // It was copied from a replica that had fallen behind.
+				if h.hasBlobOf(a) { // It was copied from a replica that had fallen behind.
 					ch, _ := state.Chapter(epoch)
-					r.history.suspect.Store(ch.First, nil)
+					h.chapters.suspect.Store(ch.First, nil)
 				}
 			}
 		}
@@ -275,9 +275,9 @@ func (r *replica) scrubHistory() task {
 
 // mendHistory is the task that checks and mends the suspect chapters. One that cannot be mended is tried again, and
 // holds up no other.
-func (r *replica) mendHistory(ctx context.Context, _ rules.State) (failure error) {
+func (h *history) mendHistory(ctx context.Context, _ rules.State) (failure error) {
 	var suspects []uint64
-	for first := range r.history.suspect.Range {
+	for first := range h.chapters.suspect.Range {
 		suspects = append(suspects, first.(uint64))
 	}
 	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
@@ -285,34 +285,34 @@ func (r *replica) mendHistory(ctx context.Context, _ rules.State) (failure error
 		if ctx.Err() != nil {
 			break
 		}
-		r.history.suspect.Delete(first)
-		if err := r.mendChapter(ctx, first); err != nil {
-			r.history.suspect.Store(first, nil)
+		h.chapters.suspect.Delete(first)
+		if err := h.mendChapter(ctx, first); err != nil {
+			h.chapters.suspect.Store(first, nil)
 			failure = cmp.Or(failure, err)
 		}
 	}
 	return failure
 }
 
-func (r *replica) mendChapter(ctx context.Context, first uint64) error {
-	ch, filed := r.local().Chapter(first)
+func (h *history) mendChapter(ctx context.Context, first uint64) error {
+	ch, filed := h.local().Chapter(first)
 	if !filed { // copyRemains has looked for it.
 		return nil
 	}
 	defer func(before int64) {
-		if r.repairs.Load() > before { // Damage seldom comes alone, and the scrub is slow.
-			r.history.suspect.Store(ch.Last%r.local().LastFiled()+1, nil)
+		if h.repairs.Load() > before { // Damage seldom comes alone, and the scrub is slow.
+			h.chapters.suspect.Store(ch.Last%h.local().LastFiled()+1, nil)
 		}
-	}(r.repairs.Load())
-	err := r.mendFacts(ctx, ch.ChapterID)
+	}(h.repairs.Load())
+	err := h.mendFacts(ctx, ch.ChapterID)
 	if err != nil && !errors.Is(err, errLostFacts) {
 		return err
 	}
-	if err == nil && r.history.misread.Swap(false) { // A late vote may have been refused, for want of its epoch's archive.
-		r.cursors.Clear()
+	if err == nil && h.chapters.misread.Swap(false) { // A late vote may have been refused meanwhile.
+		h.copyAgain()
 	}
-	if ch.Last > r.local().LastFilled() {
+	if ch.Last > h.local().LastFilled() {
 		return err
 	}
-	return cmp.Or(r.fill(ctx, ch.ChapterID, r.others()), err)
+	return cmp.Or(h.fill(ctx, ch.ChapterID, h.others()), err)
 }

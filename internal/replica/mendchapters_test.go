@@ -99,8 +99,8 @@ func TestAChapterIsNotedOnTheDiskBeforeItsBlobsGo(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, first := unfiledCluster(t)
 		r := c.replicas["replica-0"]
-		must(t, r.fileChapter(first, nil))
-		must(t, r.fill(c.ctx, first, nil))
+		must(t, r.history.fileChapter(first, nil))
+		must(t, r.history.fill(c.ctx, first, nil))
 		if r.hasBlobOf(r.local().Archive(1)) || (rules.State{View: r.store.Synced()}).LastFiled() != first.Last {
 			t.Error("the blobs are still there, or nothing durable says where they went")
 		}
@@ -118,7 +118,7 @@ func TestAPowerCutOfAllReplicasWhileTheyFileLosesNothing(t *testing.T) {
 				for _, name := range names {
 					r := c.replicas[name]
 					c.drive(name).FailAfter(step, true)
-					if (r.fileChapter(first, nil) != nil || r.fill(c.ctx, first, nil) != nil) && step == last {
+					if (r.history.fileChapter(first, nil) != nil || r.history.fill(c.ctx, first, nil) != nil) && step == last {
 						t.Error("filing has more steps")
 					}
 				}
@@ -165,7 +165,7 @@ func TestAPageOfKnownReportsCostsOneReadForEachEpoch(t *testing.T) {
 		must(t, err)
 		state.ReadChapter = func(id rules.ChapterID, epoch uint64) (rules.Closing, error) {
 			reads++
-			return r.history.read(id, epoch)
+			return r.chapters.read(id, epoch)
 		}
 		left := state.WithoutFiled(slices.Insert(page, 3, news))
 		if reads != shortChapter || len(left) != 2*shortChapter+1 || !slices.Equal(left[2], news) {
@@ -198,8 +198,8 @@ func (c *cluster) hasEpoch(name string, epoch uint64) bool {
 	if !filed {
 		return false
 	}
-	_, inFacts := r.history.facts(ch.ChapterID).Get(epoch)
-	_, inBundles := r.history.bundles(ch.ChapterID).Get(epoch)
+	_, inFacts := r.chapters.facts(ch.ChapterID).Get(epoch)
+	_, inBundles := r.chapters.bundles(ch.ChapterID).Get(epoch)
 	return inFacts == nil && inBundles == nil
 }
 
@@ -226,7 +226,7 @@ func TestReplacingEveryDiskLosesNothingBesideALostEpoch(t *testing.T) {
 		c.pass(3 * time.Second)
 		for name, r := range c.replicas {
 			for epoch := uint64(1); epoch <= 24; epoch++ {
-				if c.hasEpoch(name, epoch) == (epoch == lost) || r.hasLostBlob(epoch) != (epoch == lost) {
+				if c.hasEpoch(name, epoch) == (epoch == lost) || r.losses.has(epoch) != (epoch == lost) {
 					t.Errorf("%s is wrong about epoch %d", name, epoch)
 				}
 			}
@@ -245,7 +245,7 @@ func TestReplacingEveryDiskLosesNothingBesideALostEpoch(t *testing.T) {
 
 		must(t, disk.Replace(c.drive("replica-2"), path, backup))
 		for name, r := range c.replicas {
-			c.eventually(name+" is mended", func() bool { return c.hasEpoch(name, lost) && !r.hasLostBlob(lost) })
+			c.eventually(name+" is mended", func() bool { return c.hasEpoch(name, lost) && !r.losses.has(lost) })
 		}
 	})
 }

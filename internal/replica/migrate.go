@@ -19,8 +19,8 @@ const oldProposalsFile = "raft"
 // the store has only its hash. So without them, a slot that two replicas had cosigned could never be decided.
 //
 // Removing the file is the commit point. After a crash before that, the next start does the same again.
-func (r *replica) migrateProposals() error {
-	folder := nodedisk.Of(r.self)
+func (b *base) migrateProposals() error {
+	folder := nodedisk.Of(b.self)
 	data, err := disk.ReadFile(folder, oldProposalsFile)
 	if disk.Classify(err) == disk.Absent {
 		return nil
@@ -30,12 +30,12 @@ func (r *replica) migrateProposals() error {
 	found := oldProposals(data)
 	for _, cosigned := range []bool{true, false} { // The store keeps the first for each slot.
 		for _, proposal := range found {
-			if r.local().Cosigned(proposal) == cosigned {
-				_ = r.noteProposal(proposal) // It refuses those whose slots are decided.
+			if b.local().Cosigned(proposal) == cosigned {
+				_ = b.noteProposal(proposal) // It refuses those whose slots are decided.
 			}
 		}
 	}
-	if err := r.store.Sync(); err != nil {
+	if err := b.store.Sync(); err != nil {
 		return err
 	}
 	return folder.Remove(oldProposalsFile)

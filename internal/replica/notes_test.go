@@ -103,7 +103,7 @@ func TestACursorFromAnotherProcessListsTheNotesAgain(t *testing.T) {
 		c, office, before := alone(t)
 		must(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", 0)))
 		list := func(r *replica, after uint64) *pb.Facts {
-			page, err := service{replica: r}.Notes(c.ctx, &pb.Cursor{After: after})
+			page, err := r.service.Notes(c.ctx, &pb.Cursor{After: after})
 			must(t, err)
 			return page
 		}

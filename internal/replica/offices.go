@@ -22,7 +22,7 @@ import (
 const hintEvery = 10 * time.Second
 
 // hintOffices sends the silent offices their hints until ctx ends. It calls nobody unless a replica has ever moved.
-func (r *replica) hintOffices(ctx context.Context) {
+func (r *reminders) hintOffices(ctx context.Context) {
 	for sleep.For(ctx, hintEvery/2) {
 		a := r.self.Accord()
 		for _, name := range a.Names(wire.Office) {
@@ -53,7 +53,9 @@ func replicaHasMoved(a *wire.Accord) bool {
 }
 
 // postAmendments sends amendments to an office's console, and returns how many the office then holds.
-func (r *replica) postAmendments(ctx context.Context, office wire.Node, list []wire.Amendment) (held uint64, _ error) {
+func (r *reminders) postAmendments(
+	ctx context.Context, office wire.Node, list []wire.Amendment,
+) (held uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, hintEvery)
 	defer cancel()
 	var body bytes.Buffer

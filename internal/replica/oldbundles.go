@@ -46,17 +46,17 @@ func chunksIn(record []byte, a *rules.Archive) (b chunks, _ error) {
 }
 
 // filedBundle returns the record of an epoch's bundle, if its chapter has that.
-func (r *replica) filedBundle(state rules.State, epoch uint64) ([]byte, error) {
+func (h *history) filedBundle(state rules.State, epoch uint64) ([]byte, error) {
 	ch, ok := state.Chapter(epoch)
 	if !ok {
 		return nil, lanes.ErrNoBlob
 	}
-	data, err := r.history.bundles(ch.ChapterID).Get(epoch)
+	data, err := h.chapters.bundles(ch.ChapterID).Get(epoch)
 	if err == nil {
 		return data, nil
 	}
 	if ch.Last <= state.LastFilled() {
-		r.history.suspect.Store(ch.First, nil)
+		h.chapters.suspect.Store(ch.First, nil)
 	}
 	if _, lost := disk.ProvenLoss(err); lost {
 		return nil, lanes.ErrNoBlob
@@ -64,13 +64,13 @@ func (r *replica) filedBundle(state rules.State, epoch uint64) ([]byte, error) {
 	return nil, lanes.ErrUnreadable
 }
 
-func (r *replica) hasBlob(hash wire.Hash) bool     { return r.lanes.BlobSize(lanes.Permanent, hash) > 0 }
-func (r *replica) hasBlobOf(a *rules.Archive) bool { return slices.ContainsFunc(a.Chunks, r.hasBlob) }
+func (b *base) hasBlob(hash wire.Hash) bool     { return b.lanes.BlobSize(lanes.Permanent, hash) > 0 }
+func (b *base) hasBlobOf(a *rules.Archive) bool { return slices.ContainsFunc(a.Chunks, b.hasBlob) }
 
 // joinBlobs returns an archive's bundle from the blobs of any replicas.
-func (r *replica) joinBlobs(ctx context.Context, a *rules.Archive) (data chunks, _ error) {
+func (b *base) joinBlobs(ctx context.Context, a *rules.Archive) (data chunks, _ error) {
 	for _, hash := range a.Chunks {
-		chunk, err := r.lanes.PermanentBlob(ctx, hash)
+		chunk, err := b.lanes.PermanentBlob(ctx, hash)
 		if err != nil {
 			return nil, err
 		}
@@ -81,25 +81,25 @@ func (r *replica) joinBlobs(ctx context.Context, a *rules.Archive) (data chunks,
 
 // findBundle returns an archive's bundle from wherever it is. The error is [lanes.ErrNoBlob] or [lanes.ErrUnreadable]
 // only if each of the named replicas has answered.
-func (r *replica) findBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
-	record, own := r.filedBundle(r.local(), a.Summary.Epoch)
+func (h *history) findBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
+	record, own := h.filedBundle(h.local(), a.Summary.Epoch)
 	if own == nil {
 		return chunksIn(record, a)
 	}
-	if a.Summary.Epoch <= r.local().LastFiled() && !r.hasBlobOf(a) { // The others have probably filed it too.
-		if data, err := r.askFiledBundle(ctx, a, from); err == nil {
+	if a.Summary.Epoch <= h.local().LastFiled() && !h.hasBlobOf(a) { // The others have probably filed it too.
+		if data, err := h.askFiledBundle(ctx, a, from); err == nil {
 			return data, nil
 		}
 	}
-	data, inBlobs := r.joinBlobs(ctx, a)
+	data, inBlobs := h.joinBlobs(ctx, a)
 	if inBlobs == nil {
 		return data, nil
 	}
-	data, inChapters := r.askFiledBundle(ctx, a, from) // last, since a bundle only ever moves there
+	data, inChapters := h.askFiledBundle(ctx, a, from) // last, since a bundle only ever moves there
 	switch all := errors.Join(own, inBlobs, inChapters); {
 	case !isAbsence(inChapters):
 		return data, inChapters
-	case !isAbsence(inBlobs) && len(from) == len(r.others()):
+	case !isAbsence(inBlobs) && len(from) == len(h.others()):
 		return nil, inBlobs
 	case errors.Is(all, lanes.ErrUnreadable):
 		return nil, lanes.ErrUnreadable
@@ -113,7 +113,7 @@ func isAbsence(err error) bool {
 
 // askFiledBundle returns an archive's bundle from the chapter of one of the named replicas. It asks one at a time, and
 // another whenever one fails or is slow.
-func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
+func (h *history) askFiledBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
 	ctx, cancel := context.WithTimeout(ctx, readLimit*time.Duration(1+len(a.Chunks)))
 	defer cancel()
 	type answer struct {
@@ -125,7 +125,7 @@ func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []s
 		if asked < len(from) {
 			go func(name string) {
 				var data chunks
-				record, err := r.askOneFiledBundle(ctx, name, a.Summary.Epoch)
+				record, err := h.askOneFiledBundle(ctx, name, a.Summary.Epoch)
 				if err == nil {
 					data, err = chunksIn(record, a)
 				}
@@ -149,9 +149,9 @@ func (r *replica) askFiledBundle(ctx context.Context, a *rules.Archive, from []s
 }
 
 // askOneFiledBundle is like filedBundle on another replica.
-func (r *replica) askOneFiledBundle(ctx context.Context, name string, epoch uint64) ([]byte, error) {
-	open := pb.NewReplicaClient(r.self.RPC.Dial(name)).Bundle
-	data, err := quorum.New(r.self).ReadEpoch(ctx, open, &pb.Epoch{Epoch: epoch, Stored: true})
+func (h *history) askOneFiledBundle(ctx context.Context, name string, epoch uint64) ([]byte, error) {
+	open := h.dial(name).Bundle
+	data, err := quorum.New(h.self).ReadEpoch(ctx, open, &pb.Epoch{Epoch: epoch, Stored: true})
 	switch {
 	case status.Code(err) == codes.DataLoss:
 		return nil, lanes.ErrUnreadable
@@ -164,9 +164,9 @@ func (r *replica) askOneFiledBundle(ctx context.Context, name string, epoch uint
 }
 
 // sendFiledBundle answers askOneFiledBundle.
-func (s service) sendFiledBundle(epoch uint64, out grpc.ServerStreamingServer[pb.Data]) error {
-	data, err := inQueue(out.Context(), &s.queue, s.local(), func(state rules.State) (*[]byte, error) {
-		data, err := s.filedBundle(state, epoch)
+func (s *service) sendFiledBundle(epoch uint64, out grpc.ServerStreamingServer[pb.Data]) error {
+	data, err := inQueue(out.Context(), &s.queue, func() (*[]byte, error) {
+		data, err := s.history.filedBundle(s.local(), epoch)
 		return &data, err
 	})
 	switch err {
@@ -184,38 +184,38 @@ func (s service) sendFiledBundle(epoch uint64, out grpc.ServerStreamingServer[pb
 // that none of the named replicas can give.
 //
 // A blob goes only after this very call has written and synced its bundle, since an earlier sync may have failed.
-func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) error {
-	r.history.filling.Lock()
-	defer r.history.filling.Unlock()
-	file, state := r.history.bundles(id), r.local()
+func (h *history) fill(ctx context.Context, id rules.ChapterID, from []string) error {
+	h.filling.Lock()
+	defer h.filling.Unlock()
+	file, state := h.chapters.bundles(id), h.local()
 	var moved []wire.Hash
 	var unsynced int
 	var failure error
 	flush := func() error {
-		if err := cmp.Or(file.Sync(), r.store.Sync()); err != nil { // Only the chapter's note leads to its file.
+		if err := cmp.Or(file.Sync(), h.store.Sync()); err != nil { // Only the chapter's note leads to its file.
 			return err
 		}
 		hashes := moved
 		moved, unsynced = nil, 0
-		return r.lanes.FreeBlobs(lanes.Permanent, hashes)
+		return h.lanes.FreeBlobs(lanes.Permanent, hashes)
 	}
 	for epoch := id.First; epoch <= id.Last && ctx.Err() == nil; epoch++ {
 		a := state.Archive(epoch)
-		if a == nil && r.hasLostFacts(state, epoch) {
-			failure = cmp.Or(failure, r.fillUncertified(ctx, file, epoch, from))
+		if a == nil && h.hasLostFacts(state, epoch) {
+			failure = cmp.Or(failure, h.fillUncertified(ctx, file, epoch, from))
 			continue
 		} else if a == nil {
 			return errChapter
 		}
 		_, damage := file.Get(epoch)
-		if damage == nil && !r.hasBlobOf(a) {
-			r.lostBlobs.Delete(epoch)
+		if damage == nil && !h.hasBlobOf(a) {
+			h.losses.found(epoch)
 			continue
 		}
-		data, err := r.findBundle(ctx, a, from)
+		data, err := h.findBundle(ctx, a, from)
 		switch {
-		case isAbsence(err) && len(from) == len(r.others()):
-			r.noteLoss(epoch, "its bundle", err)
+		case isAbsence(err) && len(from) == len(h.others()):
+			h.losses.note(epoch, "its bundle", err)
 		case !isAbsence(err):
 			failure = cmp.Or(failure, err)
 		}
@@ -223,13 +223,13 @@ func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) e
 			continue
 		}
 		record := canon.Encode(data.code)
-		if err := r.putBundle(file, epoch, record); err != nil {
+		if err := h.putBundle(file, epoch, record); err != nil {
 			return err
 		}
 		if damage != nil && id.Last <= state.LastFilled() {
-			r.repairs.Add(1)
+			h.repairs.Add(1)
 		}
-		r.lostBlobs.Delete(epoch)
+		h.losses.found(epoch)
 		moved, unsynced = append(moved, a.Chunks...), unsynced+len(record)
 		if unsynced >= chunkSize { // A disk that is nearly full has no room for two copies of a whole chapter.
 			if err := flush(); err != nil {
@@ -244,40 +244,40 @@ func (r *replica) fill(ctx context.Context, id rules.ChapterID, from []string) e
 }
 
 // fillUncertified is like fill, for one epoch whose facts are lost.
-func (r *replica) fillUncertified(ctx context.Context, file chapter.File, epoch uint64, from []string) error {
+func (h *history) fillUncertified(ctx context.Context, file chapter.File, epoch uint64, from []string) error {
 	if _, err := file.Get(epoch); err == nil {
 		return nil
 	}
 	record, err := twoAlike(from, bytes.Equal, func(name string) ([]byte, error) {
-		return r.askOneFiledBundle(ctx, name, epoch)
+		return h.askOneFiledBundle(ctx, name, epoch)
 	})
 	if err == errNoTwoAlike {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(r.putBundle(file, epoch, record), file.Sync())
+	return cmp.Or(h.putBundle(file, epoch, record), file.Sync())
 }
 
 // putBundle leaves the last of the disk to the audit.
-func (r *replica) putBundle(file chapter.File, epoch uint64, data []byte) error {
-	if err := r.lanes.Full(); err != nil {
+func (h *history) putBundle(file chapter.File, epoch uint64, data []byte) error {
+	if err := h.lanes.Full(); err != nil {
 		return err
 	}
 	return file.Put(epoch, data)
 }
 
 // fillChapters is the task that fills the new chapters in order.
-func (r *replica) fillChapters(ctx context.Context, state rules.State) error {
-	for began := time.Now(); r.lanes.Err() == nil && time.Since(began) < quorum.CallTimeout/2; state = r.local() {
+func (h *history) fillChapters(ctx context.Context, state rules.State) error {
+	for began := time.Now(); h.lanes.Err() == nil && time.Since(began) < quorum.CallTimeout/2; state = h.local() {
 		ch, ok := state.Chapter(state.LastFilled() + 1)
 		if !ok {
 			break
 		}
-		if err := r.fill(ctx, ch.ChapterID, r.others()); err != nil {
+		if err := h.fill(ctx, ch.ChapterID, h.others()); err != nil {
 			return err
 		}
-		r.change(func(rules.State) kv.Txn { return rules.NoteFilled(ch.Last) })
+		h.change(func(rules.State) kv.Txn { return rules.NoteFilled(ch.Last) })
 	}
 	return nil
 }
@@ -285,36 +285,24 @@ func (r *replica) fillChapters(ctx context.Context, state rules.State) error {
 // fillScarceChapters is part of catching up. It fills each chapter that fewer than a majority of the replicas are known
 // to have filled. The rest are safe without this replica's copy, and can wait. Otherwise, replacing one disk after
 // another, each as soon as the last was ready, could lose old bundles.
-func (r *replica) fillScarceChapters(ctx context.Context, sources []string) error {
-	if r.local().LastArchived() < 2*r.chapterEpochs() {
-		return nil
-	}
-	lists, err := fromEach(sources, func(name string) (list rules.ChapterList, _ error) {
-		ctx, cancel := context.WithTimeout(ctx, readLimit)
-		defer cancel()
-		reply, err := r.copyPages(ctx, name, 0)
-		_ = canon.Decode(reply.GetChapters(), list.Code) // copyPages has checked it.
-		return list, err
-	})
-	if err != nil {
-		return err
-	}
-	safe := max(r.local().LastFilled(), r.local().LastBundled(), r.history.rescued.Load())
+func (h *history) fillScarceChapters(ctx context.Context, sources []string, lists []rules.ChapterList) error {
+	safe := max(h.local().LastFilled(), h.local().LastBundled(), h.rescued.Load())
 	slices.SortFunc(lists, func(x, y rules.ChapterList) int { return cmp.Compare(y.Filled, x.Filled) })
-	if majority := r.self.Accord().Majority(); len(lists) >= majority {
+	if majority := h.self.Accord().Majority(); len(lists) >= majority {
 		safe = max(safe, lists[majority-1].Filled)
 	}
 	if !slices.ContainsFunc(lists, func(l rules.ChapterList) bool { return l.Filed > safe }) {
 		return nil
 	}
-	for err = r.fileDueChapters(ctx); err == nil; {
-		ch, ok := r.local().Chapter(safe + 1)
+	err := h.fileDueChapters(ctx)
+	for err == nil {
+		ch, ok := h.local().Chapter(safe + 1)
 		if !ok {
 			break
 		}
-		if err = r.fill(ctx, ch.ChapterID, sources); err == nil {
+		if err = h.fill(ctx, ch.ChapterID, sources); err == nil {
 			safe = ch.Last
-			r.history.rescued.Store(safe)
+			h.rescued.Store(safe)
 		}
 	}
 	return err

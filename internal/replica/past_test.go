@@ -79,7 +79,7 @@ func (p *Past) state(view *kv.View) rules.State {
 // Write adds the past to the folders of replicas that have just been created, and returns the last seal. Only the first
 // replica gets the chapters' files, which the caller must copy.
 func (p *Past) Write(t *testing.T, replicas ...*node.Self) *wire.Published {
-	h := newHistory(nodedisk.Of(replicas[0], historyFolder), p.Accord)
+	h := newChapterFiles(nodedisk.Of(replicas[0], historyFolder), p.Accord)
 	filed := max(p.Epochs/p.ChapterEpochs, 1)*p.ChapterEpochs - p.ChapterEpochs
 	if p.Format3 {
 		filed = 0
@@ -174,7 +174,7 @@ func (p *Past) seals(last *wire.Seal, n uint64) []*wire.Seal {
 	return seals
 }
 
-func (p *Past) writeChapter(t *testing.T, h *history, seals []*wire.Seal) (rules.Chapter, error) {
+func (p *Past) writeChapter(t *testing.T, h *chapterFiles, seals []*wire.Seal) (rules.Chapter, error) {
 	id := rules.ChapterID{First: seals[1].Epoch, Last: seals[len(seals)-1].Epoch}
 	closings, records := make([]rules.Closing, len(seals)-1), [][]byte{}
 	for i, seal := range seals[1:] {

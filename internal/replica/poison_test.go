@@ -36,7 +36,8 @@ func TestOneHugeFactDoesNotBlockTheCopyingOfTheOthers(t *testing.T) {
 			return wire.Marshal(w)
 		}
 		c.stops[liarName]()
-		must(t, c.replicas["replica-1"].savePage(c.ctx, liarName, [][]byte{padded(0, 512<<10), padded(1, rpc.MaxMessage-256<<10)}))
+		page := [][]byte{padded(0, 512<<10), padded(1, rpc.MaxMessage-256<<10)}
+		must(t, c.replicas["replica-1"].copier.savePage(c.ctx, liarName, page))
 		c.reportBypass()
 		c.finding(evidence.Bypassed, "tap-0")
 		c.wantFindings(evidence.Bypassed)
@@ -133,7 +134,7 @@ func TestAPaddedCopyOfASealIsNotSavedInItsPlace(t *testing.T) {
 		victim := c.replicas["replica-1"]
 		genuine := victim.local().Published(epoch)
 		victim.change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{p.Key()}} })
-		must(t, victim.savePage(c.ctx, liarName, [][]byte{wire.Marshal(p), wire.Marshal(genuine)}))
+		must(t, victim.copier.savePage(c.ctx, liarName, [][]byte{wire.Marshal(p), wire.Marshal(genuine)}))
 		_, err = c.office.Pinned("replica-1").Seal(c.ctx, epoch)
 		must(t, err)
 	})

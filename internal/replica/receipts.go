@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -24,9 +26,25 @@ import (
 // certain record is at a certain index of its lane. If the record is not there, the tap let out text that the audit
 // cannot see, and the replicas save the proof. rules/receipts.go explains what counts as proof.
 
+// receipts is the part that looks releases up, and makes exhibits against taps.
+type receipts struct {
+	*base
+	guard    *guard
+	copier   *copier
+	bundler  *bundler
+	observer *rules.Observer
+
+	forks sync.Map // from wire.LaneID to a *wire.Fork that is not yet saved
+}
+
+func (r *receipts) start(t *tasks) {
+	t.repeat("saving forks", rules.TickEvery, r.saveForks)
+	t.repeat("pursuing complaints", time.Second, r.pursue)
+}
+
 // Vouch signs the tag of a lane whose claim this replica has saved, for the tap to show to its clients.
-func (s service) Vouch(ctx context.Context, req *pb.Data) (*pb.Data, error) {
-	if err := s.checkReady(); err != nil {
+func (s *service) Vouch(ctx context.Context, req *pb.Data) (*pb.Data, error) {
+	if err := s.guard.checkReady(); err != nil {
 		return nil, toStatus(err)
 	}
 	claim := new(wire.LaneClaim)
@@ -63,7 +81,7 @@ type releaseLookup struct {
 //
 // For a record that no seal covers yet, it asks a majority for the lane's highest head. A tap signs
 // a release only once a majority holds the record, so a record beyond that head is missing, and not just slow.
-func (r *replica) lookUp(ctx context.Context, state rules.State, releases []wire.Release) ([]releaseLookup, error) {
+func (r *receipts) lookUp(ctx context.Context, state rules.State, releases []wire.Release) ([]releaseLookup, error) {
 	seals := map[uint64]*wire.Seal{}
 	seal := func(epoch uint64) *wire.Seal {
 		if _, ok := seals[epoch]; !ok {
@@ -107,7 +125,7 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []wire
 }
 
 // compare reads the record at a release's index, and sets the lookup's status.
-func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
+func (r *receipts) compare(ctx context.Context, lookup *releaseLookup) error {
 	lookup.status.State = ledger.Missing
 	if lookup.Expired {
 		lookup.status.State = ledger.Expired
@@ -135,7 +153,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
 //
 // If the release's key has been replaced, whoever stole that key may have signed it since. So it cannot convict. But nor may a
 // change of key void a true receipt. It leaves coverage in doubt, if it is of a lane of that key whose receipt window is not over.
-func (r *replica) takeComplaint(ctx context.Context, state rules.State, lookup *releaseLookup) error {
+func (r *receipts) takeComplaint(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	err := evidence.VerifyReleaseIn(&lookup.release, state.Accord, state.LastSealed()+1)
 	if err == nil {
 		return r.complain(ctx, state, lookup)
@@ -153,7 +171,7 @@ func (r *replica) takeComplaint(ctx context.Context, state rules.State, lookup *
 
 // complain turns a missing release into an exhibit. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
-func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
+func (r *receipts) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, known := lookup.release.Lane, &evidence.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
 	earlier := state.LaneExhibit(id, evidence.ReceiptMissing)
 	if lookup.Unopened {
@@ -171,7 +189,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 		known.Head, known.Record, known.Path = &lookup.Head, lookup.proof.Record, lookup.proof.Path
 	case lookup.ClosedBy > 0:
 		var err error
-		if known.Closing, _, err = r.published(ctx, state, lookup.ClosedBy); err != nil {
+		if known.Closing, _, err = r.bundler.published(ctx, state, lookup.ClosedBy); err != nil {
 			return err
 		}
 	case state.Fences(id) != nil: // The seal that closes it may be a day away.
@@ -195,7 +213,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if err := known.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	if err := r.learnColdNotes(ctx); err != nil {
+	if err := r.guard.learnColdNotes(ctx); err != nil {
 		return err
 	}
 	cause := known.Cause(state.Accord)
@@ -209,7 +227,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 }
 
 // complainAgain takes a complaint that gets no exhibit of its own. It must still keep the present period from passing.
-func (r *replica) complainAgain(earlier *evidence.Exhibit, lookup *releaseLookup) error {
+func (r *receipts) complainAgain(earlier *evidence.Exhibit, lookup *releaseLookup) error {
 	if lookup.keyReplaced || earlier.NonInclusion.Release == lookup.release {
 		return nil
 	}
@@ -221,15 +239,15 @@ func (r *replica) complainAgain(earlier *evidence.Exhibit, lookup *releaseLookup
 }
 
 // saveComplaint syncs a complaint, which the task pursue then follows up.
-func (r *replica) saveComplaint(release *wire.Release) error {
+func (r *receipts) saveComplaint(release *wire.Release) error {
 	r.change(func(state rules.State) kv.Txn { return state.SaveComplaint(release) })
 	return r.store.Sync()
 }
 
 // pursue is the task that looks up each complaint that this replica has heard, until it is an exhibit or its record turns up.
-func (r *replica) pursue(ctx context.Context, state rules.State) error {
+func (r *receipts) pursue(ctx context.Context, state rules.State) error {
 	for release := range state.SavedComplaints() {
-		state, err := r.fresh(ctx)
+		state, err := r.copier.fresh(ctx)
 		if err != nil {
 			return err
 		}
@@ -253,14 +271,14 @@ func (r *replica) pursue(ctx context.Context, state rules.State) error {
 
 // tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. It looks up the release
 // that it is shown. If that is missing, this replica takes up the complaint too.
-func (r *replica) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Release) bool {
+func (r *receipts) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Release) bool {
 	if r.local().ProvesLie(id) {
 		return true
 	}
 	if shown == nil || shown.Lane != id || shown.Verify(r.self.Accord()) != nil || !r.local().InForce(shown) {
 		return false
 	}
-	state, err := r.fresh(ctx)
+	state, err := r.copier.fresh(ctx)
 	if err != nil {
 		return false
 	}
@@ -272,9 +290,11 @@ func (r *replica) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Relea
 	return missing
 }
 
+func (r *receipts) noteFork(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) }
+
 // saveForks is the task that makes an exhibit of each fork that this replica's lane store has seen. A fork is a pair
 // of heads, both signed by the tap, that give one lane two different histories.
-func (r *replica) saveForks(context.Context, rules.State) error {
+func (r *receipts) saveForks(context.Context, rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(wire.LaneID), value.(*wire.Fork)
 		if state := r.local(); !state.InForce(&fork.Short) || !state.InForce(&fork.Long) { // Whoever stole the key may have made it since.

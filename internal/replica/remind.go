@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,30 @@ import (
 
 // This file hands out the milestones from which other nodes make their reminders, and checks those. loss.go says why.
 
+// reminders is the part that hears what other nodes remember, and tells the guard.
+type reminders struct {
+	*base
+	guard  *guard
+	copier *copier
+
+	notice     atomic.Pointer[notice]
+	remindedAt sync.Map // from a node's name to the time of its last reminder that had the latest nonce
+}
+
+func newReminders(b *base, g *guard, c *copier) *reminders {
+	r := &reminders{base: b, guard: g, copier: c}
+	r.notice.Store(&notice{nonce: b.runID, replaced: make(chan struct{})})
+	return r
+}
+
+func (r *reminders) start(t *tasks) {
+	t.repeat("awaiting reminders", rules.TickEvery, r.timeWait)
+	t.repeat("signing milestones", 0, r.signMilestones())
+	t.run(r.awaitReminder)
+	t.run(r.logLoss)
+	t.run(r.hintOffices)
+}
+
 // A notice is what this replica answers to a reminder. It is never changed.
 type notice struct {
 	milestone []byte        // nil until this process has signed one
@@ -32,7 +58,7 @@ type notice struct {
 }
 
 // renewNotice makes a notice with a new nonce. With no milestone, it keeps the last.
-func (r *replica) renewNotice(milestone []byte) {
+func (r *reminders) renewNotice(milestone []byte) {
 	for {
 		last, next := r.notice.Load(), &notice{milestone, rand.Uint64() | 1, make(chan struct{})}
 		if milestone == nil {
@@ -46,13 +72,13 @@ func (r *replica) renewNotice(milestone []byte) {
 }
 
 // signMilestones returns the task that signs how far the ledger has come, each time that a majority has saved more.
-func (r *replica) signMilestones() task {
+func (r *reminders) signMilestones() task {
 	var last *wire.Milestone
 	return func(ctx context.Context, state rules.State) error {
 		if _, due := r.await(ctx, state, func(s rules.State) bool { return last == nil || s.Reach() != last.Reach }); !due {
 			return nil
 		}
-		state, err := r.read(ctx)
+		state, err := r.copier.read(ctx)
 		founders, notReady := r.lanes.Founders()
 		if err := cmp.Or(err, notReady, context.Cause(r.self.Current())); err != nil {
 			return err
@@ -64,38 +90,38 @@ func (r *replica) signMilestones() task {
 }
 
 // Remind compares the store with what the caller remembers.
-func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, error) {
-	caller, wait, came := rpc.Caller(ctx), s.reminders.Load(), time.Now()
-	notice, word := s.notice.Load(), req.Tap
+func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, error) {
+	caller, wait, came := rpc.Caller(ctx), s.guard.wait.Load(), time.Now()
+	notice, word := s.reminders.notice.Load(), req.Tap
 	reminder, reply := new(wire.Reminder), new(pb.Reminded)
 	if len(req.Data) > 0 && canon.Decode(req.Data, reminder.Code) != nil || word != nil && caller.Role != wire.Tap {
 		return nil, toStatus(rejected(errors.New("not a reminder that the caller may send")))
 	}
-	err := cmp.Or(s.lost(), s.lanes.Err())
+	err := cmp.Or(s.guard.lost(), s.lanes.Err())
 	if err == nil {
-		err = s.checkReminder(ctx, reminder)
+		err = s.reminders.checkReminder(ctx, reminder)
 	}
 	if err == nil && len(req.Inclusion) > 0 {
-		err = s.checkInclusion(ctx, req.Inclusion)
+		err = s.reminders.checkInclusion(ctx, req.Inclusion)
 	}
 	if err == nil && word != nil {
-		reply.LacksRecords, err = s.checkLane(ctx, wire.LaneID{Tap: caller.Name, Number: word.Lane}, word.Size)
+		reply.LacksRecords, err = s.reminders.checkLane(ctx, wire.LaneID{Tap: caller.Name, Number: word.Lane}, word.Size)
 	}
 	if err != nil || len(req.Data) == 0 {
 		return reply, toStatus(err)
 	}
-	s.noteHeard(wait, caller.Name, rules.Memory{Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed})
+	s.guard.noteHeard(wait, caller.Name, rules.Memory{Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed})
 	if req.Nonce == notice.nonce {
-		s.remindedAt.Store(caller.Name, came)
+		s.reminders.remindedAt.Store(caller.Name, came)
 		for _, vault := range s.self.Accord().Names(wire.Vault) {
 			if slices.Contains(word.GetVaults(), vault) {
-				s.noteHeard(wait, vault, rules.Memory{})
+				s.guard.noteHeard(wait, vault, rules.Memory{})
 			}
 		}
 	}
 	unheard := func(name string) bool { _, heard := wait.heard.Load(name); return !heard }
 	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().Names(wire.Office), unheard) {
-		s.allowCosigning()
+		s.guard.allowCosigning()
 	}
 	if req.Nonce == notice.nonce && !s.local().AwaitsVaults() {
 		select {
@@ -104,7 +130,7 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, er
 		case <-ctx.Done():
 		}
 	}
-	state, notice := s.local(), s.notice.Load()
+	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
 	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.Names(wire.Vault), unknown)
 	reply.Milestone, reply.Nonce = notice.milestone, notice.nonce
@@ -112,17 +138,17 @@ func (s service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, er
 }
 
 // noteHeard notes that a node has found nothing missing.
-func (r *replica) noteHeard(wait *reminderWait, name string, memory rules.Memory) {
+func (g *guard) noteHeard(wait *reminderWait, name string, memory rules.Memory) {
 	memory.Heard = true
 	if _, again := wait.heard.Swap(name, memory); !again {
-		r.change(func(state rules.State) kv.Txn { return state.NoteReminder(name) })
-		r.endWaitIfOver()
+		g.change(func(state rules.State) kv.Txn { return state.NoteReminder(name) })
+		g.endWaitIfOver()
 	}
 }
 
 // checkReminder compares the store with a reminder. If they differ, it marks the store as rolled back, and returns an
 // error that says so. Nobody can stop the replicas on its own word in this way, since a majority of them has signed it.
-func (r *replica) checkReminder(ctx context.Context, reminder *wire.Reminder) error {
+func (r *reminders) checkReminder(ctx context.Context, reminder *wire.Reminder) error {
 	founders, err := r.lanes.Founders()
 	if err != nil {
 		return err
@@ -131,17 +157,17 @@ func (r *replica) checkReminder(ctx context.Context, reminder *wire.Reminder) er
 	if !foreign && reminder.Reach().Sealed <= state.LastSealed() && state.Contradiction(reminder) == "" {
 		return nil
 	}
-	if state, err = r.freshWhileHalted(ctx); err != nil {
+	if state, err = r.copier.freshWhileHalted(ctx); err != nil {
 		return err
 	}
 	if _, err := reminder.Verify(state.Accord); err != nil {
 		return rejected(err)
 	}
 	if why := state.Contradiction(reminder); why != "" {
-		return r.recordRollback(why)
+		return r.guard.recordRollback(why)
 	}
 	if foreign {
-		return r.recordRollback(`the accord has another history, and "tapseal genesis" was run a second time`)
+		return r.guard.recordRollback(`the accord has another history, and "tapseal genesis" was run a second time`)
 	}
 	if reminder.Seal != nil && state.Accord.Includes(reminder.Seal.Seal.Version) {
 		r.save(reminder.Seal)
@@ -150,8 +176,8 @@ func (r *replica) checkReminder(ctx context.Context, reminder *wire.Reminder) er
 }
 
 // checkInclusion is like checkReminder, for the cosigned root in a proof of inclusion.
-func (r *replica) checkInclusion(ctx context.Context, data []byte) error {
-	state, err := r.freshWhileHalted(ctx)
+func (r *reminders) checkInclusion(ctx context.Context, data []byte) error {
+	state, err := r.copier.freshWhileHalted(ctx)
 	if err != nil {
 		return err
 	}
@@ -160,14 +186,14 @@ func (r *replica) checkInclusion(ctx context.Context, data []byte) error {
 		return rejected(errors.New("not a proof that a majority has cosigned"))
 	}
 	if why := state.ContradictsCosigned(n.Epoch, n.Path.EpochRoot, n.Path.Cosignatures[0].LogRoot); why != "" {
-		return r.recordRollback(why)
+		return r.guard.recordRollback(why)
 	}
 	return nil
 }
 
 // checkLane reports whether a cold start has left a lane without records that its tap says were committed. If so, it
 // measures that for a finding.
-func (r *replica) checkLane(ctx context.Context, id wire.LaneID, committed uint64) (lost bool, _ error) {
+func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uint64) (lost bool, _ error) {
 	// lacks reports whether a state lacks the lane, or has fewer of its records. An open lane has the given size.
 	lacks := func(state rules.State, size uint64) bool {
 		if closed, ok := state.Closed(id); ok {
@@ -179,7 +205,7 @@ func (r *replica) checkLane(ctx context.Context, id wire.LaneID, committed uint6
 	if !lacks(r.local(), r.laneSize(id)) {
 		return false, r.lanes.Err() // Sizes read as 0 if the lanes have failed meanwhile.
 	}
-	state, err := r.freshWhileHalted(ctx)
+	state, err := r.copier.freshWhileHalted(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -201,16 +227,14 @@ func (r *replica) checkLane(ctx context.Context, id wire.LaneID, committed uint6
 //
 // Replicas that were restored together with their memory take that for a pause, and have no cold start. Two of them
 // and one that was cut off would otherwise seal an epoch a second time, while the fourth is absent.
-func (r *replica) confirmCurrent(ctx context.Context) error {
+func (r *reminders) confirmCurrent(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
 	r.renewNotice(nil)
 	state, began, copied := r.local(), time.Now(), make(chan error, 1)
 	var copying errgroup.Group
-	for _, name := range state.Accord.Names(wire.Replica) {
-		if name != r.self.Name {
-			copying.Go(func() error { _, err := r.copyPeer(ctx, name, 0); return err })
-		}
+	for _, name := range r.others() {
+		copying.Go(func() error { _, err := r.copier.copyPeer(ctx, name, 0); return err })
 	}
 	go func() { copied <- copying.Wait() }()
 	inspectors := append(state.Accord.Names(wire.Office), state.Accord.Names(wire.Checker)...)
@@ -227,5 +251,56 @@ func (r *replica) confirmCurrent(ctx context.Context) error {
 		if !sleep.For(ctx, rules.TickEvery/20) {
 			return fmt.Errorf("a replica is absent, so the seal waits to hear from %v", silent)
 		}
+	}
+}
+
+// noteColdStart is the hook by which the lane store reports one: see [lanes.Hooks]. The wait is saved, so that no restart ends it.
+func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64) error {
+	r.renewNotice(nil)
+	r.guard.wait.Store(new(reminderWait))
+	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes) })
+	r.guard.endWaitIfOver()
+	return r.store.Sync()
+}
+
+// timeWait is the task that ends the wait for reminders that do not come. Time counts once this replica could act on one.
+func (r *reminders) timeWait(ctx context.Context, state rules.State) error {
+	if wait := r.guard.wait.Load(); (state.AwaitsReminders() || state.AwaitsVaults()) && wait.since.Load() == nil {
+		if _, err := r.copier.freshWhileHalted(ctx); err == nil {
+			wait.since.Store(new(time.Now()))
+		}
+	}
+	r.guard.endWaitIfOver()
+	if due := state.TidyColdNotes(r.laneSize); len(due.DeletePrefix)+len(due.Put) > 0 {
+		r.change(func(state rules.State) kv.Txn { return state.TidyColdNotes(r.laneSize) })
+	}
+	return nil
+}
+
+// awaitReminder lets cosigning begin even if the office sends no reminder. Cosigning is what publishes a seal, so after any start the
+// office first has [rules.ReminderWait], even if this replica has never heard of it.
+func (r *reminders) awaitReminder(ctx context.Context) {
+	for {
+		if _, err := r.copier.freshWhileHalted(ctx); err == nil {
+			break
+		}
+		if !sleep.For(ctx, rules.TickEvery/2) {
+			return
+		}
+	}
+	if sleep.For(ctx, rules.ReminderWait) {
+		r.guard.allowCosigning()
+	}
+}
+
+// logLoss logs an error whenever this replica learns of a loss, until ctx ends.
+func (r *reminders) logLoss(ctx context.Context) {
+	for logged := false; sleep.Beat(ctx, rules.TickEvery); {
+		err := r.guard.lost()
+		if err != nil && !logged {
+			r.self.Log.Error("refusing to serve or publish", "reason", err)
+			r.renewNotice(nil) // ends the reminders that are being held
+		}
+		logged = err != nil
 	}
 }

@@ -289,7 +289,7 @@ func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
 		must(t, errors.Join(append(results, err)...))
 
 		for _, r := range c.replicas {
-			must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
+			must(t, r.service.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
 		}
 		c.standBy()
 		c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
@@ -297,7 +297,7 @@ func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
 			t.Error("reveals were missed that no vault could learn of")
 		}
 		for _, r := range c.replicas {
-			r.queue.slots("tap-0").Release(slotsPerCaller)
+			r.service.queue.slots("tap-0").Release(slotsPerCaller)
 		}
 		c.await(func(s quorum.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 	})
@@ -310,7 +310,7 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 		c := newCluster(t, nil, func(p *wire.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
 		epoch, tap := c.sealed(c.tap("tap-0").serve(5)), c.client("tap-0")
 		for _, r := range c.replicas {
-			must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
+			must(t, r.service.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
 		}
 		stop := c.keepStating(wire.Standby{GivenUp: epoch, Offered: epoch, Waiting: epoch})
 		c.drawThrough(epoch)
@@ -325,7 +325,7 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 		must(t, err)
 		c.await(func(s quorum.Status) bool { return s.Time > drawn.Draw.Due+2*time.Second })
 		for _, r := range c.replicas {
-			r.queue.slots("tap-0").Release(slotsPerCaller)
+			r.service.queue.slots("tap-0").Release(slotsPerCaller)
 		}
 		posting.Wait()
 		stop()
@@ -334,8 +334,8 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 		}
 
 		for _, r := range c.replicas {
-			r.proofCache.mu.Lock()
-			defer r.proofCache.mu.Unlock()
+			r.prover.mu.Lock()
+			defer r.prover.mu.Unlock()
 		}
 		stop = c.standBy()
 		c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)

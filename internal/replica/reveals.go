@@ -5,12 +5,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -19,8 +22,37 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// This file settles an epoch's challenges. It gets certificates for the taps' openings, and for misses once a deadline has passed.
-// rules/reveals.go explains the batches, and rules/deadline.go the deadlines.
+// A revealer settles each epoch's challenges. It gets certificates for the taps' openings, and for misses once a
+// deadline has passed. rules/reveals.go explains the batches, and rules/deadline.go the deadlines.
+type revealer struct {
+	*base
+	copier  *copier
+	decider *decider
+	losses  *losses
+	counts  *rules.VoteCountCache
+
+	revealing  [8]sleep.Mutex // by epoch
+	stopwatch  rules.Stopwatch
+	stalled    atomic.Uint64 // the epoch whose late reveals have stopped service, or 0
+	timeStands atomic.Bool   // ledger time has stood still for so long that service is stopped
+}
+
+func (r *revealer) start(t *tasks) {
+	t.repeat("keeping notes", rules.TickEvery, r.keepNotes)
+	t.repeat("watching ledger time", rules.TickEvery, r.watchTime())
+	t.repeat("enforcing deadlines", rules.TickEvery, r.enforceDeadlines())
+}
+
+// checkKeepingUp returns an error while reveals are so late that service must stop, or no deadline can run.
+func (r *revealer) checkKeepingUp() error {
+	if r.timeStands.Load() {
+		return errors.New("ledger time stands still, so no deadline can run: check that a majority of the replicas have room, and all reach each other")
+	}
+	if epoch := r.stalled.Load(); epoch > 0 {
+		return fmt.Errorf("the reveals of epoch %d are overdue: see to the vaults", epoch)
+	}
+	return nil
+}
 
 // writeGrace is how long a replica goes on with a tap's openings after the tap has hung up. They would otherwise take room,
 // and never be judged.
@@ -30,7 +62,7 @@ const writeGrace = 5 * time.Second
 //
 // A majority holds each opening before a batch names it. The batch's certificate is the commit point. A crash before it
 // leaves only blobs, and the tap offers the openings again.
-func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission) ([]error, error) {
+func (r *revealer) reveal(caller context.Context, tap string, req *pb.Submission) ([]error, error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
 	defer cancel()
 	defer context.AfterFunc(caller, func() { time.AfterFunc(writeGrace, cancel) })()
@@ -49,7 +81,7 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 	turn := &r.revealing[epoch%uint64(len(r.revealing))]
 	turn.Lock()
 	defer turn.Unlock()
-	if r.hasLostBlob(epoch) {
+	if r.losses.has(epoch) {
 		if err := r.restoreOpenings(ctx, epoch, reveals, blobs); err != nil {
 			return nil, err
 		}
@@ -66,7 +98,7 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 			}
 		}
 		if len(batch) == 0 {
-			return results, r.spread(ctx, state)
+			return results, r.copier.spread(ctx, state)
 		}
 		slices.SortStableFunc(batch, func(x, y wire.Reveal) int { return cmp.Compare(x.Index, y.Index) })
 		batch = slices.CompactFunc(batch, func(x, y wire.Reveal) bool { return x.Index == y.Index })
@@ -87,14 +119,14 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 			stored = !singly
 		}
 		failpoint.At("admit")
-		if err := r.decide(ctx, state.NextSlot(evidence.Reveals, epoch), batch.Marshal()); err != nil {
+		if err := r.decider.decide(ctx, state.NextSlot(evidence.Reveals, epoch), batch.Marshal()); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // putOpenings stores an epoch's openings on a majority. If there is no room, it notes that, so that the vaults are not called late.
-func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte) error {
+func (r *revealer) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	err := r.lanes.Writable(ctx, epoch) // Otherwise a minority that has room would fill up with blobs that no reveal names.
 	if err == nil {
 		_, err = r.lanes.PutBlobs(ctx, epoch, blobs...)
@@ -107,7 +139,7 @@ func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte)
 
 // keepNotes is the task that brings this replica's notes of the time up to date, and decides whether overdue reveals must stop
 // service. It leaves that answer in r.stalled, so that a tap's append need only read that.
-func (r *replica) keepNotes(_ context.Context, state rules.State) error {
+func (r *revealer) keepNotes(_ context.Context, state rules.State) error {
 	// As a disk fills, it refuses the openings of every epoch but the oldest, and then those too.
 	for epoch := state.LastArchived() + 1; epoch <= state.LastArchived()+2; epoch++ {
 		if errors.Is(r.lanes.HasRoom(epoch), lanes.ErrFull) {
@@ -115,7 +147,7 @@ func (r *replica) keepNotes(_ context.Context, state rules.State) error {
 			break
 		}
 	}
-	verdicts := state.NoteVerdicts(&r.counts) // Counting is slow, so it is done before the store is locked.
+	verdicts := state.NoteVerdicts(r.counts) // Counting is slow, so it is done before the store is locked.
 	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, rules.State.BackdateSeal, r.stopwatch.SavePutOff)
 	state = r.local()
 	r.stopwatch.Follow(state)
@@ -127,7 +159,7 @@ func (r *replica) keepNotes(_ context.Context, state rules.State) error {
 // ledger time, but every deadline does, and so does every other rule that stops service when the audit is held up.
 //
 // It counts its own rounds, and not the time, so that a replica which wakes from a pause is not stopped before it has heard the others.
-func (r *replica) watchTime() task {
+func (r *revealer) watchTime() task {
 	var last, stood time.Duration
 	return func(_ context.Context, state rules.State) error {
 		stood += rules.TickEvery
@@ -140,13 +172,13 @@ func (r *replica) watchTime() task {
 }
 
 // enforceDeadlines returns the task that signs this replica's lapses, and proposes the misses that a majority's lapses make.
-func (r *replica) enforceDeadlines() task {
+func (r *revealer) enforceDeadlines() task {
 	var due wait
 	return func(ctx context.Context, state rules.State) error {
 		if len(r.stopwatch.Lapsed(state)) == 0 {
 			return nil
 		}
-		if _, err := r.fresh(ctx); err != nil { // This replica may have missed an opening.
+		if _, err := r.copier.fresh(ctx); err != nil { // This replica may have missed an opening.
 			return err
 		}
 		state = r.local()
@@ -157,8 +189,9 @@ func (r *replica) enforceDeadlines() task {
 				return err
 			}
 		}
-		if len(epochs) == 0 || !due.isOver(evidence.Slot{Matter: evidence.Reveals, Epoch: epochs[0]}, r.turn(lastSealer(state))) {
-			return r.spread(ctx, r.local())
+		turn := r.decider.turn(lastSealer(state))
+		if len(epochs) == 0 || !due.isOver(evidence.Slot{Matter: evidence.Reveals, Epoch: epochs[0]}, turn) {
+			return r.copier.spread(ctx, r.local())
 		}
 		for _, epoch := range epochs {
 			for {
@@ -167,7 +200,7 @@ func (r *replica) enforceDeadlines() task {
 				if len(misses) == 0 {
 					break
 				}
-				if err := r.decide(ctx, state.NextSlot(evidence.Reveals, epoch), misses.Marshal()); err != nil {
+				if err := r.decider.decide(ctx, state.NextSlot(evidence.Reveals, epoch), misses.Marshal()); err != nil {
 					return err
 				}
 			}
@@ -175,6 +208,23 @@ func (r *replica) enforceDeadlines() task {
 				break
 			}
 		}
-		return r.spread(ctx, state)
+		return r.copier.spread(ctx, state)
 	}
+}
+
+// restoreOpenings stores again those of a tap's blobs that an epoch's reveals name, and that this replica lacks.
+func (r *revealer) restoreOpenings(
+	ctx context.Context, epoch uint64, reveals []wire.Reveal, blobs map[wire.Hash][]byte,
+) error {
+	state, lacking := r.local(), map[wire.Hash][]byte{}
+	for _, offered := range reveals {
+		if held := state.Reveal(epoch, offered.Index); held != nil && blobs[held.Blob] != nil && r.lanes.BlobSize(epoch, held.Blob) == 0 {
+			lacking[held.Blob] = blobs[held.Blob]
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	_, err := r.lanes.PutBlobs(ctx, epoch, slices.Collect(maps.Values(lacking))...)
+	return err
 }

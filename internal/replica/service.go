@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -72,14 +73,38 @@ var access = rpc.Access{
 type service struct {
 	pb.UnimplementedReplicaServer
 	*replica
+	observer *rules.Observer
+
+	queue    fairQueue
+	verdicts verdictCache
+	latest   atomic.Pointer[progress]      // the last that was computed
+	shown    atomic.Pointer[quorum.Status] // the last whose facts a majority is known to have saved
 }
 
-// A reading is how a call gets its state: replica.read for an answer that must never go back, and otherwise replica.fresh.
+// A reading is how a call gets its state: copier.read for an answer that must never go back, or else copier.fresh.
 type reading func(context.Context) (rules.State, error)
 
+// evidenceOf returns the reading for the evidence of the epochs from first to last. It is like read, unless the caller
+// asks only for what this replica has saved.
+func (s *service) evidenceOf(first, last uint64) reading {
+	return func(ctx context.Context) (rules.State, error) {
+		if ledger.AsksForSavedOnly(ctx) {
+			return s.local(), s.guard.checkReady()
+		}
+		state, err := s.copier.fresh(ctx)
+		if err != nil {
+			return state, err
+		}
+		state = s.archiver.awaitEndings(ctx, state, first, last)
+		return state, s.copier.spread(ctx, state)
+	}
+}
+
 // answerQueued runs a call on an up-to-date state, once the fair queue has a slot for the caller.
-func answerQueued[T any](ctx context.Context, s service, read reading, do func(rules.State) (*T, error)) (*T, error) {
-	return answerNow(ctx, read, func(state rules.State) (*T, error) { return inQueue(ctx, &s.queue, state, do) })
+func answerQueued[T any](ctx context.Context, s *service, read reading, do func(rules.State) (*T, error)) (*T, error) {
+	return answerNow(ctx, read, func(state rules.State) (*T, error) {
+		return inQueue(ctx, &s.queue, func() (*T, error) { return do(state) })
+	})
 }
 
 // answerNow runs a call on an up-to-date state, without queueing. It is for calls that cost little or mostly wait.
@@ -120,15 +145,15 @@ func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
 }
 
 // longPoll holds a call until a state satisfies done, or for at most quorum.PollHold. It returns the last state that it saw.
-func (s service) longPoll(ctx context.Context, state rules.State, done func(rules.State) bool) rules.State {
+func (s *service) longPoll(ctx context.Context, state rules.State, done func(rules.State) bool) rules.State {
 	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
 	state, _ = s.await(ctx, state, done)
 	return state
 }
 
-func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	read := s.polling(req.Known == nil && !rpc.IsRepeated(ctx))
+func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	read := s.copier.polling(req.Known == nil && !rpc.IsRepeated(ctx))
 	return answerNow(ctx, read, func(state rules.State) (reply *pb.Progress, _ error) {
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
 			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
@@ -140,7 +165,7 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 		// Most new facts do not change the status, and need not be spread for it.
 		status := s.timeless(state)
 		if shown := s.shown.Load(); shown == nil || *shown != status {
-			if err := s.spread(ctx, state); err != nil {
+			if err := s.copier.spread(ctx, state); err != nil {
 				return nil, err
 			}
 			s.shown.Store(&status)
@@ -149,17 +174,17 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 	})
 }
 
-func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
-	return answerQueued(ctx, s, s.polling(!rpc.IsRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
+func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
+	return answerQueued(ctx, s, s.copier.polling(!rpc.IsRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
-		for _, l := range state.Links(*s.lastHeard.Load()) {
+		for _, l := range state.Links(s.fencer.lastHeard()) {
 			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
 		}
 		return reply, nil
 	})
 }
 
-func (s service) Head(_ context.Context, l *pb.Link) (*pb.Facts, error) {
+func (s *service) Head(_ context.Context, l *pb.Link) (*pb.Facts, error) {
 	head, err := s.lanes.Head(wire.LaneID{Tap: l.Tap, Number: l.Lane})
 	if err != nil || head.Size == 0 {
 		return new(pb.Facts), nil
@@ -168,19 +193,19 @@ func (s service) Head(_ context.Context, l *pb.Link) (*pb.Facts, error) {
 }
 
 // Amendments gives another replica all that this one has adopted, without which it could not copy from a majority itself.
-func (s service) Amendments(ctx context.Context, caller *pb.AccordVersion) (*pb.Facts, error) {
+func (s *service) Amendments(ctx context.Context, caller *pb.AccordVersion) (*pb.Facts, error) {
 	if rpc.Caller(ctx).Role == wire.Replica {
 		return quorum.AmendmentsFor(s.local().Accord, caller), nil
 	}
-	state, err := s.read(ctx)
+	state, err := s.copier.read(ctx)
 	if err != nil {
 		return nil, toStatus(err)
 	}
 	return quorum.AmendmentsFor(state.LedgerAccord(), caller), nil
 }
 
-func (s service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerNow(ctx, s.fresh, func(state rules.State) (*pb.Facts, error) {
+func (s *service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
+	return answerNow(ctx, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
 		if f := state.ArchiveCertificate(state.LastArchived()); f != nil {
 			return factsReply(state, 0, wire.Marshal(f)), nil
 		}
@@ -188,8 +213,8 @@ func (s service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
 	})
 }
 
-func (r *replica) resultsReply(results []error) *pb.Results {
-	reply := &pb.Results{Run: r.runID}
+func (s *service) resultsReply(results []error) *pb.Results {
+	reply := &pb.Results{Run: s.runID}
 	for _, err := range results {
 		result := &pb.Result{Code: pb.Result_STORED}
 		switch {
@@ -205,16 +230,16 @@ func (r *replica) resultsReply(results []error) *pb.Results {
 	return reply
 }
 
-func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
+func (s *service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
 		d := new(wire.Draw)
 		if err := wire.Unmarshal(req.Data, d); err != nil {
 			return nil, rejected(err)
 		}
 		if rpc.Caller(ctx).Role == wire.Checker {
-			return new(pb.Facts), s.holdCheckersProof(state, d)
+			return new(pb.Facts), s.drawer.holdCheckersProof(state, d)
 		}
-		d, err := s.draw(ctx, state, d)
+		d, err := s.drawer.draw(ctx, state, d)
 		if err != nil {
 			return nil, err
 		}
@@ -222,9 +247,9 @@ func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 	})
 }
 
-func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
-		p, d, err := s.published(ctx, state, req.Epoch)
+func (s *service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.copier.read, func(state rules.State) (*pb.Facts, error) {
+		p, d, err := s.bundler.published(ctx, state, req.Epoch)
 		if err != nil {
 			return nil, err
 		}
@@ -254,9 +279,9 @@ func sendChunks(out grpc.ServerStreamingServer[pb.Data], data []byte) error {
 	return nil
 }
 
-func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	data, err := answerQueued(out.Context(), s, s.fresh, func(state rules.State) (*[]byte, error) {
-		proofs, err := s.proofs(out.Context(), state, req.Epoch)
+func (s *service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	data, err := answerQueued(out.Context(), s, s.copier.fresh, func(state rules.State) (*[]byte, error) {
+		proofs, err := s.prover.proofs(out.Context(), state, req.Epoch)
 		return new(quorum.MarshalProofs(proofs)), err
 	})
 	if err != nil {
@@ -265,7 +290,7 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	return sendChunks(out, *data)
 }
 
-func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+func (s *service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	if req.Stored {
 		return s.sendFiledBundle(req.Epoch, out)
 	}
@@ -275,9 +300,9 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	}
 	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {
 		if archive := state.Archive(req.Epoch); archive != nil && req.AsArchived {
-			return s.archivedBundle(out.Context(), archive)
+			return s.bundler.archivedBundle(out.Context(), archive)
 		}
-		return s.bundle(out.Context(), state, req.Epoch)
+		return s.bundler.bundle(out.Context(), state, req.Epoch)
 	})
 	if err != nil {
 		return err
@@ -289,8 +314,8 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	return sendChunks(out, bundle.Pack())
 }
 
-func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerNow(ctx, s.polling(req.After == 0), func(state rules.State) (*pb.Facts, error) {
+func (s *service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answerNow(ctx, s.copier.polling(req.After == 0), func(state rules.State) (*pb.Facts, error) {
 		var reveals [][]byte
 		revision := s.revisionAt(req.After)
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
@@ -305,7 +330,7 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 //
 // It tries this replica's own state first, and asks a quorum only if that fails.
 // A stale state does no harm, because the caller can tell the right blob by its hash.
-func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.OpeningReply, error) {
+func (s *service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.OpeningReply, error) {
 	if len(req.Hash) != len(wire.Hash{}) {
 		return nil, toStatus(rejected(errors.New("not a hash")))
 	}
@@ -332,21 +357,22 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 		}
 		return reply, err
 	}
-	if reply, err := inQueue(ctx, &s.queue, s.local(), fetch); err == nil {
+	alone := func() (*pb.OpeningReply, error) { return fetch(s.local()) }
+	if reply, err := inQueue(ctx, &s.queue, alone); err == nil {
 		return reply, nil
 	}
-	return answerQueued(ctx, s, s.fresh, fetch)
+	return answerQueued(ctx, s, s.copier.fresh, fetch)
 }
 
-func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+func (s *service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.evidenceOf(req.After+1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
 		if req.Failed {
-			return s.failedEpochs(ctx, state, ledger.EpochRange{Skip: req.After, Through: req.Through})
+			return s.bundler.failedEpochs(ctx, state, ledger.EpochRange{Skip: req.After, Through: req.Through})
 		}
 		var summaries [][]byte
 		published := state.LastSealed()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), quorum.MaxBatch); last++ {
-			summary, err := s.summary(ctx, state, last+1)
+			summary, err := s.bundler.summary(ctx, state, last+1)
 			if err != nil {
 				return nil, err
 			}
@@ -356,8 +382,8 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 	})
 }
 
-func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
+func (s *service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
 		reply := factsReply(state, 0)
 		for _, report := range state.LatestProbeReports() {
 			reply.Facts = append(reply.Facts, wire.Marshal(report))
@@ -366,8 +392,8 @@ func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, erro
 	})
 }
 
-func (s service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
+func (s *service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
 		reply := factsReply(state, 0)
 		for _, o := range state.WaitingOrders() {
 			reply.Facts = append(reply.Facts, wire.Marshal(&o))
@@ -376,8 +402,8 @@ func (s service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
 	})
 }
 
-func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerNow(ctx, s.polling(req.After == 0), func(state rules.State) (*pb.Facts, error) {
+func (s *service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answerNow(ctx, s.copier.polling(req.After == 0), func(state rules.State) (*pb.Facts, error) {
 		var all [][]byte
 		var cursor uint64
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
@@ -393,8 +419,8 @@ func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 	})
 }
 
-func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
-	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.ReleaseStatuses, error) {
+func (s *service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
+	return answerQueued(ctx, s, s.copier.fresh, func(state rules.State) (*pb.ReleaseStatuses, error) {
 		if len(req.Releases) > quorum.MaxBatch {
 			return nil, errBatch
 		}
@@ -408,20 +434,20 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Rel
 				return nil, rejected(err)
 			}
 		}
-		lookups, err := s.lookUp(ctx, state, releases)
+		lookups, err := s.receipts.lookUp(ctx, state, releases)
 		if err != nil {
 			return nil, err
 		}
 		// That a record is committed rests on the lanes alone, and so on no fact that a later reader might lack.
 		if slices.ContainsFunc(lookups, func(q releaseLookup) bool { return q.status.State != ledger.Committed }) {
-			if err := s.spread(ctx, state); err != nil {
+			if err := s.copier.spread(ctx, state); err != nil {
 				return nil, err
 			}
 		}
 		reply := new(pb.ReleaseStatuses)
 		for _, q := range lookups {
 			if req.Complain && q.status.State == ledger.Missing {
-				if err := s.takeComplaint(ctx, state, &q); err != nil {
+				if err := s.receipts.takeComplaint(ctx, state, &q); err != nil {
 					return nil, err
 				}
 			}

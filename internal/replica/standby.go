@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -15,10 +14,10 @@ import (
 
 // StandBy runs this replica's stopwatch for the reveal deadlines (see rules/lapse.go), and tells the tap what this
 // replica holds. The tap believes only what a majority tells it.
-func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, error) {
+func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, error) {
 	state, tap := s.local(), rpc.Caller(ctx).Name
-	s.observer.Called(tap, time.Since(s.started))
-	if err := s.checkReady(); err != nil {
+	s.observer.Called(tap, s.uptime())
+	if err := s.guard.checkReady(); err != nil {
 		return nil, toStatus(err)
 	}
 	var standby wire.Standby
@@ -29,23 +28,23 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	}
 	var nonce wire.Hash
 	rand.Read(nonce[:])
-	prompt := s.stopwatch.StandBy(time.Since(s.started), tap, standby, nonce)
-	if prompt && len(req.Data) == 0 && state.IsRecording(*s.lastHeard.Load(), tap) {
+	prompt := s.revealer.stopwatch.StandBy(s.uptime(), tap, standby, nonce)
+	if prompt && len(req.Data) == 0 && state.IsRecording(s.fencer.lastHeard(), tap) {
 		state = s.holdStandby(ctx, state, tap)
-		if err := s.checkReady(); err != nil {
+		if err := s.guard.checkReady(); err != nil {
 			return nil, toStatus(err)
 		}
 	}
 	progress := s.progress(state)
 	reply := &pb.StandByReply{Progress: progress.Message(), Nonce: nonce[:], Revealed: progress.revealed}
-	reply.Prompt, reply.Unfetched = prompt, s.stopwatch.Unfetched(time.Since(s.started))
-	reply.LostOpening = s.firstLostBlob(state.LastArchived())
+	reply.Prompt, reply.Unfetched = prompt, s.revealer.stopwatch.Unfetched(s.uptime())
+	reply.LostOpening = s.losses.first(state.LastArchived())
 	return reply, nil
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,
 // and soon enough that none seems to be away.
-func (s service) holdStandby(ctx context.Context, state rules.State, tap string) rules.State {
+func (s *service) holdStandby(ctx context.Context, state rules.State, tap string) rules.State {
 	known := s.timeless(state)
 	if !rpc.Knows(ctx, known.Message()) {
 		return state
@@ -61,6 +60,6 @@ func (s service) holdStandby(ctx context.Context, state rules.State, tap string)
 		case <-ctx.Done():
 			return state
 		}
-		s.observer.Held(tap, time.Since(s.started))
+		s.observer.Held(tap, s.uptime())
 	}
 }

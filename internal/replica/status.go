@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -14,22 +16,22 @@ type progress struct {
 }
 
 // progress returns the progress in a state. It remembers the latest, which every tap asks for several times a second.
-func (r *replica) progress(state rules.State) progress {
-	p := *r.latest.Load()
+func (s *service) progress(state rules.State) progress {
+	p := *cmp.Or(s.latest.Load(), new(progress))
 	if revision := state.View.Revision(); revision != p.revision {
 		p = progress{revision: revision, revealed: state.Revealed(), Status: quorum.Status{
 			Sealed: state.LastSealed(), Published: state.LastSealed(), Drawn: state.LastDrawn(),
 			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(), Released: state.Released(),
 		}}
-		r.latest.Store(new(p))
+		s.latest.Store(new(p))
 	}
 	p.Time = state.Now()
 	return p
 }
 
 // timeless returns a state's status without ledger time, which changes at every tick.
-func (r *replica) timeless(state rules.State) quorum.Status {
-	status := r.progress(state).Status
+func (s *service) timeless(state rules.State) quorum.Status {
+	status := s.progress(state).Status
 	status.Time = 0
 	return status
 }
@@ -52,10 +54,10 @@ func (r *replica) registerMetrics() {
 	stage("forgotten", rules.State.LastForgotten)
 	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(state rules.State) float64 { return state.Now().Seconds() })
 	gauge("epoch_age_seconds", "How long the unsealed epoch has lasted.", func(state rules.State) float64 { return r.epochAge(state).Seconds() })
-	gauge("epochs_with_lost_evidence", "Epochs of which a bundle or a needed opening is gone from every replica.", func(rules.State) float64 { return float64(r.epochsWithLostBlobs()) })
+	gauge("epochs_with_lost_evidence", "Epochs of which a bundle or a needed opening is gone from every replica.", func(rules.State) float64 { return float64(r.losses.reported()) })
 	gauge("open_lanes", "Lanes that no seal has closed.", func(state rules.State) float64 { return float64(len(state.OpenLanes())) })
 	gauge("links_in_gap", "Taps that a majority does not hear.", func(state rules.State) (n float64) {
-		for _, l := range state.Links(*r.lastHeard.Load()) {
+		for _, l := range state.Links(r.fencer.lastHeard()) {
 			if l.Gap {
 				n++
 			}

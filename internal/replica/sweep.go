@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +21,20 @@ import (
 //     names it. So it first dooms the blob, and deletes it only once the slot that was next at that moment is decided. Endorsing a
 //     blob lifts its doom.
 
+// A sweeper does that.
+type sweeper struct {
+	*base
+	copier   *copier
+	decider  *decider
+	observer *rules.Observer
+	doomed   *doomedBlobs
+}
+
+func (s *sweeper) start(t *tasks) {
+	t.repeat("sweeping voted openings", time.Second/2, s.sweepVoted())
+	t.repeat("sweeping unnamed blobs", time.Second/2, s.sweepUnnamed)
+}
+
 // thirdVoteWait is how long a full replica keeps an opening for the third checker. Two make a verdict, so one that is down or slow must
 // not stop the audit and the service.
 const thirdVoteWait = 10 * time.Second
@@ -35,40 +48,31 @@ type doomedBlobs struct {
 	hashes map[wire.Hash]bool
 }
 
-// holdOpenings returns nil if this replica has some of an epoch's openings, and will keep them at least until their slot is decided.
-func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []wire.Hash) error {
-	r.doomed.mu.Lock()
+// lift keeps the running sweep from deleting some blobs, unless it already has.
+func (d *doomedBlobs) lift(hashes []wire.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	for _, hash := range hashes {
-		delete(r.doomed.hashes, hash)
+		delete(d.hashes, hash)
 	}
-	r.doomed.mu.Unlock()
-	if err := r.awaitBlobs(ctx, epoch, hashes); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(hashes, func(hash wire.Hash) bool {
-		return r.lanes.BlobSize(epoch, hash) > r.self.Accord().LatestRules().Policy.MaxOpening()
-	}) {
-		return errors.New("a blob is larger than any opening")
-	}
-	return nil
 }
 
 // sweepVoted returns the task that deletes the first kind of blob. It works while this replica is catching up, when it may be copying such blobs.
-func (r *replica) sweepVoted() task {
+func (s *sweeper) sweepVoted() task {
 	judgedAt := map[wire.Hash]time.Time{} // when each blob was first seen to lack only third votes
 	return func(_ context.Context, state rules.State) error {
 		before := judgedAt
 		judgedAt = map[wire.Hash]time.Time{}
-		for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && r.lanes.Full() != nil; epoch++ {
-			free, judged, _ := state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+		for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && s.lanes.Full() != nil; epoch++ {
+			free, judged, _ := state.SortOpenings(epoch, s.lanes.ListBlobs(epoch))
 			for _, hash := range judged {
 				judgedAt[hash] = cmp.Or(before[hash], time.Now())
 				if time.Since(judgedAt[hash]) > min(thirdVoteWait, state.Accord.TermsAt(epoch).Policy.Grace.Duration) {
-					r.observer.DroppedOpenings(epoch)
+					s.observer.DroppedOpenings(epoch)
 					free = append(free, hash)
 				}
 			}
-			if err := r.freeOpenings(epoch, free); err != nil {
+			if err := s.freeOpenings(epoch, free); err != nil {
 				return err
 			}
 		}
@@ -77,13 +81,13 @@ func (r *replica) sweepVoted() task {
 }
 
 // sweepUnnamed is the task that deletes the second kind.
-func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
-	if r.lanes.Full() == nil {
+func (s *sweeper) sweepUnnamed(ctx context.Context, state rules.State) error {
+	if s.lanes.Full() == nil {
 		return nil
 	}
 	doomed, unnamed := map[wire.Hash]bool{}, map[uint64][]wire.Hash{}
 	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn; epoch++ {
-		_, _, unnamed[epoch] = state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+		_, _, unnamed[epoch] = state.SortOpenings(epoch, s.lanes.ListBlobs(epoch))
 		for _, hash := range unnamed[epoch] {
 			doomed[hash] = true
 		}
@@ -91,24 +95,24 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 	if len(doomed) == 0 {
 		return nil
 	}
-	r.doomed.mu.Lock()
-	r.doomed.hashes = doomed
-	r.doomed.mu.Unlock()
-	state, err := r.fresh(ctx) // An earlier process may have endorsed too.
+	s.doomed.mu.Lock()
+	s.doomed.hashes = doomed
+	s.doomed.mu.Unlock()
+	state, err := s.copier.fresh(ctx) // An earlier process may have endorsed too.
 	if err != nil || !sleep.For(ctx, doomedFor) {
 		return err
 	}
 	for epoch, hashes := range unnamed {
 		slot := state.NextSlot(evidence.Reveals, epoch)
-		if len(hashes) > 0 && !r.local().IsDecided(slot) && r.local().Unrevealed(epoch) > 0 {
-			if err := r.decide(ctx, slot, evidence.Batch{}.Marshal()); err != nil {
+		if len(hashes) > 0 && !s.local().IsDecided(slot) && s.local().Unrevealed(epoch) > 0 {
+			if err := s.decider.decide(ctx, slot, evidence.Batch{}.Marshal()); err != nil {
 				return err
 			}
 		}
-		r.doomed.mu.Lock()
-		_, _, hashes = r.local().SortOpenings(epoch, hashes)
-		err := r.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return !doomed[hash] }))
-		r.doomed.mu.Unlock()
+		s.doomed.mu.Lock()
+		_, _, hashes = s.local().SortOpenings(epoch, hashes)
+		err := s.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return !doomed[hash] }))
+		s.doomed.mu.Unlock()
 		if err != nil {
 			return err
 		}
@@ -116,14 +120,14 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 	return nil
 }
 
-func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
+func (s *sweeper) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 	if len(hashes) == 0 {
 		return nil
 	}
 	// The facts that make them needless may be in memory alone, since a disk that is full is also one whose syncs fail.
-	if err := r.store.Sync(); err != nil {
-		synced := r.local()
-		synced.View = r.store.Synced()
+	if err := s.store.Sync(); err != nil {
+		synced := s.local()
+		synced.View = s.store.Synced()
 		if synced.View == nil || synced.LastDrawn() < epoch {
 			return err
 		}
@@ -133,6 +137,6 @@ func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 			return err
 		}
 	}
-	r.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(hashes))
-	return r.lanes.FreeBlobs(epoch, hashes)
+	s.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(hashes))
+	return s.lanes.FreeBlobs(epoch, hashes)
 }

@@ -14,9 +14,9 @@ import (
 )
 
 // Testify goes through the same pages as a reader does, so that each waits its turn in the queue.
-func (s service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts]) error {
+func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Facts]) error {
 	ctx := out.Context()
-	state, err := s.read(ctx)
+	state, err := s.copier.read(ctx)
 	if err != nil {
 		return toStatus(err)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -17,21 +16,18 @@ const unreadableFor = time.Minute
 //
 // An I/O error may be an outage of storage that all replicas share. But if it lasts, and a majority is working without this one, it
 // is a bad sector, and they have all that the files held.
-func (r *replica) mayGiveUp(ctx context.Context, err error, since time.Time) bool {
+func (b *base) mayGiveUp(ctx context.Context, err error, since time.Time) bool {
 	if disk.Classify(err) != disk.Unreadable || time.Since(since) < unreadableFor {
 		return false
 	}
 	ready := 0
-	for _, name := range r.self.Accord().Names(wire.Replica) {
-		if name == r.self.Name {
-			continue
-		}
+	for _, name := range b.others() {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		reply, _ := grpc_health_v1.NewHealthClient(r.self.RPC.Dial(name)).Check(asking, new(grpc_health_v1.HealthCheckRequest))
+		reply, _ := grpc_health_v1.NewHealthClient(b.self.RPC.Dial(name)).Check(asking, new(grpc_health_v1.HealthCheckRequest))
 		cancel()
 		if reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
 			ready++
 		}
 	}
-	return ready >= r.self.Accord().Majority()
+	return ready >= b.self.Accord().Majority()
 }

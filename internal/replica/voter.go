@@ -29,7 +29,7 @@ var ballotAccess = rpc.Access{
 // while this replica is starting, since the caller may be too.
 type voter struct {
 	ballotpb.UnimplementedBallotsServer
-	*replica
+	*decider
 	forItself bool // the caller is this replica, whoever's call ctx is from
 }
 
@@ -45,7 +45,7 @@ func (v voter) catchUp(ctx context.Context, slot evidence.Slot) error {
 	if state := v.local(); v.forItself || state.IsDecided(slot) || state.NextSlot(slot.Matter, slot.Epoch) == slot {
 		return nil
 	}
-	if _, err := v.copyPeer(ctx, v.caller(ctx), 0); err != nil {
+	if _, err := v.copier.copyPeer(ctx, v.caller(ctx), 0); err != nil {
 		return fmt.Errorf("copying the caller's facts: %v", err)
 	}
 	return nil
@@ -54,7 +54,7 @@ func (v voter) catchUp(ctx context.Context, slot evidence.Slot) error {
 // proposalIn decodes a call's proposal, if this replica may take part in its slot.
 func (v voter) proposalIn(ctx context.Context, data []byte) (*evidence.Certificate, error) {
 	proposal := new(evidence.Certificate)
-	if err := cmp.Or(v.checkReady(), context.Cause(v.self.Current()), wire.Unmarshal(data, proposal)); err != nil {
+	if err := cmp.Or(v.guard.checkMaySign(), wire.Unmarshal(data, proposal)); err != nil {
 		return nil, err
 	}
 	return proposal, v.catchUp(ctx, proposal.Slot)
@@ -144,12 +144,4 @@ func (v voter) Lead(ctx context.Context, req *ballotpb.Leading) (*ballotpb.Tally
 	case <-ctx.Done():
 		return nil, toStatus(ctx.Err())
 	}
-}
-
-func (r *replica) noteProposal(proposal *evidence.Certificate) (err error) {
-	r.change(func(state rules.State) (change kv.Txn) {
-		change, err = state.NoteProposal(proposal)
-		return change
-	})
-	return err
 }

@@ -191,8 +191,8 @@ func (s State) IsOpen(id wire.LaneID) bool {
 
 // Closed returns where a lane ended, if a seal has closed it.
 //
-// If that seal and its epoch's facts are lost, the lane ends in epoch 0, and beyond every record. Its receipts have then
-// expired, and none is missing.
+// If that seal and its epoch's facts are lost, the lane ends in epoch 0, and beyond every record. Its receipts have
+// then expired, and none is missing.
 func (s State) Closed(id wire.LaneID) (ClosedLane, bool) {
 	closed, ok := closedLanes.at(id).lookup(s)
 	if !ok && passedKey.exists(s) && id.Number > 0 && cmp.Or(s.Seal(s.LastSealed()), new(wire.Seal)).ClosedEarlier(id) {
