@@ -100,6 +100,9 @@ func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) er
 		return ctx.Err()
 	}
 	sender.notBefore = time.Now()
+	if state := c.local(); c.lanes.Err() != nil { // It has nothing else to do yet, and package wire remembers the results.
+		verifyEach(len(encoded), func(i int) { state.Wanted(encoded[i]) })
+	}
 	valid := make([]wire.Fact, len(encoded))
 	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(evidence.Vote).Kind() }
 	for i, data := range encoded {
@@ -172,9 +175,6 @@ func (c *copier) copyChapter(ctx context.Context, name string, id rules.ChapterI
 			return err
 		}
 		page := c.local().WithoutFiled(reply.Facts[:min(len(reply.Facts), quorum.MaxBatch)])
-		if state := c.local(); !state.IsWhole() { // It has nothing else to do, and package wire remembers the result.
-			verifyEach(len(page), func(i int) { state.Wanted(page[i]) })
-		}
 		if err := c.savePage(ctx, name, page); err != nil {
 			return err
 		}
