@@ -1,6 +1,6 @@
 # An earlier profile still had no server, if it wrote its version or its template otherwise
 
-Partly replaced: `--trust-earlier-profile` [has been removed](../smaller.md#the-second-pass).
+**Partly replaced: `--trust-earlier-profile` [has been removed](../smaller.md#the-second-pass).**
 
 **Found by** an independent test of the upgrade.
 
