@@ -123,12 +123,7 @@ func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) 
 	return c
 }
 
-func (c *conn) markDue() {
-	select {
-	case c.frameDue <- struct{}{}:
-	default:
-	}
-}
+func (c *conn) markDue() { sleep.Wake(c.frameDue) }
 
 // paceOf returns how long each byte of an answer's metadata may take, or 0 if no pace is promised. Taps count tokens by that.
 func (c *conn) paceOf(x *link.Exchange) time.Duration {
@@ -259,7 +254,7 @@ func (c *conn) addPiece() *link.Piece {
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
 // round, which is a few milliseconds (see rounds.go).
 func (c *conn) flushFrames(ctx context.Context) {
-	var spare []link.Piece
+	var reused []link.Piece
 	var triedRenewal time.Time
 	rounds := rounds{links: len(c.self.Accord().Names(wire.Tap))}
 	for number := uint64(0); ; {
@@ -280,7 +275,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		start := time.Now()
 		c.mu.Lock()
 		pieces, due := c.next, c.due
-		c.next, c.due, spare = spare[:0], time.Time{}, pieces
+		c.next, c.due, reused = reused[:0], time.Time{}, pieces
 		pieces = c.putBackHeld(pieces)
 		c.putBack = len(c.next)
 		if c.putBack > 0 {
@@ -392,7 +387,7 @@ func (c *conn) send(ctx context.Context) error {
 			m.Refusing, m.Capacity, m.Lacks, m.Begun = refusing, c.capacity, lacks, c.begun.Load()
 			if round := time.Duration(c.round.Load()); round > longRound && len(m.Data) > 0 {
 				gather, gatherUntil = round/2, time.Now().Add(time.Second)
-				c.retention.SpareProcessor()
+				c.retention.CompressFast()
 			}
 			if time.Now().Before(gatherUntil) { // Requests cost much less in a bunch than one by one.
 				m.GatherMs = uint32(gather.Milliseconds())

@@ -77,7 +77,7 @@ type Client struct {
 	largeDue   atomic.Bool  // see flushLarge
 	busy       atomic.Bool  // during the last tick, text arrived faster than quietRate
 
-	sparingUntil atomic.Int64 // the last tick for which SpareProcessor has made it busy too
+	fastUntil atomic.Int64 // the last tick for which CompressFast has made it busy too
 
 	unconfirmedBytes atomic.Int64 // of stripes without a quorum, and of large requests that are not yet stripes
 	largeBytes       atomic.Int64 // the part of that which is of large requests
@@ -149,15 +149,15 @@ func (c *Client) Err() error { return *c.refusal.Load() }
 // exchanges that are under way, while their endings can still be stored.
 func (c *Client) OutOfSpace() bool { return c.outOfSpace.Load() }
 
-// SpareProcessor makes the client compress as a busy one does, for about a second.
-func (c *Client) SpareProcessor() { c.sparingUntil.Store(c.now.Load() + idleTicks) }
+// CompressFast makes the client compress as a busy one does, for about a second.
+func (c *Client) CompressFast() { c.fastUntil.Store(c.now.Load() + idleTicks) }
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {
 	for text := int64(0); sleep.Beat(c.ctx, sleep.Tick); {
 		now, before := c.now.Add(1), text
 		text = c.textBytes.Load()
-		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.sparingUntil.Load())
+		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.fastUntil.Load())
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)
