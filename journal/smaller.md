@@ -57,7 +57,7 @@ Each of these is a feature that somebody would miss, so removing it is a decisio
 |---|---|---|---|
 | Product lines, without tests, `lab/` and generated code | 110,220 | about 110,080 | 85,000 |
 | Of those, in `core/` | 26,908 | about 26,970 | 20,000 |
-| Named durations: constants and variables whose value has a unit of time | 246 | 215 | 150 |
+| Named durations: constants and variables whose value has a unit of time | 246 | 213 | 150 |
 
 | Search | What it found |
 |---|---|
@@ -73,7 +73,7 @@ Each of these is a feature that somebody would miss, so removing it is a decisio
 | Eight loops that call all at once | `parallel.Each` and `Map` |
 | Three ways to take what two of a majority say; two loops that ask each replica | `AgreedStatus`; `AskEach` |
 | Five tests for loopback; two caches of rings, readers of a bundle, syncs of a folder, and checks of a dossier's end | One of each |
-| 33 durations that meant a usual tick, a pause after a failure, or a node's time to answer | `sleep.Tick`, `AfterFailure` and `LongestBackoff`, `rpc.AnswerTimeout`, `config.RereadEvery`, and those of `quorum` |
+| 37 durations that meant a usual tick, a pause after a failure, or a node's time to answer | `sleep.Tick`, `AfterFailure` and `LongestBackoff`, `rpc.AnswerTimeout`, `config.RereadEvery`, and those of `quorum` |
 | `--trust-earlier-profile` | Gone. Such a model is declared again |
 | `patience`; `spare` and `mark` with several meanings | Timeouts; ballast, sync points, fingerprints and stamps |
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -53,7 +54,7 @@ func (c companion) copyScarceBundles(ctx context.Context, sources []string) erro
 		return nil
 	}
 	lists, err := fromEach(sources, func(name string) (list rules.ChapterList, _ error) {
-		ctx, cancel := context.WithTimeout(ctx, readLimit)
+		ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 		defer cancel()
 		reply, err := c.copier.copyPages(ctx, name, 0)
 		_ = canon.Decode(reply.GetChapters(), list.Code) // copyPages has checked it.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// lately is long enough for a round of copying to fail once, and for the next to succeed.
-	lately = readLimit + 3*time.Second
+	lately = rpc.AnswerTimeout + 3*time.Second
 	// archivingTime is ample for any replica to have had its turn at archiving an epoch.
 	archivingTime = time.Minute
 )

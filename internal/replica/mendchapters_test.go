@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -51,7 +52,7 @@ func TestASlowReplicaDoesNotHoldUpTheMendingOfAChapter(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, _ := agedCluster(t, 48, func(p *Past) { p.ChapterEpochs = 24 })
 		c.stops["replica-3"]()
-		c.hooks.Service = slowOnChapters(readLimit - 100*time.Millisecond)
+		c.hooks.Service = slowOnChapters(rpc.AnswerTimeout - 100*time.Millisecond)
 		c.start("replica-3")
 		c.awaitReady()
 		must(t, c.drive("replica-0").Remove(c.chapterFiles("replica-0", 1)[0]))

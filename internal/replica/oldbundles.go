@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/chapter"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -114,7 +115,7 @@ func isAbsence(err error) bool {
 // askFiledBundle returns an archive's bundle from the chapter of one of the named replicas. It asks one at a time, and
 // another whenever one fails or is slow.
 func (h *history) askFiledBundle(ctx context.Context, a *rules.Archive, from []string) (chunks, error) {
-	ctx, cancel := context.WithTimeout(ctx, readLimit*time.Duration(1+len(a.Chunks)))
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout*time.Duration(1+len(a.Chunks)))
 	defer cancel()
 	type answer struct {
 		data chunks

@@ -228,7 +228,7 @@ func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uin
 // Replicas that were restored together with their memory take that for a pause, and have no cold start. Two of them
 // and one that was cut off would otherwise seal an epoch a second time, while the fourth is absent.
 func (r *reminders) confirmCurrent(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
 	r.renewNotice(nil)
 	state, began, copied := r.local(), time.Now(), make(chan error, 1)

@@ -134,7 +134,7 @@ func (v voter) Lead(ctx context.Context, req *ballotpb.Leading) (*ballotpb.Tally
 		return nil, toStatus(fmt.Errorf("round %d is over, or another replica's", round))
 	}
 	led := v.leading.DoChan(fmt.Sprint(slot, round), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*readLimit)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*rpc.AnswerTimeout)
 		defer cancel()
 		return v.lead(ctx, slot, round)
 	})
