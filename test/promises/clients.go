@@ -26,8 +26,11 @@ func (r *run) load(ctx context.Context) {
 	defer open.Wait()
 	maxOpen := min(max(1500, int(5*r.Rate)), 20_000) // a client that would exceed it does not send
 	slots := make(chan struct{}, maxOpen)
-	open.Go(func() { r.agentLoad(ctx, &open) })
-	open.Go(func() { r.steadyLoad(ctx, &open) })
+	if !r.small {
+		open.Go(func() { r.agentLoad(ctx, &open) })
+		open.Go(func() { r.steadyLoad(ctx, &open) })
+	}
+	open.Go(func() { r.otherLoad(ctx, &open) })
 	if r.Heavy {
 		r.heavyLoad(ctx, &open)
 	}
@@ -61,7 +64,8 @@ type exchange struct {
 	maxTokens                   int
 	stream, everyRelease, bad   bool
 	showsUsage, mayBeUndeclared bool
-	steady                      bool          // it is repeatable, and may be resumed after some text
+	steady                      bool          // it is repeatable
+	resumable                   bool          // it may move to another gateway after some text
 	timeout                     time.Duration // when the client hangs up
 
 	sent      time.Time
@@ -136,6 +140,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 		request.Header.Set("Tapseal-Receipts", "every-release")
 	}
 	x.request, _ = r.accord.Request(x.path, x.body)
+	x.got = verify.NewResponse(x.path, x.body)
 	x.sent = time.Now()
 	ending := "unanswered"
 	if response, err := client.Do(request); err == nil {
@@ -147,7 +152,8 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	r.count("exchanges "+ending, 1)
 	r.count("bytes released", len(x.got.Bytes))
 	r.secrets.add(x.got.Bytes)
-	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.got.Bytes), "receipted", x.receipted, x.release.Lane, x.release.Index)
+	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), x.path, ending,
+		"sent", len(x.body), "got", len(x.got.Bytes), "receipted", x.receipted, x.release.Lane, x.release.Index)
 	if ending == "whole" {
 		r.checkWhole(x)
 	}
@@ -217,10 +223,7 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 		done := data == "[DONE]"
 		if !done {
 			r.gotData(x, []byte(data))
-		}
-		if x.path == verify.ResponsesPath { // whose streams end with the event that shows the status
-			finished, _ := x.got.Shown()
-			done = finished && !x.got.Failed
+			done = x.got.Done
 		}
 		if (done || x.got.Failed && x.everyRelease) && x.receipted < len(x.got.Bytes) || done && x.receipt == "" {
 			r.violate("receipts", "%v got %d bytes, and receipts for %d", x, len(x.got.Bytes), x.receipted)
@@ -238,11 +241,7 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 // gotData takes a whole answer, one event of a stream, or an error. It reports whether a tap could have written it.
 func (r *run) gotData(x *exchange, data []byte) bool {
 	first := len(x.got.Bytes) == 0
-	read := x.got.Chat
-	if x.path == verify.ResponsesPath {
-		read = x.got.Responses
-	}
-	err := read(data)
+	err := x.got.Read(data)
 	if err != nil {
 		r.violate("answers", "%v got %.200q: %v", x, data, err)
 	}
@@ -268,9 +267,10 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	}
 	fresh := receipt.Size(len(x.got.Bytes) - x.receipted)
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.
-	size := pieceSize{bytes: receipt.Size(0), exact: x.everyRelease || !x.stream, text: len(x.got.Bytes)}
+	onePiece := !x.stream && x.path != verify.EmbeddingsPath
+	size := pieceSize{bytes: receipt.Size(0), exact: x.everyRelease || onePiece, text: len(x.got.Bytes)}
 	if size.exact {
-		size.bytes, size.exact = fresh, !x.steady // A second gateway's piece may also have text that the client had.
+		size.bytes, size.exact = fresh, !x.resumable // A second gateway's piece may also have text that the client had.
 	}
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending

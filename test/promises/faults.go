@@ -150,6 +150,25 @@ func (f *fault) restart() {
 	f.kill(these, syscall.SIGTERM, meanwhile)
 }
 
+// rack cuts the power or the network of a third of the vaults and gateways: of one rack, if the accord has three.
+func (f *fault) rack() {
+	var these nodes
+	rack := f.rng.IntN(3)
+	for _, role := range []string{"vault", "gateway"} {
+		for i, n := range f.rig.Role(role) {
+			if i%3 == rack && !f.spares(role) {
+				these = append(these, n)
+			}
+		}
+	}
+	if f.rng.IntN(2) == 0 {
+		f.kill(f.take(these, len(these)), syscall.SIGKILL, (*rig.Node).LosePower)
+		return
+	}
+	inside := func(n *rig.Node) bool { return slices.Contains(these, n) }
+	f.partition(these, slices.DeleteFunc(slices.Clone(f.rig.Nodes), inside), true)
+}
+
 func (f *fault) pause(these nodes) {
 	if len(these) > 0 {
 		defer f.strike(these, these...)()

@@ -23,8 +23,6 @@ import (
 // Reports overlap in time, so each item is kept with the time when it was first heard. A report that
 // was requested after that time must include the item. One that was requested earlier need not.
 type history struct {
-	opened map[string]uint64 // the epoch that opened each reserve
-
 	*recorder
 	cheat, withhold, checkerLies bool // as in Config
 
@@ -38,6 +36,10 @@ type history struct {
 	findings  map[findingName]seenFinding
 	lyingTaps []string    // whose keys have falsely said that records were lost
 	kept      []*exchange // some whole exchanges, to be asked about later
+
+	opened    map[reserve]uint64 // the epoch that opened each
+	ordered   map[reserve]bool   // those whose orders were confirmed, and that no audited epoch has opened
+	caseSteps []string           // as [caseRow.steps] names them
 
 	unsealed []delivery // those that are in no audited epoch
 	cutAfter time.Time  // the last audited epoch was cut later than this
@@ -148,6 +150,7 @@ func newHistory(r *recorder, accord verify.Hash) *history {
 	return &history{
 		recorder: r, last: verify.Seal{Root: accord}, logRoots: map[uint64]verify.Hash{},
 		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingName]seenFinding{},
+		opened: map[reserve]uint64{}, ordered: map[reserve]bool{},
 	}
 }
 

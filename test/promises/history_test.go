@@ -147,7 +147,7 @@ func TestAnswersToARepeatedRequestMustHaveTheSameBytes(t *testing.T) {
 }
 
 func TestAClientNeverGetsMoreThanIsOpened(t *testing.T) {
-	got := answer{sha256.Sum256([]byte("request")), []byte("ab"), verify.Ending{}, false}
+	got := answer{request: sha256.Sum256([]byte("request")), text: []byte("ab")}
 	for _, test := range []struct {
 		request, text string
 		byByte, want  bool
@@ -319,6 +319,29 @@ func TestOnlyAMaskedFrameMayBeEnlargedAndOnlyByPaddedSizes(t *testing.T) {
 	} {
 		if hasFramesSize(record) != want {
 			t.Errorf("%+v is allowed: %t", record, !want)
+		}
+	}
+}
+
+func TestEachCheckOfTheRegisterCanFail(t *testing.T) {
+	for name, test := range map[string]struct {
+		all, stormy, calm        string
+		silent, honest, violated bool
+	}{
+		"nothing":               {all: "not-compliant", stormy: "not-compliant", calm: "compliant", silent: true},
+		"better than a site":    {all: "compliant", stormy: "unconfirmed", calm: "compliant"},
+		"a site is left out":    {all: "compliant", calm: "compliant"},
+		"a false accusation":    {all: "not-compliant", stormy: "not-compliant", calm: "compliant", honest: true},
+		"the wrong site":        {all: "not-compliant", stormy: "compliant", calm: "not-compliant"},
+		"a violation is undone": {all: "unconfirmed", stormy: "unconfirmed", calm: "compliant", violated: true},
+		"a silent site passes":  {all: "compliant", stormy: "compliant", calm: "compliant", silent: true},
+	} {
+		s := convert[rosterStanding](object{
+			"standing": test.all, "sites": object{stormySite: test.stormy, calmSite: test.calm},
+			"by_site": []object{{"name": stormySite, "silent": test.silent}},
+		})
+		if err := s.contradiction(test.honest, test.violated); (err == nil) != (name == "nothing") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -86,6 +86,10 @@ func (r *run) stormOf(ctx context.Context, round int) func() {
 		if r.Liar != "" && round == firstLie {
 			turning.Go(func() { r.startLying(ctx) })
 		}
+		if r.Sites && r.Storm > 0 {
+			f := &fault{run: r, ctx: ctx, name: "register", rng: rand.New(rand.NewPCG(r.Seed, 4<<32+uint64(round)))}
+			turning.Go(f.strikeRegister)
+		}
 		r.storm(ctx, round, rand.New(rand.NewPCG(r.Seed, uint64(round))))
 	}
 }

@@ -35,10 +35,11 @@ type answers struct {
 }
 
 type answer struct {
-	request verify.Hash
-	text    []byte
-	ending  verify.Ending
-	steady  bool // as in exchange
+	request   verify.Hash
+	text      []byte
+	ending    verify.Ending
+	resumable bool // these two are as in exchange
+	path      string
 }
 
 func (a *answers) add(x *exchange) {
@@ -50,7 +51,7 @@ func (a *answers) add(x *exchange) {
 	if len(a.bySalt)%100 == 0 {
 		a.receipts = append(a.receipts, "")
 	}
-	a.bySalt[x.salt] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending, x.steady}
+	a.bySalt[x.salt] = answer{verify.RequestHash(x.request), x.got.Bytes, x.ending, x.resumable, x.path}
 	a.receipts[len(a.receipts)-1] = x.receipt
 	a.noteFurthest(x)
 }
@@ -203,13 +204,15 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 		}
 		if got, ok := r.answers.get(o.Salt); ok {
 			r.count("openings compared with what a client sent and got", 1)
+			r.count("openings compared with a call to "+got.path, 1)
 			// Of a resumed call's exchanges, only one need have all of its text.
-			partial := got.steady && !o.Ending.Complete()
+			partial := got.resumable && !o.Ending.Complete()
 			if partial && !c.ByByte && len(o.Text) < len(got.text) {
 				r.count("openings of an exchange whose call was resumed", 1)
 			}
 			if !got.isIn(o, c.ByByte || partial) {
-				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client got %d", name, len(o.Text), len(got.text))
+				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client of %s got %d: %.200q and %.200q",
+					name, len(o.Text), got.path, len(got.text), o.Text, got.text)
 			}
 		}
 	}
@@ -219,7 +222,8 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 // less than is recorded, but never more. A sample by byte is opened only as far as its frame.
 func (a answer) isIn(o verify.Opening, byByte bool) bool {
 	sameEnding := a.ending == o.Ending || a.ending == verify.Ending{} || byByte && o.Ending == verify.Ending{}
-	return sameEnding && a.request == sha256.Sum256(o.Request) && (bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
+	return sameEnding && a.request == verify.RequestHash(o.Request) &&
+		(bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
 }
 
 // lostOpenings deletes every replica's openings while two checkers are dead, and restarts the taps too.

@@ -12,6 +12,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -52,6 +53,7 @@ type Config struct {
 	Scenarios []string // played in turn, one after each storm; the run lasts until each has been played
 	Heavy     bool     // a few clients send huge prompts, or ask for very long answers
 
+	Sites  bool // a second site and a register share a roster with this one
 	Relays bool // the storms also strike the openings' path through the taps
 
 	Volume      int  // requests an epoch that the accord declares, if not 0
@@ -60,6 +62,8 @@ type Config struct {
 
 	Liar string   // how replica-0 lies, if it does: one of [Liars]
 	Up   []string // more flags for "tapseal up". None may make anybody cheat
+
+	small bool // it has three vaults and no long streams, and so costs about a core
 }
 
 // checkerLies is false in a run with a lying replica, because P9 is about one liar.
@@ -92,6 +96,7 @@ type run struct {
 	tapSeeds     tapSeeds
 	locks        locks
 	liar         liar
+	roster       *roster         // nil without Sites
 	served       [taps]latest    // when the last request that each link answered whole was sent
 	failed       latest          // when the last request was sent that failed through no fault of its client
 	quiet        atomic.Bool     // a scenario has suspended the ordinary load
@@ -100,16 +105,21 @@ type run struct {
 }
 
 // Run makes a cluster, and returns how many violations it found. Call [rig.Enter] first.
-func Run(c Config) (violations int, _ error) {
+func Run(c Config) (violations int, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	r, err := start(c, stop)
+	var r *run
+	if c.Sites {
+		r, err = startSites(ctx, c, stop)
+	} else {
+		r, err = start(c, rig.New, stop)
+	}
 	if err != nil {
 		return 0, err
 	}
 	var watching sync.WaitGroup
 	r.watch(ctx, &watching)
-	stopLoad := r.startLoad(ctx)
+	stopLoad, finishSites := r.startLoad(ctx), r.watchSites(ctx, &watching)
 
 	alive, scenarios := r.calm(ctx, true), r.chosenScenarios()
 	for round, began := 1, time.Now(); alive && (time.Since(began) < c.Duration || round <= len(scenarios) || r.awaitsLie(round)); round++ {
@@ -135,6 +145,7 @@ func Run(c Config) (violations int, _ error) {
 	}
 	stopLoad()
 	if alive && r.calm(ctx, false) {
+		finishSites()
 		r.checkEnding(ctx)
 		if slices.Contains(c.Scenarios, lostMajority) {
 			each(r.rig.Role("replica", "vault"), (*rig.Node).Start) // which the last check stopped
@@ -147,12 +158,22 @@ func Run(c Config) (violations int, _ error) {
 	}
 	stop()
 	watching.Wait()
+	if c.Sites {
+		violations, err = r.roster.calm.end()
+		r.count("violations", violations)
+	}
+	violations, failure := r.end()
+	return violations, errors.Join(err, failure)
+}
+
+// end kills the nodes, prints the totals, and returns the number of violations.
+func (r *run) end() (violations int, _ error) {
 	r.countWhileLying()
 	for _, n := range r.rig.Nodes {
 		n.End(syscall.SIGKILL)
 	}
 	r.checkPrivacy(true)
-	fmt.Fprintf(c.Out, "seed %d, %d replicas: %s\n", c.Seed, c.Replicas, r.totals())
+	fmt.Fprintf(r.Out, "seed %d, %d replicas: %s\n", r.Seed, r.Replicas, r.totals())
 	return r.total("violations"), r.close()
 }
 
@@ -174,10 +195,11 @@ func (r *run) disturb(ctx context.Context, faults func()) bool {
 	if r.total(clockChanges) == changes {
 		r.noteOutages(began)
 	}
-	return r.total("violations of progress") == 0 && r.calm(ctx, true) && r.checkWholeLife(ctx)
+	return r.total("violations of progress") == 0 && r.calm(ctx, true) && r.checkWholeLife(ctx) && r.checkRegister(ctx)
 }
 
-func start(c Config, stop func()) (*run, error) {
+func start(c Config, newRig func(dir, binary string, names, flags []string) (*rig.Rig, error),
+	stop func()) (*run, error) {
 	err := checkLiar(c)
 	if err != nil {
 		return nil, err
@@ -186,8 +208,8 @@ func start(c Config, stop func()) (*run, error) {
 	for _, role := range []struct {
 		name  string
 		count int
-	}{{"replica", c.Replicas}, {"vault", vaults}, {"gateway", 2 * taps}, {"tap", taps},
-		{"office", max(c.Offices, 1)}, {"checker", 3}, {"replayer", 3}} {
+	}{{"replica", c.Replicas}, {"vault", map[bool]int{false: vaults, true: 3}[c.small]},
+		{"gateway", 2 * taps}, {"tap", taps}, {"office", max(c.Offices, 1)}, {"checker", 3}, {"replayer", 3}} {
 		for i := range role.count {
 			names = append(names, fmt.Sprint(role.name, "-", i))
 		}
@@ -222,7 +244,7 @@ func start(c Config, stop func()) (*run, error) {
 	if r.recorder, err = newRecorder(c.Dir, c.Out, violated); err != nil {
 		return nil, err
 	}
-	if r.rig, err = rig.New(c.Dir, c.Binary, names, flags); err != nil {
+	if r.rig, err = newRig(c.Dir, c.Binary, names, flags); err != nil {
 		return nil, err
 	}
 	for i := range r.clients {

@@ -56,15 +56,21 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 	if exit != 0 {
 		t.Fatalf("soak %v: exit status %d", flags, exit)
 	}
-	for _, total := range []string{"faults", "challenges", "padded bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
+	wantSome(t, out, "faults", "challenges", "padded bytes traced from a receipt to a draw",
+		"reports by the office", "reports of challenges",
 		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked",
 		"connections of the operator's nodes",
-		"whole answers from /v1/responses", "whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got"} {
+		"whole answers from /v1/responses", "whole answers with reasoning", "whole answers with a tool call",
+		"sizes of pieces compared with what a client got", "dossiers that were verified")
+	return out
+}
+
+func wantSome(t *testing.T, out string, totals ...string) {
+	for _, total := range totals {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
 			t.Errorf("the run shows nothing, since it had no %s", total)
 		}
 	}
-	return out
 }
 
 // turns limits the soaks that run beside the two of ten minutes, which start at once. A soak keeps about four cores
@@ -134,6 +140,14 @@ func TestPromisesHoldWhileReservesAreOpened(t *testing.T) {
 	if !strings.Contains(out, " reserves opened") {
 		t.Error("the run shows nothing, since no reserve was opened")
 	}
+}
+
+func TestPromisesHoldAtTwoSitesWithOldEpochsInChapters(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	out := wantKept(t, "--seed=25", "--duration=3m", "--sites", "--cheat", "--scenarios=lost-site",
+		"--up=--node-flag=replica=--chapter-epochs=8")
+	wantSome(t, out, "standings of all sites: not-compliant", "chapters on the replicas' disks", "steps of cases")
 }
 
 func TestPromisesHoldWhileManyVaultsCannotDeliver(t *testing.T) {

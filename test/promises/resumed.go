@@ -22,7 +22,7 @@ func steadyCall(rng *rand.Rand, link int) *exchange {
 	seed := rng.Uint64N(4)
 	x := &exchange{
 		path: verify.ChatPath, link: link, stream: true, steady: true, everyRelease: rng.IntN(2) == 0,
-		timeout: 40 * time.Second, maxTokens: 150,
+		timeout: 40 * time.Second, maxTokens: 150, resumable: true,
 	}
 	prompt := randomMessage(rand.New(rand.NewPCG(seed, 0)), []int{66_000, 50, 100, 200}[seed])
 	x.body, _ = json.Marshal(object{

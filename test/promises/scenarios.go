@@ -29,6 +29,7 @@ var scenarios = []scenario{
 	{"two-then-two", (*fault).twoVaultsThenTwoMore},
 	{"lost-racks", (*fault).lostRacks},
 	{"lost-offices", (*fault).lostOffices},
+	{"lost-site", (*fault).lostSite},
 	{"lost-sources", (*fault).lostSources},
 	{"old-sources", (*fault).oldSources},
 	{"dead-replica", (*fault).deadReplica},
@@ -58,7 +59,7 @@ func (r *run) chosenScenarios() []scenario {
 	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		return !slices.Contains(r.Scenarios, s.name) || s.name == "dead-replica" && r.Replicas < 5 ||
 			s.name == "lost-racks" && !r.upHas("--racks=3") ||
-			s.name == "lost-offices" && r.Offices < 2 ||
+			s.name == "lost-offices" && r.Offices < 2 || s.name == "lost-site" && !r.Sites ||
 			s.name == "not-replayable" && !r.upHas("--policy=give_up=")
 	})
 }

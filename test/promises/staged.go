@@ -113,3 +113,31 @@ func (f *fault) lastWord() {
 		}
 	})
 }
+
+// rivalSeals holds a replica that has cut an epoch until another has made its own cut. It lets both go at once, on a
+// slow network, so that the ballots must choose. Half the time it then strikes a replica that has just got a tally.
+func (f *fault) rivalSeals() {
+	first := f.catch("seal", 5*time.Second)
+	if first == nil {
+		return
+	}
+	resume := f.suspend(first)
+	defer resume()
+	second := f.catch("seal", 5*time.Second)
+	if second == nil {
+		return
+	}
+	rivals := append(first, second...)
+	defer f.strike(rivals, rivals...)()
+	for _, n := range f.rig.Role("replica") {
+		defer f.rig.Delay(n, f.between(10*time.Millisecond, 40*time.Millisecond))()
+	}
+	resume()
+	second[0].Signal(syscall.SIGCONT)
+	f.locks.unlock(f.locked...)
+	f.locked = nil
+	if f.rng.IntN(2) == 0 {
+		f.aim("tally")
+	}
+	sleep(f.ctx, 2*time.Second)
+}

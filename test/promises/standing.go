@@ -3,9 +3,12 @@
 package promises
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -67,6 +70,31 @@ func (r *run) caught() bool {
 	return r.total("challenges: mismatch")+r.total("challenges: reveal-missed") > 0
 }
 
+// convicted is like caught, but leaves out the challenges that were given up.
+func (r *run) convicted() bool {
+	defer r.history.lock()() // under which the three are counted
+	return r.total("challenges: mismatch")+r.total("challenges: reveal-missed") > r.total(givenUp)
+}
+
+// checkDossier checks, in a calm, that the dossier of a site or a roster shows a violation just if there was one.
+func (r *run) checkDossier(ctx context.Context, dir, terms string) {
+	file, convicted := r.rig.Scratch("dossier"), r.convicted()
+	defer os.Remove(file)
+	if !r.await(ctx, "a dossier can be exported", func() error {
+		return r.command(ctx, "export", "--dir", dir, "--from=1980-01", "--out", file)
+	}) {
+		return
+	}
+	stdout, stderr, exit := r.rig.Ask(ctx, nil, "verify", "--accord", filepath.Join(dir, terms), file)
+	data, _ := os.ReadFile(file)
+	r.checkText("the dossier", append(data, stdout...))
+	r.count("dossiers that were verified", 1)
+	accuses, passes := exit == 1 && !bytes.Contains(append(stdout, stderr...), []byte("UNSOUND")), exit == 0 || exit == 3
+	if ctx.Err() == nil && !(accuses && (r.Cheat || r.Withhold) || passes && !convicted) {
+		r.violate("standing", "verifying the dossier under %s gives status %d: %s%s", terms, exit, stdout, stderr)
+	}
+}
+
 // askStanding checks the standing over the cluster's whole life. It may be called at any time.
 func (r *run) askStanding(ctx context.Context) (standing, bool) {
 	return r.checkStanding(ctx, truth{caught: r.caught()})
@@ -118,7 +146,7 @@ func (r *run) noteOutages(since time.Time) {
 // checkWholeLife checks, in a calm, that the standing shows every outage and every cheat so far.
 func (r *run) checkWholeLife(ctx context.Context) bool {
 	t := truth{caught: r.caught(), outages: r.outages}
-	violated := r.total("challenges: mismatch")+r.total("challenges: reveal-missed") > r.total(givenUp)
+	violated := r.convicted()
 	return r.await(ctx, "the standing shows what happened", func() error {
 		s, ok := r.checkStanding(ctx, t)
 		return unless(ok && (!violated || s.Standing == "not-compliant"), "it is %+v", s)

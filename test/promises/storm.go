@@ -31,6 +31,7 @@ var kinds = []kind{
 	{"kill-role", 2, func(f *fault) { f.kill(f.take(f.rig.Role(f.role()), 99), syscall.SIGKILL, nil) }},
 	{"kill-all", 1, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, nil) }},
 	{"blackout", 2, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, (*rig.Node).LosePower) }},
+	{"rack", 3, (*fault).rack},
 	{"isolate", 5, func(f *fault) { f.partition(nodes{f.any()}, f.rig.Nodes, true) }},
 	{"mute", 3, func(f *fault) { f.partition(nodes{f.any()}, f.rig.Nodes, false) }},
 	{"deafen", 3, func(f *fault) { f.partition(f.rig.Nodes, nodes{f.any()}, false) }},
@@ -51,6 +52,7 @@ var kinds = []kind{
 	{"last-copy", 2, (*fault).lastCopy},
 	{"zombie-tap", 3, (*fault).zombie},
 	{"last-word", 2, (*fault).lastWord},
+	{"rival-seals", 4, (*fault).rivalSeals},
 	{"refusal", 1, (*fault).refusal},
 	{"lone-checker", 2, (*fault).loneChecker},
 	{"late-draw", 2, (*fault).lateDraw},
@@ -68,7 +70,9 @@ var kinds = []kind{
 var failpoints = []string{"release", "seal", "tally", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
 
 // needsBuild lists the kinds that need the failpoints, the clock or the failing system calls of [rig.Build].
-var needsBuild = []string{"clock", "clock-leap", "io-errors", "slow-disk", "aim", "zombie-tap", "last-word"}
+var needsBuild = []string{
+	"clock", "clock-leap", "io-errors", "slow-disk", "aim", "zombie-tap", "last-word", "rival-seals",
+}
 
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {

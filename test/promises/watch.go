@@ -48,6 +48,7 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(3*time.Second, r.askFindings)
 	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
 	every(r.Poll*5/6, r.complain)
+	every(r.Poll+2*time.Second, r.workOnCase)
 	every(30*time.Millisecond, r.gatherBlobs)
 	if r.upHas("--policy=hold=") {
 		every(followUpEvery, r.followUp)
@@ -75,8 +76,14 @@ func (r *run) unheard() (err error) {
 	} {
 		err = errors.Join(err, unless(r.total(what) > 0, "there are no %s", what))
 	}
+	for _, path := range paths {
+		err = errors.Join(err, unless(r.total("whole answers from "+path) > 0, "%s has given no answer", path))
+	}
 	return err
 }
+
+// commandLimit is how long a command is given to answer.
+const commandLimit = 30 * time.Second
 
 // ask runs a command that prints an object a line, and says whether it succeeded.
 func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (rows []Row, ok bool) {
@@ -85,7 +92,7 @@ func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (ro
 
 // askFrom is like ask, for a reader whose accord, keys and cache are in dir.
 func askFrom[Row any](ctx context.Context, r *run, dir string, stdin []byte, args ...string) (rows []Row, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	stdout, stderr, exit := r.rig.Ask(ctx, stdin, append(args, "--json", "--dir", dir)...)
 	r.checkText("the output of tapseal "+args[0], append(stderr, stdout...))
@@ -162,9 +169,13 @@ func (r *run) askFindings(ctx context.Context) {
 }
 
 func (r *run) page(ctx context.Context, path string) ([]byte, bool) {
+	return r.pageOf(ctx, r.rig.Console, path)
+}
+
+func (r *run) pageOf(ctx context.Context, console, path string) ([]byte, bool) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, "GET", r.rig.Console+path, nil)
+	request, _ := http.NewRequestWithContext(ctx, "GET", console+path, nil)
 	request.Header.Set("Authorization", "Bearer "+rig.Token)
 	response, err := r.clients[0].Do(request)
 	if err != nil {
@@ -266,7 +277,7 @@ func (r *run) checkFindings(ctx context.Context) {
 // audit exports and checks the bundle of a closed epoch, and reports whether it could be had.
 func (r *run) audit(ctx context.Context, n uint64) bool {
 	asked, file := time.Now(), filepath.Join(r.Dir, fmt.Sprintf("epoch-%d-%d.bundle", n, rand.Uint32()))
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	if _, _, exit := r.rig.Ask(ctx, nil, "export", "--dir", r.Dir, "--epoch", fmt.Sprint(n), "--out", file); exit != 0 {
 		return false
@@ -285,6 +296,7 @@ func (r *run) checkBundle(asked time.Time, n uint64, file string, data []byte) b
 	if err == nil && b.Epoch == n {
 		r.checkOpenings(b)
 		r.history.sawBundle(asked, b)
+		r.history.checkOrdersKept(r.accord)
 		return true
 	}
 	promise := "P2"
@@ -315,7 +327,11 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 	}
 	var rows []receiptRow
 	r.await(ctx, "receipts can be checked", func() error {
-		rows, _ = ask[receiptRow](ctx, r, lines.Bytes(), "receipt", "verify", "-")
+		dir := r.Dir
+		if r.roster != nil && rand.N(2) == 0 { // which must find each receipt's site
+			dir = r.roster.dir
+		}
+		rows, _ = askFrom[receiptRow](ctx, r, dir, lines.Bytes(), "receipt", "verify", "-")
 		return unless(len(rows) == len(kept), "tapseal receipt verify gives %d lines for %d", len(rows), len(kept))
 	})
 	for i, row := range rows[:min(len(rows), len(kept))] {
@@ -349,7 +365,14 @@ func (r *run) checkEnding(ctx context.Context) {
 	r.await(ctx, "every gap has its finding", r.history.unexplained)
 	r.checkOldEvidence(ctx)
 	r.checkFindings(ctx)
+	r.checkDossier(ctx, r.Dir, "accord.toml")
+	r.await(ctx, "the cases can be listed", func() error {
+		_, ok := r.askCases(ctx)
+		return unless(ok, "tapseal case list fails")
+	})
 	for _, n := range r.rig.Role("replica") {
+		chapters, _ := filepath.Glob(filepath.Join(n.Data, "history", "*.facts"))
+		r.count("chapters on the replicas' disks", len(chapters))
 		r.await(ctx, "every replica answers", func() error { return unless(r.askEpochs(ctx, n.Name, 1), "%s does not", n) })
 	}
 	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {

@@ -20,6 +20,7 @@ import (
 // A network is a star of veth pairs, with this process's namespace as the router. A partition is a
 // routing rule that drops packets silently. A delay is one that sends them through this process.
 type network struct {
+	hosts  int
 	rules  atomic.Int64
 	delays [256]atomic.Int64 // by host
 }
@@ -28,12 +29,9 @@ const router = "10.213.0.1"
 
 func address(host int) string { return fmt.Sprint("10.213.1.", host+1) }
 
-func (w *network) build(names []string) error {
+func (w *network) build() error {
 	script := "link set lo up\naddress add " + router + "/32 dev lo\n" +
 		"tuntap add slow mode tun\nlink set slow txqueuelen 10000 up\nroute add default dev slow table 100\n"
-	for i, name := range names {
-		script += fmt.Sprintf("netns add %s\nlink add name host%d type veth peer name eth0 netns %[1]s\nlink set host%[2]d up\nroute add %s dev host%[2]d\n", name, i, address(i))
-	}
 	err := errors.Join(
 		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
 		os.WriteFile("/proc/sys/net/ipv4/conf/all/rp_filter", []byte("0"), 0),
@@ -42,10 +40,6 @@ func (w *network) build(names []string) error {
 		os.WriteFile("/proc/sys/net/ipv4/conf/all/arp_ignore", []byte("0"), 0),
 		os.WriteFile("/proc/sys/net/ipv4/conf/default/arp_ignore", []byte("0"), 0),
 		run(script, "ip", "-batch", "-"))
-	for i, name := range names {
-		script := fmt.Sprintf("link set lo up\nlink set eth0 up\naddress add %s/32 dev eth0\nroute add default via %s dev eth0 onlink\n", address(i), router)
-		err = errors.Join(err, run(script, "nsenter", "--net=/run/netns/"+name, "ip", "-batch", "-"))
-	}
 	if err != nil {
 		return err
 	}
@@ -60,6 +54,18 @@ func (w *network) build(names []string) error {
 	}
 	go w.holdUp(os.NewFile(uintptr(fd), "slow"))
 	return nil
+}
+
+// addHost makes a namespace, and returns its number as a host.
+func (w *network) addHost(name string) (host int, _ error) {
+	host = w.hosts
+	w.hosts++
+	outside := fmt.Sprintf("netns add %s\nlink add name host%d type veth peer name eth0 netns %[1]s\n"+
+		"link set host%[2]d up\nroute add %s dev host%[2]d\n", name, host, address(host))
+	inside := fmt.Sprintf("link set lo up\nlink set eth0 up\naddress add %s/32 dev eth0\n"+
+		"route add default via %s dev eth0 onlink\n", address(host), router)
+	return host, errors.Join(run(outside, "ip", "-batch", "-"),
+		run(inside, "nsenter", "--net=/run/netns/"+name, "ip", "-batch", "-"))
 }
 
 // holdUp hands each packet back to the router after its sender's delay, and up to a tenth more.
@@ -108,7 +114,7 @@ func (r *Rig) Delay(n *Node, by time.Duration) (heal func()) {
 // Peers returns the node at the other end of each TCP connection that n has, is trying to make, or has closed
 // within the last minute.
 func (n *Node) Peers() (peers []*Node) {
-	table, err := exec.Command("nsenter", "--net=/run/netns/"+n.machine, "cat", "/proc/net/tcp").Output()
+	table, err := exec.Command("nsenter", "--net=/run/netns/"+n.rig.prefix+n.machine, "cat", "/proc/net/tcp").Output()
 	must(err)
 	remote := map[string]*Node{} // by address, as the table writes it
 	for _, other := range n.rig.Nodes {

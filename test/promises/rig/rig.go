@@ -72,24 +72,54 @@ type Rig struct {
 	Nodes   []*Node
 	TLS     *tls.Config `json:"-"` // trusts the links and the console, if they serve HTTPS
 
-	network network
+	network *network
+	prefix  string // of its namespaces' names
 }
 
 // New makes hardware for the named nodes, and has "tapseal up" found a cluster on it.
 // Then it takes the nodes over, and leaves them stopped. Call [Enter] first.
 func New(dir, binary string, names, flags []string) (*Rig, error) {
-	r := &Rig{Dir: dir, Binary: binary}
-	for _, path := range []string{"/run", "/run/netns", r.hardware()} {
-		if err := errors.Join(os.MkdirAll(path, 0o755), syscall.Mount("rig", path, "tmpfs", 0, "")); err != nil {
-			return nil, err
-		}
+	r := &Rig{Dir: dir, Binary: binary, network: new(network)}
+	if err := errors.Join(inMemory("/run"), inMemory("/run/netns")); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(r.network.build(names), os.Mkdir(r.hardware("failpoints"), 0o755)); err != nil {
+	if err := r.network.build(); err != nil {
+		return nil, err
+	}
+	return r.fit(names, flags)
+}
+
+// Beside is like [New], for a second cluster on the same network.
+func (r *Rig) Beside(dir, binary string, names, flags []string) (*Rig, error) {
+	return (&Rig{Dir: dir, Binary: binary, network: r.network, prefix: "beside-"}).fit(names, flags)
+}
+
+// Outsider returns a node that runs a command in the router's namespace, and is not among the rig's nodes.
+func (r *Rig) Outsider(command, monitor string, flags ...string) *Node {
+	n := &Node{
+		Name: command, Role: command, Log: filepath.Join(r.Dir, command+".log"), Monitor: "http://" + monitor,
+		Argv: append([]string{r.Binary, command, "--monitor", monitor}, flags...), rig: r, machine: command,
+	}
+	must(n.fitSwitches())
+	return n
+}
+
+func inMemory(folder string) error {
+	return errors.Join(os.MkdirAll(folder, 0o755), syscall.Mount("rig", folder, "tmpfs", 0, ""))
+}
+
+func (r *Rig) fit(names, flags []string) (*Rig, error) {
+	if err := errors.Join(inMemory(r.hardware()), os.Mkdir(r.hardware("failpoints"), 0o755)); err != nil {
 		return nil, err
 	}
 	var hosts strings.Builder
-	for i, name := range names {
-		fmt.Fprintf(&hosts, "%s %s -- nsenter --net=/run/netns/%[2]s\n", address(i), name)
+	first := r.network.hosts
+	for _, name := range names {
+		host, err := r.network.addHost(r.prefix + name)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(&hosts, "%s %s -- nsenter --net=/run/netns/%s\n", address(host), name, r.prefix+name)
 	}
 	if err := os.WriteFile(r.hardware("hosts"), []byte(hosts.String()), 0o644); err != nil {
 		return nil, err
@@ -102,7 +132,7 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 		r.TLS.RootCAs.AppendCertsFromPEM(authority)
 	}
 	for _, n := range r.Nodes {
-		n.rig, n.host, n.machine = r, slices.Index(names, n.Name), n.Name
+		n.rig, n.host, n.machine = r, first+slices.Index(names, n.Name), n.Name
 		if err := errors.Join(n.fitSwitches(), n.fitDisk()); err != nil {
 			return nil, err
 		}

@@ -29,6 +29,7 @@ var flags struct {
 	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
 	Replicas    int           `default:"4" enum:"3,4,5,6" help:"From 3 to 6."`
 	Offices     int           `default:"1" help:"Offices."`
+	Sites       bool          `help:"Add a second site, which gets no faults, and a register of both."`
 	Cleartext   bool          `help:"The links and the console serve HTTP, and not HTTPS."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
 	Cheat       bool          `help:"One link serves another model, and one checker lies unless a replica does."`
@@ -85,7 +86,7 @@ func soak() (violations int, err error) {
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Poll: flags.Poll, Deadline: flags.Deadline,
-		Offices:  flags.Offices,
+		Offices: flags.Offices, Sites: flags.Sites,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
 		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays, Volume: flags.Volume,
 		Liar: flags.Liar, Up: flags.Up, Stock: flags.Stock, Cleartext: flags.Cleartext,

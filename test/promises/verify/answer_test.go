@@ -199,11 +199,10 @@ func TestAResponseMustAgreeWithItsReceipt(t *testing.T) {
 		`{"type":"response.completed","response":{"status":"completed","output":[{"content":[{"text":"unsent"}]}]}}`: false,
 	} {
 		var r Response
-		read := r.Chat
 		if strings.HasPrefix(body, `{"status"`) || strings.HasPrefix(body, `{"type"`) {
-			read = r.Responses
+			r.path = ResponsesPath
 		}
-		if err := errors.Join(read([]byte(body)), r.Agrees(stop)); (err == nil) != good {
+		if err := errors.Join(r.Read([]byte(body)), r.Agrees(stop)); (err == nil) != good {
 			t.Errorf("%s: %v", body, err)
 		}
 	}

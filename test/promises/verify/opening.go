@@ -47,7 +47,7 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	r := &reader{data: data}
 	number, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.take(4)
 	start := r.at
-	model := r.request()
+	model, _ := r.request()
 	o.Salt, o.Request = salt1, r.since(start)
 
 	o.Number, o.Mislabelled = number, r.u64() != number
@@ -102,14 +102,14 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	return o, r.end()
 }
 
-// request reads a request, and returns its model.
-func (r *reader) request() string {
-	model, _ := r.name(), r.take(8*4) // max_tokens, and the seven numbers for sampling
+// request reads a request, and returns its model and its prompt.
+func (r *reader) request() (model string, prompt []byte) {
+	model, _ = r.name(), r.take(8*4) // max_tokens, and the seven numbers for sampling
 	if r.bool() {
 		r.u64() // the seed
 	}
-	_, _, _ = r.bool(), r.bool(), r.bytes()
-	return model
+	_, _ = r.bool(), r.bool()
+	return model, r.bytes()
 }
 
 type prefix struct {

@@ -28,8 +28,8 @@ func (a *Accord) order(r *reader) Order {
 	return o
 }
 
-// held reports whether the seal of the epoch named by may reopen an earlier one.
-func (a *Accord) held(epoch, by uint64) bool {
+// Held reports whether the seal of the epoch named by may reopen an earlier one.
+func (a *Accord) Held(epoch, by uint64) bool {
 	for between := epoch; between < by; between++ {
 		if between >= epoch+a.at(between).hold {
 			return false
@@ -46,7 +46,7 @@ func (a *Accord) reopened(r *reader, s Seal) {
 	last := ""
 	for i, o := range s.Orders {
 		key := fmt.Sprintf("%020d %s", o.Epoch, o.Link)
-		r.require(key > last && a.held(o.Epoch, s.Epoch), "an order is out of turn, or for an epoch that was not held")
+		r.require(key > last && a.Held(o.Epoch, s.Epoch), "an order is out of turn, or for an epoch that was not held")
 		r.require(len(earlier) > 0 && earlier[0].Root == o.root, "an order lacks its seal")
 		if r.err != nil {
 			return

@@ -15,6 +15,8 @@ func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 	q, err := parseJSON(body)
 	if err == nil && path == ResponsesPath {
 		q, err = parseJSON([]byte(asChat(q)))
+	} else if err == nil && (path == MessagesPath || path == CountPath) {
+		q, err = parseJSON([]byte(messagesAsChat(q)))
 	}
 	if err != nil {
 		return nil, err
@@ -43,7 +45,8 @@ func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 	return slices.Concat(name(q.text("model")), u32(uint32(maxTokens)),
 		number("temperature", "1"), number("top_p", "1"), number("frequency_penalty", "0"), number("presence_penalty", "0"),
 		u32(uint32(max(integer("top_k"), 0))), number("min_p", "0"), repetition,
-		seed, []byte{bit[as[bool](q.get("ignore_eos"))], bit[as[bool](q.get("stream"))]}, sized([]byte(prompt(q)))), nil
+		seed, []byte{bit[as[bool](q.get("ignore_eos"))], bit[as[bool](q.get("stream"))]},
+		sized([]byte(taskPrompt(path, q, maxTokens)))), nil
 }
 
 func prompt(q *value) string {

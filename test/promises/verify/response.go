@@ -14,6 +14,11 @@ import (
 type Response struct {
 	Text
 	Failed bool // whether it has had an error
+	Done   bool // whether it has had the last event of a stream that does not end with [DONE]
+
+	path   string
+	asked  *value // the request
+	choice int    // the one that is being shown
 
 	calls  int    // in a chat completion
 	events uint32 // in a stream of the Responses API
@@ -22,28 +27,63 @@ type Response struct {
 
 	id      string // its hex digits, or "" until it is shown
 	created uint32
+	undated bool // its API shows no time
 }
 
 // The finish reasons that an error's code stands for.
 var errorCodes = map[string]uint8{"invalid_api_key": 7, "context_length_exceeded": 8, "rejected_by_engine": rejected}
 
-// Chat takes a chat completion, one chunk of a streamed one, or an error.
-func (r *Response) Chat(data []byte) error {
+// NewResponse returns the response to a request, before any of it has been shown.
+func NewResponse(path string, request []byte) Response {
+	asked, _ := parseJSON(request) // A tap answers a malformed one with an error.
+	return Response{path: path, asked: asked}
+}
+
+// Read takes a whole response, the data of one event of a streamed one, or an error.
+func (r *Response) Read(data []byte) error {
 	v, err := parseJSON(data)
 	if err != nil {
 		return err
 	}
 	if failure := v.get("error"); failure != nil {
 		r.Failed, r.finish = true, errorCodes[failure.text("code")]
-		return only(v, "error")
-	}
-	errs := []error{only(v, "id", "object", "created", "model", "choices", "usage"), r.showID(v, "chatcmpl-", "created")}
-	for i, choice := range v.get("choices").list() {
-		if i > 0 {
-			return errors.New("there is a second choice")
+		beside := map[string]string{
+			ResponsesPath: "type sequence_number code message", MessagesPath: "type", CountPath: "type",
 		}
-		errs = append(errs, only(choice, "index", "message", "delta", "finish_reason"),
+		return only(v, strings.Fields(beside[r.path]+" error")...)
+	}
+	switch r.path {
+	case ResponsesPath:
+		return r.responses(v)
+	case MessagesPath:
+		return r.messages(v)
+	case CountPath:
+		return r.counted(v)
+	case EmbeddingsPath:
+		return r.embeddings(v)
+	case RerankPath:
+		return r.reranked(v)
+	case CompletionsPath:
+		return r.completion(v, "cmpl-", "text")
+	}
+	return r.completion(v, "chatcmpl-", "message", "delta")
+}
+
+// completion takes a completion or one of its chunks, whose choices have their text in the named members.
+func (r *Response) completion(v *value, prefix string, members ...string) error {
+	errs := []error{only(v, "id", "object", "created", "model", "choices", "usage"), r.showID(v, prefix, "created")}
+	choices := int(max(1, count(r.asked.get("n")))) * max(1, len(r.asked.get("prompt").list()))
+	for _, choice := range v.get("choices").list() {
+		if int(count(choice.get("index"))) != r.choice || r.finish != 0 {
+			return errors.New("a choice is out of turn")
+		}
+		r.Content(choice.text("text"))
+		errs = append(errs, only(choice, append(members, "index", "finish_reason")...),
 			r.chatMessage(choice.get("message")), r.chatMessage(choice.get("delta")), r.chatFinish(choice.text("finish_reason")))
+		if r.finish != 0 && r.choice+1 < choices {
+			r.note(choiceMarker, string(rune(r.finish)))
+			r.choice, r.finish, r.last, r.calls = r.choice+1, 0, 0, 0
+		}
 	}
 	if u := v.get("usage"); u != nil {
 		errs = append(errs, r.showUsage(u, "prompt_tokens", "completion_tokens"))
@@ -57,14 +97,15 @@ func (r *Response) showID(v *value, prefix, time string) error {
 	if r.id != "" && (id != r.id || created != r.created) {
 		return errors.New("the response changes its id or its time")
 	}
-	r.id, r.created = id, created
+	r.id, r.created, r.undated = id, created, time == ""
 	return nil
 }
 
 // HasSalt returns an error unless the response's id and time follow from the salt of its receipt.
 func (r *Response) HasSalt(salt Hash) error {
 	id := sum([]byte("id\n"), salt[:])
-	if r.id != hex.EncodeToString(id[:12]) || r.created != binary.BigEndian.Uint32(salt[28:]) {
+	dated := r.undated || r.created == binary.BigEndian.Uint32(salt[28:])
+	if r.path != CountPath && (r.id != hex.EncodeToString(id[:12]) || !dated) {
 		return fmt.Errorf("the id %q and the time %d do not follow from the receipt", r.id, r.created)
 	}
 	return nil

@@ -120,16 +120,8 @@ func chatContent(c *value) string {
 	return cmp.Or(array(parts), c.String())
 }
 
-// Responses takes a response of the Responses API, the data of one event of a streamed one, or an error.
-func (r *Response) Responses(data []byte) error {
-	v, err := parseJSON(data)
-	if err != nil {
-		return err
-	}
-	if failure := v.get("error"); failure != nil {
-		r.Failed, r.finish = true, errorCodes[failure.text("code")]
-		return only(v, "type", "sequence_number", "code", "message", "error")
-	}
+// responses takes a response of the Responses API, or the data of one event of a streamed one.
+func (r *Response) responses(v *value) error {
 	if v.get("type") == nil {
 		r.Text = outputText(v)
 		return r.showEnd(v)
@@ -155,6 +147,7 @@ func (r *Response) Responses(data []byte) error {
 		if !slices.Equal(outputText(v.get("response")).Bytes, r.Bytes) {
 			return errors.New("the final response is not what the deltas add up to")
 		}
+		r.Done = true
 		return r.showEnd(v.get("response"))
 	}
 	return nil
