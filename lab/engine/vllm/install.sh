@@ -35,6 +35,7 @@ rm -r downloads
 
 # SmolLM2-135M-Instruct is Hugging Face's, under Apache 2.0.
 venv/bin/hf download --quiet --local-dir smollm2 HuggingFaceTB/SmolLM2-135M-Instruct \
+  --revision 12fd25f77366fa6b3b4b768ec3050bf629380bac \
   model.safetensors {config,generation_config,tokenizer,tokenizer_config}.json
 sha256sum --check --quiet <<END
 5af571cbf074e6d21a03528d2330792e532ca608f24ac70a143f6b369968ab8c  smollm2/model.safetensors
