@@ -251,6 +251,45 @@ func TestReplacingEveryDiskLosesNothingBesideALostEpoch(t *testing.T) {
 	})
 }
 
+// listAnotherChapter makes a replica list a first chapter that no other has, and of which it has no file.
+func (c *cluster) listAnotherChapter(name string) {
+	c.replicas[name].change(func(state rules.State) kv.Txn {
+		ch, _ := state.Chapter(1)
+		ch.Reports[0]++
+		return state.File(ch, state)
+	})
+}
+
+// That is how it looks if only one had filed a late report before the loss.
+func TestReplicasWhoseLostChaptersDifferStillCopyFromEachOther(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 16)
+		for name := range c.replicas {
+			must(t, c.drive(name).Remove(c.chapterFiles(name, 1)[0]))
+		}
+		c.listAnotherChapter("replica-1")
+		c.pass(3 * time.Second)
+		_, err := c.replicas["replica-0"].copier.copyPeer(c.ctx, "replica-1", 0)
+		must(t, err)
+	})
+}
+
+func TestAFalseClaimToHaveLostAChapterIsCheckedOnceASecond(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 16)
+		r := c.replicas["replica-0"]
+		for _, first := range []uint64{1, 9, 17} { // filed, in the store, and yet to come
+			id, liar := rules.ChapterID{First: first, Last: first + shortChapter - 1}, r.copier.source(liarName)
+			checked := r.copier.passLoss(c.ctx, liar, id)
+			again := r.copier.passLoss(c.ctx, liar, id)
+			if checked == nil || again == nil || again.Error() == checked.Error() || r.losses.first(0) > 0 {
+				t.Errorf("from epoch %d: %v, and then %v", first, checked, again)
+			}
+			sleep.For(c.ctx, 2*time.Second)
+		}
+	})
+}
+
 func TestALaneThatALostEpochClosedStaysClosedAndAccusesNobody(t *testing.T) {
 	lane := wire.LaneID{Tap: "tap-0", Number: 1}
 	state := rules.State{View: kv.Empty()}

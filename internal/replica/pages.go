@@ -28,6 +28,7 @@ import (
 type source struct {
 	cursor   atomic.Uint64 // of its last reply
 	chapters sync.Map      // from a chapter's last epoch to a chapterCopy, until its listing has been copied to the end
+	checking atomic.Bool   // see passLoss
 
 	saving    sleep.Mutex // held while one of its pages is saved; guards notBefore
 	notBefore time.Time
@@ -170,7 +171,7 @@ func (c *copier) copyChapter(ctx context.Context, name string, id rules.ChapterI
 	for !at.done {
 		reply, err := c.history.askClosing(ctx, name, id.First, id.Last, at.cursor)
 		if status.Code(err) == codes.NotFound {
-			return c.history.copyRemains(ctx, id)
+			return c.passLoss(ctx, c.source(name), id)
 		} else if err != nil {
 			return err
 		}
@@ -185,5 +186,19 @@ func (c *copier) copyChapter(ctx context.Context, name string, id rules.ChapterI
 		}
 		progress.Store(id.Last, at)
 	}
+	return nil
+}
+
+// passLoss gets past a chapter of which a source says that it has lost some. That makes work for all the replicas, and
+// a liar could say it at every call. So its claims are checked one at a time, with a pause after each that fails.
+func (c *copier) passLoss(ctx context.Context, from *source, id rules.ChapterID) error {
+	if from.checking.Swap(true) {
+		return errors.New("it has lost some of them")
+	}
+	if err := c.history.copyRemains(ctx, id); err != nil {
+		time.AfterFunc(sleep.AfterFailure, func() { from.checking.Store(false) })
+		return err
+	}
+	from.checking.Store(false)
 	return nil
 }
