@@ -132,6 +132,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [what-a-liar-can-add](what-a-liar-can-add.md) | What if a liar floods the facts? | Quotas, figures that only grow, and amendments on two replicas' word |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [chapters](chapters.md) | How can a million epochs slow no restart and no short period? | Old epochs are in files, found by number, and a hash stands for each file in a listing |
+| [replica-parts](replica-parts.md) | How can a stranger see what depends on what in a replica? | Twenty parts, each with its own state and tasks, and a field for each part that it uses |
 | [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds. **The bucket was [removed](office.md)** |
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
