@@ -18,6 +18,18 @@ Each cell has three runs, in order. Times are of whole answers, in ms. No answer
 **It is met for a killed process,** whose connections close at once. A host that falls silent must be found by a
 timeout, and was not measured. Nor were paced streams. The two failures are unexplained. No trial awaited its verdicts.
 
+## The test that replaced the script
+
+    TAPSEAL_LONG=1 go test -timeout 30m -v ./test/e2e -run AtPeak
+
+It kills, and then freezes, one node of each role. It also wants every answer whole on the surviving links, every
+receipt valid and every sample a match. The script is in `0d25210c`.
+
+On four cores of a machine whose load was 200, the calm seconds' p99 was 34 to 332 ms, so these runs prove only the rest.
+At 300 a second, 13 of the 14 cases passed, and a killed gateway's rise was 109 ms. At 689 a second it was 29, 52 and 162.
+The slow seconds came about an epoch apart, and the calm period was shorter than one. With two epochs on each side,
+that case's worst second was 130, 100 and 24 ms better after the loss than before it.
+
 ## What the work on failures cost
 
 `755e502c` ran in turn with that build, for 4 s with no `--kill`. Cores are all the nodes', with the stand-in.
