@@ -111,7 +111,8 @@ func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"catch up with one source's numbers", "numbers.go", "len(numbers)-2", "len(numbers)-1"},
+		{"catch up with one source's numbers", "numbers.go",
+			"wire.Seconded(numbers)", "wire.Seconded(append(numbers, numbers...))"},
 		{"give up a number on one word", "join.go", "knew >= 2", "knew >= 1"},
 		{"let a reply spoil sets that it is not in", "../../../core/proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
 	} {
