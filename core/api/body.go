@@ -14,12 +14,6 @@ import (
 
 // This file reads requests' bodies, and bounds the memory that they hold.
 
-const (
-	maxCalls, maxOpenBytes = 32768, 4 << 30
-	// MostOpenPrompts bounds the padded bytes of all open prompts. An eighth more is for padding and evicted calls.
-	MostOpenPrompts = maxOpenBytes + maxCalls*smallBody*9/8
-)
-
 // A reservation is one call's share of the server's limits: one of MaxCalls, and some of MaxBytes and MaxOpenBytes. Its
 // holder must release it exactly once, when the response has been written or abandoned.
 type reservation struct {

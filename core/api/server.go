@@ -42,7 +42,7 @@ const (
 
 	// The first smallBody bytes of a body do not count against Options.MaxBytes, so that huge uploads
 	// cannot crowd out ordinary requests. It is also the size of a connection's read buffer.
-	smallBody = 32 << 10
+	smallBody = wire.SmallBody
 )
 
 // Options are a server's settings. Any of them may be left zero.
@@ -114,9 +114,9 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxBody = cmp.Or(o.MaxBody, openai.MaxBody)
 	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
 	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
-	o.MaxCalls = cmp.Or(o.MaxCalls, maxCalls)
+	o.MaxCalls = cmp.Or(o.MaxCalls, wire.MaxOpenCalls)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
-	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, maxOpenBytes)
+	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, wire.MaxOpenBytes)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()

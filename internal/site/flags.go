@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -63,7 +62,7 @@ func (f PlanFlags) crashBudget() int64 {
 	if slices.ContainsFunc(f.Policy, func(line string) bool { return strings.Contains(line, "unanswered_budget") }) {
 		return 0
 	}
-	return api.MostOpenPrompts
+	return wire.MostOpenPrompts
 }
 
 // ForDeployment returns the flags with a deployment's defaults in the place of those that are zero or left out.

@@ -551,7 +551,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Tests and the lab
 
-- [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 - [The test of a backlog could hang a replay that nothing ended](backlog-test-hung-its-own-replay.md)
 - [`bench-engine` gave the audited side no prefix cache](bench-engine-sent-no-key.md)
 - [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)
