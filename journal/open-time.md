@@ -13,7 +13,7 @@ Only the last option was built.
 | Open time, with the capacity shared among the open requests | Tighter after a burst. But one request's share would give away another's exact time |
 | **Each request's open time, on up to 16 accelerators** | Chosen. It needs no count of tokens, and no price |
 
-Taps add the time at each heartbeat. An answer that is being padded counts on, so the counter does not show its true end. At the end its total is rounded up to a power of two.
+Taps add the time at each heartbeat. An answer that is being padded counts on, so the counter does not show its true end. At the end its total is [rounded up](bugs/open-time-divides-padded-lengths.md) to a power of two.
 
 Imitated accelerators charge just what an answer earns, and the accord says so. There, a brief answer that earns counts for nothing. So a rehearsal's trainer has findings under a load at which a real site's would not.
 

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -48,6 +49,9 @@ func (x *exchange) unearned(terms wire.Compute, age time.Duration, ended bool) u
 		return 0
 	}
 	before, total := x.counted, uint64(age.Microseconds())
+	if ended && x.length.padded { // A fixed step would divide the answers that have one padded length.
+		total += rand.Uint64N(total + 1)
+	}
 	if ended {
 		total = wire.PowerOfTwo(total)
 	}

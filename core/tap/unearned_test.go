@@ -41,3 +41,24 @@ func TestUnearnedTimeShowsAnAnswersTimeOnlyAsAPowerOfTwo(t *testing.T) {
 		}
 	}
 }
+
+// An unstreamed answer's time follows from its length. So a fixed step in the time would divide the answers of one
+// padded length, and could leave a single guess on one side.
+func TestUnearnedTimeDoesNotDivideAnswersOfOnePaddedLength(t *testing.T) {
+	const step = 1 << 20 * time.Microsecond
+	seen := func(age time.Duration) map[uint64]int {
+		counts := map[uint64]int{}
+		for range 1000 {
+			x := &exchange{length: length{padded: true}}
+			got := x.unearned(wire.Compute{Accelerators: 1}, age, true)
+			if cost := uint64(age.Microseconds()); got < cost || got > 4*cost {
+				t.Fatalf("%v counts as %d", age, got)
+			}
+			counts[got]++
+		}
+		return counts
+	}
+	if below, above := seen(step*99/100), seen(step*101/100); min(below[1<<21], above[1<<21]) < 900 {
+		t.Errorf("just below a step, answers count as %v, and just above it as %v", below, above)
+	}
+}

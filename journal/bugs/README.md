@@ -396,6 +396,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
 - [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
+- [Unearned time divided the answers of one padded length](open-time-divides-padded-lengths.md)
 - [Above eight answers a second, a frame's size singled out prompts](lone-frames-not-padded.md)
 - [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
 
