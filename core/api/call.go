@@ -78,6 +78,11 @@ type Call struct {
 	keeper                *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
 	backendHolds, charged int
 
+	// Only for Prefetch. Each may be nil.
+	chat   *openai.ChatEncoder // the encoder
+	buffer *[256]byte          // the start of output.body
+	waker  *bool               // a field of what wake uses
+
 	Request link.Request // owned by the backend: the server does not use it after Start
 	Shape   openai.Shape // of its task
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
@@ -129,6 +134,27 @@ func (c *Call) Bind(a *wire.Accord) wire.Preamble {
 	return p
 }
 
+// Prefetch is as [link.Transcript.Prefetch], for Send, or with all set for Encode and take. The call may be nil.
+// It takes no lock, since it makes no use of what it reads.
+//
+//go:noinline
+//go:norace
+func (c *Call) Prefetch(all bool) (n int) {
+	if c == nil {
+		return 0
+	}
+	if all && c.chat != nil {
+		n = int(c.chat.Head[0] + c.chat.Head[len(c.chat.Head)-1])
+	}
+	if b := c.buffer; all && b != nil {
+		n += int(c.sent.Length) + int(c.preamble[0]+b[0]+b[64]+b[128]+b[192])
+	}
+	if w := c.waker; !all && w != nil && *w {
+		n++
+	}
+	return n + c.withheld + c.output.largest + c.charged
+}
+
 // A Part is a piece of an answer that has been encoded, and waits in its call to be sent.
 type Part struct {
 	Coverage wire.Coverage // these two are for its receipt, if the call is bound
@@ -165,7 +191,7 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 	*part = Part{}
 	b := c.output.body
 	complete, last := p.Finish.Complete(), p.Finish != wire.Open
-	if complete || !c.encoded {
+	if complete || len(p.Text) > jsonOverhead {
 		room := len(p.Text) + len(p.Text)/8 + jsonOverhead
 		if complete && c.stream && c.bound {
 			room += receiptSize
@@ -381,7 +407,10 @@ func (c *Call) take(reused []byte) output {
 		return out
 	}
 	body := out.body
-	out.body = append(reused[:0], body[:taken]...)
+	out.body, c.buffer = append(reused[:0], body[:taken]...), nil
+	if cap(body) >= len(c.buffer) && cap(body) <= 4<<10 {
+		c.buffer = (*[256]byte)(body[:256])
+	}
 	if c.withheld <= 4<<10 {
 		c.output = output{body: body[:copy(body, body[taken:])]}
 	} else {

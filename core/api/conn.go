@@ -25,7 +25,7 @@ import (
 // A conn is a client's connection. It speaks HTTP/1.1, unless the client begins with the preface of HTTP/2.
 //
 // The connection's goroutine reads requests, and writes only the server's own responses. Answers are written by the server's
-// shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
+// shared [Writers]. After starting a call, the goroutine goes straight back to reading, which is also how
 // it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
 // connection that is streaming an answer holds no read buffer, apart from the one inside crypto/tls.
 type conn struct {
@@ -258,7 +258,7 @@ func (c *conn) serve() bool {
 		r.reservation.release()
 		return c.answer(&h, nil, e)
 	}
-	r.form.id = h.id
+	r.form.id, r.call.waker = h.id, &r.begun
 	r.reservation.started(r.call, len(body))
 	c.reply.Store(r)
 	r.disown(1)    // only now may a writer use the reply, because r.call is set

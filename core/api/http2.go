@@ -43,7 +43,7 @@ const (
 )
 
 // An http2Conn is a connection that speaks HTTP/2. Its goroutine reads requests, and starts their calls. The server's
-// shared [writers] write, and wakes decides which of them owns the connection, exactly as it does for a [reply].
+// shared [Writers] write, and wakes decides which of them owns the connection, exactly as it does for a [reply].
 //
 // Locks are taken in the order mu, a call's lock, wokenMu. None is held during a read or a write.
 type http2Conn struct {
@@ -293,7 +293,7 @@ func (c *http2Conn) control(kind http2.FrameType, id, value uint32) {
 // ring has a writer flush the connection. It never blocks. begun is false if a response's first part is waiting.
 func (c *http2Conn) ring(begun bool) {
 	if c.wakes.Add(1) == 1 {
-		c.server.writers.add(c, begun)
+		c.server.Writers.add(c, begun)
 	}
 }
 
@@ -341,7 +341,7 @@ func (c *http2Conn) flush(w *writer) {
 // disown is as [reply.disown].
 func (c *http2Conn) disown(seen int64) {
 	if c.wakes.Add(-seen) > 0 {
-		c.server.writers.add(c, true)
+		c.server.Writers.add(c, true)
 	}
 }
 
@@ -356,6 +356,9 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 	c.woken = slices.Delete(c.woken, 0, len(c.woken))
 	c.wokenMu.Unlock()
 
+	for _, st := range c.ready {
+		st.call.Prefetch(true)
+	}
 	c.out = append(w.wire[:0], c.out...)
 	visited := 0
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {

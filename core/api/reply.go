@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// A reply carries one call's output to a [conn], in HTTP/1. The server's [writers] do the writing.
+// A reply carries one call's output to a [conn], in HTTP/1. The server's [Writers] do the writing.
 //
 // A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation
 // and begun. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
@@ -27,9 +27,9 @@ type reply struct {
 	done   chan struct{} // closed once nothing more will be written
 
 	wakes       atomic.Int64
+	begun       bool // the response's headers have been written
 	reservation reservation
 	form        form
-	begun       bool // the response's headers have been written
 }
 
 // newReply returns a reply that the caller owns. The caller must call disown(1) once it has set the call.
@@ -42,7 +42,7 @@ func newReply(c *conn, f form, t reservation) *reply {
 // wake tells the reply that its call has output. It never blocks.
 func (r *reply) wake() {
 	if r.wakes.Add(1) == 1 {
-		r.server.writers.add(r, r.begun)
+		r.server.Writers.add(r, r.begun)
 	}
 }
 
@@ -50,7 +50,7 @@ func (r *reply) wake() {
 // there have been more since, the reply goes back into the writers' queue.
 func (r *reply) disown(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
-		r.server.writers.add(r, r.begun)
+		r.server.Writers.add(r, r.begun)
 	}
 }
 

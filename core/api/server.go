@@ -49,6 +49,7 @@ const (
 type Options struct {
 	TLS     *tls.Config // if set, the server speaks TLS
 	Metrics *monitor.Metrics
+	Writers *Writers // for a backend that calls [Writers.Together]
 
 	// UntilTick, if it is set, returns the time until the next tick of the backend's release schedule. Every response that the
 	// backend does not make then waits for one. A prompt refusal would tell a client how busy the process is, which the
@@ -84,7 +85,6 @@ type Options struct {
 type server struct {
 	Options
 	backend Backend
-	writers writers
 	turns   turns
 	stalls  stallClock
 
@@ -111,6 +111,7 @@ type server struct {
 }
 
 func newServer(backend Backend, o Options) *server {
+	o.Writers = cmp.Or(o.Writers, new(Writers))
 	o.MaxBody = cmp.Or(o.MaxBody, openai.MaxBody)
 	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
 	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
@@ -138,7 +139,7 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_open_body_bytes", "Bytes of open large requests. Near 4 GiB, more get 429.",
 		monitor.Of(s.openBytes.Load))
 	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
-	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.writers.waiting))
+	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.Writers.waiting))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.",
 		openai.ErrorCodes...)
 	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total",
@@ -254,6 +255,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	if h.usage != "" {
 		call.meter = &meter{id: openai.IDOf(salt), model: model.Name}
 	}
+	call.chat, _ = call.encoder.(*openai.ChatEncoder)
 	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)
 	if call.keeper != nil {
 		call.repeats = call.keeper.Kept

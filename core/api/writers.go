@@ -10,16 +10,19 @@ import (
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
 const writerBatch = 16
 
-// writers is a small pool of goroutines that write to the clients' sockets. They start
+// Writers is a small pool of goroutines that write to the clients' sockets. They start
 // on demand, and exit when the queues are empty. The tap releases output for many clients at the same
 // moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
 //
 // A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
 // first token, whereas a client in mid-stream notices only how much the wait varies.
-type writers struct {
+//
+// The zero value is ready.
+type Writers struct {
 	mu           sync.Mutex
 	first, later queue // queued replies that have not begun, and that have
 	running      int
+	gathering    int // calls of Together that are under way
 }
 
 // maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend.
@@ -31,29 +34,47 @@ func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 type flusher interface{ flush(*writer) }
 
 // add queues a reply that the caller owns, and passes its ownership to the writers.
-func (ws *writers) add(r flusher, begun bool) {
+func (ws *Writers) add(r flusher, begun bool) {
 	ws.mu.Lock()
+	defer ws.mu.Unlock()
 	if begun {
 		ws.later.push(r)
 	} else {
 		ws.first.push(r)
 	}
-	// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
-	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
-	// the tap's work on the next burst, which is already on its way.
-	n := ws.running
-	more := ws.first.len()+ws.later.len() > writerBatch*n*n*n*n && (n == 0 || n < maxWriters())
-	if more {
-		ws.running++
+	if ws.gathering == 0 {
+		ws.start()
 	}
+}
+
+// Together calls release, which must not block, and only then writes what that has sent. A connection with many streams
+// thus gets one write. A writer that kept up with release would make one for every few tokens.
+func (ws *Writers) Together(release func()) {
+	ws.mu.Lock()
+	ws.gathering++
 	ws.mu.Unlock()
-	if more {
+	release()
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.gathering--
+	ws.start()
+}
+
+// start lets the writers have all that is queued. The caller holds ws.mu.
+//
+// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
+// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
+// the tap's work on the next burst, which is already on its way.
+func (ws *Writers) start() {
+	ws.first.held, ws.later.held = 0, 0
+	for n := ws.running; ws.first.len()+ws.later.len() > writerBatch*n*n*n*n && (n == 0 || n < maxWriters()); n++ {
+		ws.running++
 		go ws.run()
 	}
 }
 
 // run is one writer. It flushes replies until the queues are empty.
-func (ws *writers) run() {
+func (ws *Writers) run() {
 	w := writerPool.Get().(*writer)
 	defer writerPool.Put(w)
 	var mine [writerBatch]flusher
@@ -67,7 +88,7 @@ func (ws *writers) run() {
 
 // next fills mine from the queues, and returns how many replies it took. If that is zero, the calling
 // writer no longer counts as running, and must exit.
-func (ws *writers) next(mine []flusher) int {
+func (ws *Writers) next(mine []flusher) int {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	// Up to half of the batch is kept for streams that have begun, so that new replies cannot starve them.
@@ -84,14 +105,15 @@ func (ws *writers) next(mine []flusher) int {
 type queue struct {
 	replies []flusher
 	taken   int // how many at the front are gone
+	held    int // how many at the back may not be taken yet
 }
 
-func (q *queue) len() int       { return len(q.replies) - q.taken }
-func (q *queue) push(r flusher) { q.replies = append(q.replies, r) }
+func (q *queue) len() int       { return len(q.replies) - q.taken - q.held }
+func (q *queue) push(r flusher) { q.replies, q.held = append(q.replies, r), q.held+1 }
 
 // pop moves replies from the front of the queue to dst, and returns how many it moved.
 func (q *queue) pop(dst []flusher) int {
-	n := copy(dst, q.replies[q.taken:])
+	n := copy(dst, q.replies[q.taken:][:q.len()])
 	q.taken += n
 	if q.taken >= q.len() { // so that each reply is moved once, on average
 		q.replies, q.taken = slices.Delete(q.replies, 0, q.taken), 0
@@ -99,7 +121,7 @@ func (q *queue) pop(dst []flusher) int {
 	return n
 }
 
-func (ws *writers) waiting() int64 {
+func (ws *Writers) waiting() int64 {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	return int64(ws.first.len() + ws.later.len())
@@ -122,7 +144,7 @@ func (w *writer) prefetch(batch []flusher) {
 			continue
 		}
 		w.loaded = w.loaded != (r.socket.server != nil)
-		w.loaded = w.loaded != r.call.stream
+		r.call.Prefetch(true)
 		if secure, ok := r.to.(*tls.Conn); ok {
 			w.loaded = w.loaded != (secure.NetConn() != nil)
 		}

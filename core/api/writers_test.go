@@ -2,11 +2,13 @@ package api
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestFirstTokensAreWrittenFirstButStarveNoStream(t *testing.T) {
-	ws := writers{running: 1} // the test is that writer, and the queues stay too short for another to start
+	ws := Writers{running: 1} // the test is that writer, and the queues stay too short for another to start
 	queue := func(n int, begun bool) (replies []flusher) {
 		for range n {
 			r := &reply{begun: begun}
@@ -27,4 +29,33 @@ func TestFirstTokensAreWrittenFirstButStarveNoStream(t *testing.T) {
 			t.Fatalf("share %d has the wrong replies, %d of them", i, n)
 		}
 	}
+}
+
+type countedFlushes struct{ atomic.Int64 }
+
+func (c *countedFlushes) flush(*writer) { c.Add(1) }
+
+func TestWhatIsReleasedTogetherIsWrittenOnlyAtTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ws Writers
+		var flushes countedFlushes
+		want := func(n int64, when string) {
+			synctest.Wait()
+			if got := flushes.Load(); got != n {
+				t.Errorf("%s: %d writes, want %d", when, got, n)
+			}
+		}
+		ws.Together(func() {
+			ws.add(&flushes, true)
+			ws.add(&flushes, false)
+			want(0, "during a release")
+			ws.Together(func() {}) // Releases that keep overlapping must not hold writes back for good.
+			want(2, "after another gateway's release")
+			ws.add(&flushes, true)
+			want(2, "later in the first release")
+		})
+		want(3, "after both")
+		ws.add(&flushes, true)
+		want(4, "outside any release")
+	})
 }

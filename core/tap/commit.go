@@ -51,19 +51,16 @@ type commit struct {
 
 	receipts wire.Tree
 	order    []int        // the piece of each of its leaves
-	hashes   []wire.Hash  // its memory
 	release  wire.Release // what the receipts share; see signRelease
 }
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	digest       wire.Hash // of its exchange, up to the piece
-	ending       wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
-	part         api.Part  // for its client, if it has one
-	leaf         uint32    // that part's position in the tree of receipts
-	repeated     repeated
-	wantsCounts  bool
-	wantsReceipt bool // set by handOver
+	ending   wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
+	part     api.Part  // for its client, if it has one
+	leaf     uint32    // that part's position in the tree of receipts
+	repeated repeated
+	sent     bool // its client has taken it
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
@@ -79,7 +76,7 @@ func (m *commit) recycle() {
 	*m = commit{
 		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
 		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
-		order: m.order, hashes: m.hashes[:0],
+		order: m.order, receipts: m.receipts,
 	}
 	commits.Put(m)
 }
@@ -163,28 +160,32 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
 // padded size, to which it adds extra.
 func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
-	m.slots = append(m.slots, make([]link.Slot, len(m.exchanges))...)
-	inParts(len(m.exchanges), func(from, to int) {
-		// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
-		// the next, because in a tight loop those misses overlap.
-		for i := from; i < to; i++ {
-			m.exchanges[i].transcript.Add(&m.frame.Pieces[i])
-		}
-		for i := from; i < to; i++ {
-			p, hashes := &m.frame.Pieces[i], m.exchanges[i].transcript.Hashes()
-			m.pieces[i].digest = hashes.Digest(nonce)
-			if p.Finish != wire.Open {
-				m.pieces[i].ending = hashes.Digest(endNonce)
-			}
-			m.slots[i] = link.Slot{Piece: uint32(i), Size: p.Size()}
-		}
-	})
+	for i := range m.exchanges {
+		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: m.frame.Pieces[i].Size()})
+	}
 	size = link.Arrange(nonce, m.slots) + extra
 	link.Resize(m.slots, size)
 	for _, slot := range m.slots {
-		m.leaves = append(m.leaves, wire.Leaf{Digest: m.pieces[slot.Piece].digest, Size: slot.Size})
+		m.leaves = append(m.leaves, wire.Leaf{Size: slot.Size})
 	}
-	m.tree = wire.FrameTree(nonce, m.leaves, m.tree)
+	m.tree = wire.BuildTree(len(m.slots)+1, m.tree, inParts, func(leaves []wire.Hash, from int) {
+		slots := m.slots[from:min(from+len(leaves), len(m.slots))]
+		for _, slot := range slots {
+			m.exchanges[slot.Piece].transcript.Prefetch(&m.frame.Pieces[slot.Piece])
+		}
+		for i, slot := range slots {
+			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
+			transcript.Add(p)
+			hashes := transcript.Hashes()
+			leaves[i] = hashes.Digest(nonce)
+			if p.Finish != wire.Open {
+				m.pieces[slot.Piece].ending = hashes.Digest(endNonce)
+			}
+		}
+		if len(leaves) > len(slots) {
+			leaves[len(slots)] = wire.SizesLeaf(nonce, m.leaves)
+		}
+	})
 	return size
 }
 
@@ -202,13 +203,16 @@ func (c *conn) check(m *commit) error {
 	m.quiet = c.quiet()
 	c.session.mu.Unlock()
 
-	for i, x := range m.exchanges {
+	for _, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
 		if x == nil {
 			return errors.New("a piece is for no open exchange")
 		}
 		if x.checked == f.Number {
 			return errors.New("a frame has two pieces of one exchange")
 		}
+		x.checked = f.Number
+	}
+	for i, x := range m.exchanges {
 		if err := x.validator.Check(&f.Pieces[i]); err != nil {
 			return err
 		}
@@ -220,7 +224,6 @@ func (c *conn) check(m *commit) error {
 			}
 		}
 		f.Pieces[i].Cached = x.shownCached(&f.Pieces[i])
-		x.checked = f.Number
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package tap
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tapseal/tapseal/core/threads"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // inParts calls do for ranges that together cover n pieces, on up to four threads if they are many. A frame of a
@@ -11,7 +13,7 @@ import (
 //
 // The caller takes parts too, and so never waits for a thread to wake.
 func inParts(n int, do func(from, to int)) {
-	const size = 64 // about 100 µs of work
+	const size = wire.TreePart // about 100 µs of work
 	var taken atomic.Int64
 	var parts sync.WaitGroup
 	parts.Add((n + size - 1) / size)
@@ -21,7 +23,7 @@ func inParts(n int, do func(from, to int)) {
 			parts.Done()
 		}
 	}
-	for range min(n/(2*size), runtime.GOMAXPROCS(0)-2, 4) - 1 {
+	for range threads.Helpers(min(n/(2*size), 4) - 1) {
 		go work()
 	}
 	work()

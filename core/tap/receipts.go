@@ -3,7 +3,6 @@ package tap
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -17,12 +16,12 @@ func (s *session) encode(m *commit) wire.Nonce {
 	var blind wire.Hash
 	cryptorand.Read(blind[:])
 	m.order = m.order[:0]
-	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many calls at once
+	for i, x := range m.exchanges {
 		if x.resumed {
 			m.pieces[i].repeated = x.catchUp(&m.frame.Pieces[i])
 		}
 		if x.hasReceipts() && !m.pieces[i].repeated.withheld {
-			m.order, m.pieces[i].wantsCounts = append(m.order, i), x.call.WantsCounts
+			m.order = append(m.order, i)
 		}
 	}
 	if len(m.order) == 0 {
@@ -30,23 +29,25 @@ func (s *session) encode(m *commit) wire.Nonce {
 	}
 	// The order of the pieces is the operator's choice, and must not show in a receipt.
 	rand.Shuffle(len(m.order), func(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] })
-	m.hashes = slices.Grow(m.hashes, 2*len(m.order)+20)[:len(m.order)]
-	inParts(len(m.order), func(from, to int) {
-		for leaf := from; leaf < to; leaf++ {
-			i := m.order[leaf]
+	m.receipts = wire.BuildTree(len(m.order), m.receipts, inParts, func(leaves []wire.Hash, from int) {
+		pieces := m.order[from:][:len(leaves)]
+		for leaf, i := range pieces {
+			m.pieces[i].leaf = uint32(from + leaf)
+			m.exchanges[i].call.Prefetch(true)
+		}
+		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
 			if had := hashed.repeated.bytes; had > 0 {
 				p = new(*p)
 				p.Text = p.Text[had:]
 			}
-			if hashed.wantsCounts {
+			if x.call.WantsCounts {
 				p = x.withCounts(*p)
 			}
 			x.call.Encode(&hashed.part, p, &blind)
-			m.hashes[leaf], hashed.leaf = hashed.part.Leaf, uint32(leaf)
+			leaves[leaf] = hashed.part.Leaf
 		}
 	})
-	m.receipts = wire.NewTree(m.hashes)
 	m.release = wire.Release{Lane: s.id, Tag: s.tag, Pieces: uint32(len(m.order)), Root: m.receipts.Root()}
 	return m.release.Nonce()
 }

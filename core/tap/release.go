@@ -50,48 +50,58 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	}
 	failpoint.At("release")
 	defer s.released(time.Now())
-	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
-		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
-	}
 	var r receipts
 	var delivered uint64
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
 	// exchange's first piece is the one that names a profile.
 	for _, first := range []bool{true, false} {
-		for i := range m.frame.Pieces {
-			p, x := &m.frame.Pieces[i], m.exchanges[i]
-			if first != (p.Profile != wire.Hash{}) || x.failed || x.isSeed() {
-				continue
-			}
-			if x.scheduled != nil && x.scheduled.refusal != nil {
-				x.call.Fail(x.scheduled.refusal)
-				continue
-			}
-			again := m.pieces[i].repeated
-			if again.broken {
-				x.fail()
-			}
-			if again.withheld {
-				continue
-			}
-			p.Text = p.Text[again.bytes:]
-			var receipt []byte
-			if m.pieces[i].wantsReceipt {
-				receipt = r.of(s, m, i)
-			}
-			if x.call.Send(&m.pieces[i].part, p, receipt) {
-				x.uncounted += uint32(len(p.Text))
-				if !m.pieces[i].part.Empty() {
-					x.releases, x.owed = x.releases+1, x.behind && receipt == nil
+		s.writers.Together(func() {
+			for i, x := range m.exchanges {
+				if !first && i%wire.TreePart == 0 {
+					for _, next := range m.exchanges[i:min(i+wire.TreePart, len(m.exchanges))] {
+						next.call.Prefetch(false)
+					}
 				}
-				if p.Finish == wire.Open {
-					m.fillReceipt(&x.soFar, s, i)
+				if first == (m.frame.Pieces[i].Profile != wire.Hash{}) && !x.failed && !x.isSeed() {
+					delivered += x.handOver(m, i, &r)
 				}
 			}
-			delivered += x.countDelivered(p.Finish)
-		}
+		})
 	}
 	s.delivered.Add(delivered)
+	for i, x := range m.exchanges { // No client waits for this.
+		if m.pieces[i].sent && m.frame.Pieces[i].Finish == wire.Open {
+			m.fillReceipt(&x.soFar, s, i)
+		}
+	}
+}
+
+// handOver gives the client piece i of m, which is committed. It returns what that adds to the lane's bytes delivered.
+func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
+	p, hashed := &m.frame.Pieces[i], &m.pieces[i]
+	if x.scheduled != nil && x.scheduled.refusal != nil {
+		x.call.Fail(x.scheduled.refusal)
+		return 0
+	}
+	if hashed.repeated.broken {
+		x.fail()
+	}
+	if hashed.repeated.withheld {
+		return 0
+	}
+	p.Text = p.Text[hashed.repeated.bytes:]
+	var receipt []byte
+	if x.wantsReceipt(p) {
+		receipt = r.of(x.session, m, i)
+	}
+	hashed.sent = x.call.Send(&hashed.part, p, receipt)
+	if hashed.sent {
+		x.uncounted += uint32(len(p.Text))
+		if !hashed.part.Empty() {
+			x.releases, x.owed = x.releases+1, x.behind && receipt == nil
+		}
+	}
+	return x.countDelivered(p.Finish)
 }
 
 // wantsReceipt reports whether the client is to get a receipt with the piece.

@@ -88,7 +88,6 @@ type exchange struct {
 	resumed   bool       // it has begun again on another connection; see resume.go
 
 	// Owned by session.handOver.
-	soFar      wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
 	releases   uint32       // how many pieces with text the client has got
 	uncounted  uint32       // bytes that it has got, and that session.delivered lacks
 	beganQuiet bool         // so it may be padded; set at its admission
@@ -97,6 +96,7 @@ type exchange struct {
 	vouched    bool         // the client has had a receipt with the vouchers
 	keptAlive  uint16       // how many keep-alives have been due
 	attended   uint32       // releases, at the last look for stalled streams
+	soFar      wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
 	counts     counts
 
 	number   uint64 // unique in the lane, counting from 1

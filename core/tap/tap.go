@@ -75,6 +75,7 @@ type tap struct {
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
 	memory  memory
+	writers api.Writers
 
 	draining  atomic.Bool
 	firstTick time.Time // of a release schedule; see ticks.go
@@ -163,7 +164,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer t.endPadding(lanes)
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, IsBalancer: t.isBalancer,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, IsBalancer: t.isBalancer, Writers: &t.writers,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 		})

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/sleep"
@@ -36,6 +37,19 @@ func BeforeLongTask() {
 		runtime.Gosched() // to Follow
 	default:
 	}
+}
+
+// helpers is what Helpers was last asked for, if that was since the last poll.
+var helpers atomic.Int64
+
+// Helpers returns how many of n further threads may share a burst of work now. [Follow] adds n for a while, since the
+// cores that a node uses on average do not show its bursts.
+func Helpers(n int) int {
+	if n <= 0 {
+		return 0
+	}
+	helpers.Store(int64(n))
+	return min(n, runtime.GOMAXPROCS(0)-2) // The network is polled promptly only while a thread is idle.
 }
 
 // Follow keeps setting GOMAXPROCS, between least and its present value, until ctx ends. It does nothing if the
@@ -81,7 +95,7 @@ func (c *threadCount) next(cores float64) int {
 	if cores < 0.5 {
 		return c.want(c.least)
 	}
-	return c.want(1 + int(math.Round(2*cores)))
+	return c.want(1 + int(math.Round(2*cores)) + int(helpers.Swap(0)))
 }
 
 func (c *threadCount) want(threads int) int {

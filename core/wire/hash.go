@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
 )
@@ -55,16 +56,38 @@ type Tree struct {
 // NewTree builds the tree over the given leaf hashes, of which there must be at least one. It keeps the
 // slice and appends the interior nodes to it, so the caller must not use the slice afterwards.
 func NewTree(leaves []Hash) Tree {
-	nodes := leaves
-	for level := leaves; len(level) > 1; {
-		start := len(nodes)
-		for ; len(level) > 1; level = level[2:] {
-			nodes = append(nodes, NodeHash(level[0], level[1]))
-		}
-		nodes = append(nodes, level...) // an odd one out moves up unchanged
-		level = nodes[start:]
+	return BuildTree(len(leaves), Tree{nodes: leaves}, func(n int, do func(int, int)) { do(0, n) }, func([]Hash, int) {})
+}
+
+// TreePart is how many leaves have a subtree that [BuildTree] can hash apart from the rest.
+const TreePart = 64
+
+// BuildTree builds a tree of n leaves, in the memory of reused. split must call do for ranges that cover the leaves,
+// and begin at multiples of TreePart. It may do so on several threads. For each range, fill writes the leaves.
+func BuildTree(n int, reused Tree, split func(n int, do func(from, to int)), fill func(leaves []Hash, from int)) Tree {
+	size := 1
+	for level := n; level > 1; level = (level + 1) / 2 {
+		size += level
 	}
-	return Tree{len(leaves), nodes}
+	t := Tree{n, slices.Grow(reused.nodes, max(0, size-len(reused.nodes)))[:size]}
+	split(n, func(from, to int) {
+		fill(t.nodes[from:to], from)
+		t.join(from, to, 1, TreePart)
+	})
+	t.join(0, n, TreePart, n)
+	return t
+}
+
+// join hashes the nodes above a range of leaves, from subtrees of small leaves up to those of large.
+func (t Tree) join(from, to, small, large int) {
+	for level, n, span := t.nodes, t.leaves, 1; n > 1 && span < large; level, n, span = level[n:], (n+1)/2, 2*span {
+		for i := from / span; span >= small && i*span < to; i += 2 {
+			level[n+i/2] = level[i] // an odd one out moves up unchanged
+			if i+1 < n {
+				level[n+i/2] = NodeHash(level[i], level[i+1])
+			}
+		}
+	}
 }
 
 // Root returns the tree's root.

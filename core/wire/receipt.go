@@ -63,13 +63,21 @@ type Leaf struct {
 //
 // The tree reuses the memory of reused, which may be nil.
 func FrameTree(nonce Nonce, leaves []Leaf, reused Tree) Tree {
-	const tag = "\x00" + TagPrefix + "sizes\n" // the zero makes it a leaf hash
 	hashes := slices.Grow(reused.nodes[:0], 2*len(leaves)+20)
+	for i := range leaves {
+		hashes = append(hashes, leaves[i].Digest)
+	}
+	return NewTree(append(hashes, SizesLeaf(nonce, leaves)))
+}
+
+// SizesLeaf returns the last leaf of a frame's tree. It reads no digest.
+func SizesLeaf(nonce Nonce, leaves []Leaf) Hash {
+	const tag = "\x00" + TagPrefix + "sizes\n" // the zero makes it a leaf hash
 	sizes := append(append(make([]byte, 0, len(tag)+len(nonce)+4*len(leaves)), tag...), nonce[:]...)
 	for i := range leaves {
-		hashes, sizes = append(hashes, leaves[i].Digest), binary.BigEndian.AppendUint32(sizes, leaves[i].Size)
+		sizes = binary.BigEndian.AppendUint32(sizes, leaves[i].Size)
 	}
-	return NewTree(append(hashes, sha256.Sum256(sizes)))
+	return sha256.Sum256(sizes)
 }
 
 // A Release is a tap's signed statement that a majority of replicas has stored one frame's record. An
