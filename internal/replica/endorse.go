@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -55,7 +56,14 @@ func (d *decider) checkProposal(ctx context.Context, f *evidence.Certificate) er
 	case err != nil:
 		return err
 	case data.Seal != nil:
-		return d.holdRecords(ctx, data.Seal, state.Seal(data.Seal.Epoch-1))
+		if err := d.holdRecords(ctx, data.Seal, state.Seal(data.Seal.Epoch-1)); err != nil {
+			return err
+		}
+		d.change(func(state rules.State) (change kv.Txn) {
+			change, err = state.NoteEndorsing(data.Seal)
+			return change
+		})
+		return err
 	case data.Archive != nil:
 		return d.checkBundle(ctx, state, data.Archive)
 	}

@@ -352,6 +352,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Openings, votes and verdicts
 
+- [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)

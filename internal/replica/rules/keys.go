@@ -145,6 +145,9 @@ var (
 	// bundled is the last epoch up to which this replica has had its own copy of every archived bundle.
 	bundledKey = key[uint64]{own + "bundled", expiredKey.codec}
 
+	// endorsed is the last epoch for which this replica has endorsed a seal.
+	endorsedKey = key[uint64]{own + "endorsed", expiredKey.codec}
+
 	// chapter/EPOCH notes the chapter that ends with the epoch, and filled how far the chapters have their bundles.
 	chapters  = byEpoch(own+"chapter/", record((*Chapter).code))
 	filledKey = key[uint64]{own + "filled", expiredKey.codec}

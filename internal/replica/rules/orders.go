@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // The office opens a reserve of samples by saving a [wire.Order] on a majority. The order waits until a seal includes
@@ -60,13 +61,41 @@ func (s State) admitOrder(o *wire.Order) error {
 	switch quota := evidence.FollowUpQuota(s.OpenPolicy()); {
 	case epoch <= s.unheld(open-1):
 		return fmt.Errorf("epoch %d is no longer held", epoch)
-	case !s.Lacks(o):
-	case epoch <= s.unheld(open) && s.Now()+TickEvery >= s.sealDue():
+	case epoch <= s.unheld(open) && s.mayOpen(o) && s.mayMissSeal(o):
 		return fmt.Errorf("the last seal that could reopen epoch %d is already due", epoch)
+	case !s.Lacks(o):
 	case len(s.WaitingOrders()) >= quota:
 		return fmt.Errorf("the quota of %d reserves for epoch %d is used up: order again after its seal", quota, open)
 	}
 	return nil
+}
+
+// mayMissSeal reports whether an order comes, or came, so late that this replica may endorse a seal without it.
+func (s State) mayMissSeal(o *wire.Order) bool {
+	note, _ := s.View.Get(endorsedKey.name)
+	endorsed := endorsedKey.get(s) > s.LastSealed()
+	if held, saved := s.View.Get(o.Key()); saved {
+		return !s.cameInTime(o) || endorsed && held.Revision > note.Revision
+	}
+	return s.Now()+TickEvery >= s.sealDue() || endorsed
+}
+
+// cameInTime reports whether an order was saved before the open epoch was due.
+func (s State) cameInTime(o *wire.Order) bool {
+	return s.timeOf(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
+}
+
+// NoteEndorsing returns the change that must be synced before this replica endorses a seal that it has checked. It
+// refuses the seal if an order has come since. Ledger time cannot stand in for the note, since after an outage a seal
+// comes before it is due by that.
+func (s State) NoteEndorsing(seal *wire.Seal) (change kv.Txn, _ error) {
+	if seal.Epoch <= s.LastSealed() {
+		return change, ErrDecided
+	}
+	if err := s.checkOrders(seal); err != nil || endorsedKey.get(s) == seal.Epoch {
+		return change, err
+	}
+	return put(endorsedKey.entry(seal.Epoch)), nil
 }
 
 // checkOrder checks an order against the seal that it reopens.
@@ -128,8 +157,7 @@ func (s State) checkOrders(seal *wire.Seal) error {
 	inForce.Orders = slices.DeleteFunc(slices.Clone(seal.Orders), func(o wire.Order) bool { return !s.InForce(&o) })
 	for _, o := range waiting {
 		included := slices.ContainsFunc(seal.Orders, func(p wire.Order) bool { return p.Key() == o.Key() })
-		inTime := s.timeOf(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
-		if !included && inTime && (s.ordersFit(seal, o) || s.InForce(&o) && s.ordersFit(&inForce, o)) {
+		if !included && s.cameInTime(&o) && (s.ordersFit(seal, o) || s.InForce(&o) && s.ordersFit(&inForce, o)) {
 			return fmt.Errorf("the seal leaves out the order for %s in epoch %d", o.Link, o.Draw.Epoch)
 		}
 	}
