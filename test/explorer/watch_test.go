@@ -62,7 +62,12 @@ func (r *run) startLoad(rng *rand.Rand) (stop func()) {
 			open.Go(func() { steady(r.healthy, client, link) })
 		}
 	})
+	stopOthers := r.repeat(rand.New(rand.NewPCG(1, 1)), 500*time.Millisecond, func(_ context.Context, rng *rand.Rand) {
+		send, link := r.checker.OtherCall(rng), r.Node(oneOf(rng, r.Names("tap")...)).Public
+		open.Go(func() { send(r.healthy, client, link) })
+	})
 	return func() {
+		stopOthers()
 		stopSending()
 		stopAgent()
 		open.Wait()

@@ -65,6 +65,15 @@ func (h *history) knownCaseSteps() []string {
 	return slices.Clone(h.caseSteps)
 }
 
+// someFinding returns the ID of any finding, or "".
+func (h *history) someFinding() string {
+	defer h.lock()()
+	for f := range h.findings {
+		return fmt.Sprintf("%s/%s/%d", f.cause, f.subject, f.number)
+	}
+	return ""
+}
+
 // askCases lists the cases, as the office or as a checker.
 func (r *run) askCases(ctx context.Context) ([]caseRow, bool) {
 	before := r.history.knownCaseSteps()
@@ -87,7 +96,7 @@ func (r *run) workOnCase(ctx context.Context) {
 	switch all, ok := r.askCases(ctx); {
 	case !ok:
 	case len(all) == 0 || len(all[0].Closures) > 0: // The open ones are listed first.
-		step("open", "--author=Ada")
+		step("open", "--author=Ada", "--finding="+r.history.someFinding())
 	case len(all[0].Replies) == 0:
 		why := r.rig.Scratch("explanation")
 		must(os.WriteFile(why, []byte(marker), 0o600))
