@@ -659,7 +659,9 @@ type Shards struct {
 	// From a gateway, in reply to the first Ack: each shard.Extent that it remembers.
 	Extents []byte `protobuf:"bytes,4,opt,name=extents,proto3,oneof" json:"extents,omitempty"`
 	// From a gateway, by position in "shards": the sources of each recipe, as shard.AppendSources encodes them.
-	Sources       map[uint32][]byte `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sources map[uint32][]byte `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From a gateway: how many microseconds it waited for this vault's latest Ack of frames, or 0 if it has said so.
+	WaitedMicros  uint32 `protobuf:"varint,6,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *Shards) GetSources() map[uint32][]byte {
 	return nil
 }
 
+func (x *Shards) GetWaitedMicros() uint32 {
+	if x != nil {
+		return x.WaitedMicros
+	}
+	return 0
+}
+
 type Ack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the shards sent on this call are on disk, counted from the call's start.
@@ -749,7 +758,9 @@ type Ack struct {
 	// They are numbered from 0 at the call's start.
 	Refused []uint64 `protobuf:"varint,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// The oldest epoch that can still be opened, as far as the vault knows. See shard.Shard.Born.
-	OldestEpoch   uint64 `protobuf:"varint,12,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
+	OldestEpoch uint64 `protobuf:"varint,12,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
+	// About how many microseconds gateways have lately waited for this vault. They prefer the quicker vaults.
+	DelayMicros   uint32 `protobuf:"varint,13,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +854,13 @@ func (x *Ack) GetRefused() []uint64 {
 func (x *Ack) GetOldestEpoch() uint64 {
 	if x != nil {
 		return x.OldestEpoch
+	}
+	return 0
+}
+
+func (x *Ack) GetDelayMicros() uint32 {
+	if x != nil {
+		return x.DelayMicros
 	}
 	return 0
 }
@@ -1599,18 +1617,19 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\xe7\x01\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\x8c\x02\n" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
 	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x1d\n" +
 	"\aextents\x18\x04 \x01(\fH\x00R\aextents\x88\x01\x01\x124\n" +
-	"\asources\x18\x05 \x03(\v2\x1a.vault.Shards.SourcesEntryR\asources\x1a:\n" +
+	"\asources\x18\x05 \x03(\v2\x1a.vault.Shards.SourcesEntryR\asources\x12#\n" +
+	"\rwaited_micros\x18\x06 \x01(\rR\fwaitedMicros\x1a:\n" +
 	"\fSourcesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\x84\x02\n" +
+	"\b_extents\"\xa7\x02\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
@@ -1624,7 +1643,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"outOfSpace\x12\x18\n" +
 	"\arefused\x18\v \x03(\x04R\arefused\x12!\n" +
-	"\foldest_epoch\x18\f \x01(\x04R\voldestEpoch\"=\n" +
+	"\foldest_epoch\x18\f \x01(\x04R\voldestEpoch\x12!\n" +
+	"\fdelay_micros\x18\r \x01(\rR\vdelayMicros\"=\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"\x8d\x01\n" +

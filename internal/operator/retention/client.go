@@ -15,7 +15,6 @@ package retention
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -34,7 +33,7 @@ import (
 const (
 	idleTicks   = 4   // A writer that has had no call for this long ends its segments.
 	stallTicks  = 4   // A vault that acknowledges nothing for this long is unavailable.
-	rotateTicks = 40  // New segments move to another run of vaults this often.
+	rotateTicks = 40  // New segments move to another run of vaults this often, on average.
 	failTicks   = 120 // A write that has no quorum after this long fails. Until then, its streams wait.
 )
 
@@ -56,7 +55,6 @@ type Client struct {
 	ctx      context.Context
 	self     *node.Self
 	shapeFor func(vaults int) shard.Shape
-	seed     uint64 // makes this gateway choose other placements than other gateways do
 	key      uint64 // the fingerprint of its retention key
 
 	ring      atomic.Pointer[ring]  // see currentRing
@@ -64,6 +62,7 @@ type Client struct {
 	refusal   atomic.Pointer[error] // what Err returns
 	refusalMu sync.Mutex            // held while refusal is recomputed, so that an older result cannot overwrite a newer one
 	now       atomic.Int64          // the number of ticks so far
+	first     atomic.Int32          // where on the ring new segments should go: see prefer.go
 
 	breaks  atomic.Uint64 // how often the stream to a vault has broken
 	writers sync.Map      // from a link.ConnID to its *Writer, until that is closed or lost
@@ -106,10 +105,11 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	if self.Secrets.Retention == (wire.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64(), key: shard.Fingerprint(self.Secrets.Retention[:])}
+	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, key: shard.Fingerprint(self.Secrets.Retention[:])}
 	c.index = chunk.NewIndex(maxChunks)
 	c.acks = intake.New(func([]struct{}) {})
 	c.acks.Unhurried = runtime.GOMAXPROCS(0) < 4 // It then has no thread to spare.
+	c.first.Store(randomPosition())
 	c.recall()
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
@@ -154,10 +154,15 @@ func (c *Client) CompressFast() { c.fastUntil.Store(c.now.Load() + idleTicks) }
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {
+	moveAt := nextMove(0)
 	for text := int64(0); sleep.Beat(c.ctx, sleep.Tick); {
 		now, before := c.now.Add(1), text
 		text = c.textBytes.Load()
 		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.fastUntil.Load())
+		if now >= moveAt {
+			c.first.Store(c.ring.Load().prefer())
+			moveAt = nextMove(now)
+		}
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)
@@ -255,13 +260,13 @@ func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best 
 	return best, healthy
 }
 
-// choosePlacement chooses where a new segment goes, and avoids late and nearly full vaults if it can. Segments that
-// begin at about the same time go to the same vaults, so that a frame and its requests share their messages.
-func (c *Client) choosePlacement() placement {
+// choosePlacement chooses where a new segment goes. Segments that begin at about the same time go to the same vaults,
+// so that they share their messages.
+func (c *Client) choosePlacement() placement { return c.placeFrom(int(c.first.Load())) }
+
+// placeFrom returns the placement at a position on the ring, or a later one that avoids late and nearly full vaults.
+func (c *Client) placeFrom(first int) placement {
 	r := c.currentRing()
-	var seed rand.PCG
-	seed.Seed(c.seed, uint64(c.now.Load()/rotateTicks))
-	first := int(seed.Uint64() >> 34)
 	if r.wide() {
 		p, prompt := r.chooseFunc(first, r.shape.Quorum()+1, (*vaultQueue).prompt)
 		if prompt >= r.shape.Quorum() {

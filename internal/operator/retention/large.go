@@ -156,7 +156,7 @@ func (l *largeWrite) encode(request *link.Exchange, answer link.Piece) []byte {
 // blocks can pass between them.
 func (l *largeWrite) writeWhole() *Confirmation {
 	own, rest := &sequence{extents: &l.extents}, l.encode(l.exchange.request, l.answer)
-	s := l.client.beginSegment(l.segmentName(shard.Bulk, l.first), l.limit)
+	s := l.client.beginSegmentAt(l.client.choosePlacement(), l.segmentName(shard.Bulk, l.first), l.limit)
 	defer s.end(l.limit)
 	for blocks := int(l.last-l.first) + 1; blocks > 0; blocks-- {
 		n := len(rest) / blocks

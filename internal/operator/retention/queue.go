@@ -96,6 +96,7 @@ type vaultQueue struct {
 	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
 	outOfSpace  atomic.Bool
 	oldestEpoch atomic.Uint64 // as in its last Ack
+	delayMicros atomic.Uint32 // likewise
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
 	large *vaultQueue // nil in that second queue
 
@@ -108,6 +109,7 @@ type vaultQueue struct {
 	behind      bool          // the last flush could not send everything
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 	ackedAt     time.Time     // when it last acknowledged shards
+	waited      time.Duration // how long that took; 0 once the vault has been told
 }
 
 // connect starts the queue to a vault.
@@ -257,6 +259,7 @@ func (v *vaultQueue) runStream() error {
 		}
 		v.client.noteLost(ack.Lost)
 		v.oldestEpoch.Store(ack.OldestEpoch)
+		v.delayMicros.Store(ack.DelayMicros)
 		if first := ack.Key != 0; first && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key) {
 			return errOtherKey
 		} else if first {
@@ -299,11 +302,14 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 		p.stripe.tally(p.index, outcome)
 		v.sentBytes -= len(p.shard)
 	}
-	v.sent = slices.Delete(v.sent, 0, int(n))
-	v.progress = v.client.now.Load()
 	if n > 0 {
 		v.ackedAt = time.Now()
 	}
+	if n > 0 && v.large != nil {
+		v.waited = v.ackedAt.Sub(v.sent[0].sentAt)
+	}
+	v.sent = slices.Delete(v.sent, 0, int(n))
+	v.progress = v.client.now.Load()
 	now := hasSpace
 	if ack.NearlyFull {
 		now = nearlyFull
@@ -342,5 +348,7 @@ func (v *vaultQueue) take() *vaultpb.Shards {
 	v.sent = append(v.sent, v.queued[:len(shards)]...)
 	v.queued = slices.Delete(v.queued, 0, len(shards))
 	v.queuedBytes, v.sentBytes = v.queuedBytes-size, v.sentBytes+size
-	return &vaultpb.Shards{Shards: shards, Sources: sources}
+	waited := min(v.waited, time.Minute)
+	v.waited = 0
+	return &vaultpb.Shards{Shards: shards, Sources: sources, WaitedMicros: uint32(waited.Microseconds())}
 }

@@ -18,6 +18,7 @@ const handOverSize = 16 << 10
 type requestSegment struct {
 	segmentState                     // includes what the goroutine has yet to process
 	start        uint64              // its first block
+	first        int32               // Writer.first, at its start
 	jobs         chan func(*segment) // run in order by the goroutine
 	quiet        bool                // as the gateway was at its start
 

@@ -96,12 +96,7 @@ func (l *limitChooser) next(bound uint64) uint64 {
 	return bound + max(least, growth*used)
 }
 
-// beginSegment starts a segment that will hold only exchanges numbered below limit.
-func (c *Client) beginSegment(name shard.Segment, limit uint64) *segment {
-	return c.beginSegmentAt(c.choosePlacement(), name, limit)
-}
-
-// beginSegmentAt is beginSegment for a segment whose placement has been chosen already.
+// beginSegmentAt starts a segment that will hold only exchanges numbered below limit.
 func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *segment {
 	p.large = name.Stream.Kind.Large()
 	s := &segment{

@@ -53,6 +53,7 @@ type Writer struct {
 	sequence sequence
 	bound    atomic.Uint64 // above every exchange number so far
 	used     atomic.Int64  // the tick of the last call of Request or Frame
+	first    atomic.Int32  // Client.first, as it was when the latest segment of frames ended
 	closed   chan struct{}
 	extents  extents
 	lost     chan struct{} // see Lost
@@ -156,6 +157,7 @@ func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 func (c *Client) Writer(conn link.ConnID) *Writer {
 	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{}), lost: make(chan struct{})}
 	w.extents.latest, w.sequence.extents = map[shard.Kind]shard.Extent{}, &w.extents
+	w.first.Store(c.first.Load())
 	c.writers.Store(conn, w)
 	go w.endWhenIdle()
 	return w
@@ -173,10 +175,14 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	if w.isClosed() {
 		return nil
 	}
-	w.used.Store(w.client.now.Load())
+	if now := w.client.now.Load(); now-w.used.Swap(now) > idleTicks { // Both segments have ended.
+		w.first.Store(w.client.first.Load())
+	}
+	first := w.first.Load()
 	if s := w.requests; s != nil {
 		beyondLimit, betweenBlocks := request.Number >= s.limit, !s.pending
-		if beyondLimit || betweenBlocks && s.shouldEnd(w.client, 0) {
+		// Requests follow the frames, or each frame would need a quorum of two sets of vaults.
+		if beyondLimit || betweenBlocks && (s.first != first || s.shouldEnd(w.client, 0)) {
 			w.endRequests()
 		}
 	}
@@ -193,7 +199,9 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	}
 
 	if w.requests == nil {
-		w.requests = newRequestSegment(w.client.beginSegment(w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
+		name, limit := w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())
+		w.requests = newRequestSegment(w.client.beginSegmentAt(w.client.placeFrom(int(first)), name, limit))
+		w.requests.first = first
 	}
 	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.start
 	w.requests.add(request)
@@ -280,7 +288,8 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	}
 	conf, requests := w.sequenceFrame(requestBlocks)
 	if w.frames == nil {
-		w.frames = w.client.beginSegment(w.segmentName(shard.Frames, start), w.frameLimits.next(bound))
+		p := w.client.placeFrom(int(w.first.Load()))
+		w.frames = w.client.beginSegmentAt(p, w.segmentName(shard.Frames, start), w.frameLimits.next(bound))
 	}
 	w.frames.frame(&w.encoder.columns)
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
@@ -410,6 +419,7 @@ func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, reques
 func (w *Writer) endFrames() {
 	w.frames.end(w.framed)
 	w.frames = nil
+	w.first.Store(w.client.first.Load())
 }
 
 // endWhenIdle ends the segments of a connection that has gone quiet, so that the vaults can prune them.

@@ -70,7 +70,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			fail(errRefused)
 		}
 		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull, OutOfSpace: outOfSpace}
-		ack.OldestEpoch = s.watermarks.oldestEpoch()
+		ack.OldestEpoch, ack.DelayMicros = s.watermarks.oldestEpoch(), s.delay.after(last.GetDelayMicros())
 		for _, position := range refused {
 			ack.Refused = append(ack.Refused, last.GetSynced()+position)
 		}
@@ -85,7 +85,8 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			}
 		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
-			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch
+			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
+			ack.DelayMicros != last.DelayMicros
 		if ctx.Err() == nil && changed {
 			if err := call.Send(ack); err != nil {
 				fail(err)
@@ -118,6 +119,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			if m.Key != 0 && !slices.Contains(s.keys, m.Key) {
 				s.keyOffer.Store(&keyOffer{rpc.Caller(ctx).Name, time.Now()})
 			}
+			s.delay.observe(m.WaitedMicros)
 			if m.Extents != nil {
 				go func() {
 					s.hearGateway(ctx, m.Extents)

@@ -69,6 +69,7 @@ type Vault struct {
 	capacity    int64
 	pauses      pauseDetector
 	rest        rest
+	delay       delay
 	rings       shard.RingsCache
 	repairState atomic.Pointer[repair.State] // what repair last found
 

@@ -1,0 +1,56 @@
+package retention
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// This file chooses where on a wide ring a gateway writes. A stripe's quorum can leave out only one or two vaults, so a
+// few slow machines would delay nearly half of all links. Vaults therefore say how long gateways wait for them, and a
+// gateway compares a few positions whenever it moves.
+//
+// All gateways hear the same figures. They do not all rush to the same vaults, because each moves seldom, at times of
+// its own, and sees only some positions. Among vaults that are alike the choice is random, so that their disks fill
+// evenly. See journal/retaining-a-frame.md.
+
+const (
+	// choices is how many positions are compared. No vault gets more than that many times its even share.
+	choices = 4
+	// A position must be quicker than the first by a fifth, and by leastGain, to be preferred.
+	leastGain = time.Millisecond
+)
+
+// randomPosition returns a position on a ring of any size.
+func randomPosition() int32 { return rand.Int32N(1 << 30) }
+
+// nextMove returns the tick at which a gateway that has just moved does so again.
+func nextMove(now int64) int64 { return now + rotateTicks/2 + rand.Int64N(rotateTicks) }
+
+// prefer returns the position to move to.
+func (r *ring) prefer() int32 {
+	best := randomPosition()
+	toBeat := r.delayAt(best)
+	toBeat -= max(toBeat/5, leastGain)
+	for range choices - 1 {
+		other := randomPosition()
+		if delay := r.delayAt(other); delay < toBeat {
+			best, toBeat = other, delay
+		}
+	}
+	return best
+}
+
+// delayAt returns how long the quorum of a placement lately took.
+func (r *ring) delayAt(first int32) time.Duration {
+	p, _ := r.choose(int(first), hasSpace)
+	delays := make([]time.Duration, len(p.vaults))
+	for i, v := range p.vaults {
+		delays[i] = time.Duration(v.delayMicros.Load()) * time.Microsecond
+		if v.overall() == unavailable {
+			delays[i] = time.Hour
+		}
+	}
+	slices.Sort(delays)
+	return delays[p.shape.Quorum()-1]
+}
