@@ -63,6 +63,7 @@ type Client struct {
 	refusalMu sync.Mutex            // held while refusal is recomputed, so that an older result cannot overwrite a newer one
 	now       atomic.Int64          // the number of ticks so far
 	first     atomic.Int32          // where on the ring new segments should go: see prefer.go
+	moveAt    atomic.Int64          // the tick from which first may change
 
 	breaks  atomic.Uint64 // how often the stream to a vault has broken
 	writers sync.Map      // from a link.ConnID to its *Writer, until that is closed or lost
@@ -109,7 +110,6 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c.index = chunk.NewIndex(maxChunks)
 	c.acks = intake.New(func([]struct{}) {})
 	c.acks.Unhurried = runtime.GOMAXPROCS(0) < 4 // It then has no thread to spare.
-	c.first.Store(randomPosition())
 	c.recall()
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
@@ -154,15 +154,10 @@ func (c *Client) CompressFast() { c.fastUntil.Store(c.now.Load() + idleTicks) }
 
 // run does the client's periodic work, once a tick.
 func (c *Client) run() {
-	moveAt := nextMove(0)
 	for text := int64(0); sleep.Beat(c.ctx, sleep.Tick); {
 		now, before := c.now.Add(1), text
 		text = c.textBytes.Load()
 		c.busy.Store(float64(text-before) > quietRate*sleep.Tick.Seconds() || now <= c.fastUntil.Load())
-		if now >= moveAt {
-			c.first.Store(c.ring.Load().prefer())
-			moveAt = nextMove(now)
-		}
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 			v.queueFor(true).expire(now)

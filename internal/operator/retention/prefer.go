@@ -24,8 +24,15 @@ const (
 // randomPosition returns a position on a ring of any size.
 func randomPosition() int32 { return rand.Int32N(1 << 30) }
 
-// nextMove returns the tick at which a gateway that has just moved does so again.
-func nextMove(now int64) int64 { return now + rotateTicks/2 + rand.Int64N(rotateTicks) }
+// position returns where a connection's next segments should go. If a move is due, it is chosen only now, from the
+// latest figures.
+func (c *Client) position() int32 {
+	now, due := c.now.Load(), c.moveAt.Load()
+	if now >= due && c.moveAt.CompareAndSwap(due, now+rotateTicks/2+rand.Int64N(rotateTicks)) {
+		c.first.Store(c.ring.Load().prefer())
+	}
+	return c.first.Load()
+}
 
 // prefer returns the position to move to.
 func (r *ring) prefer() int32 {

@@ -48,14 +48,14 @@ func hookedLink(t *testing.T, ring *vaulttest.Ring, lane uint64,
 
 // exchangeFor retains a whole exchange in each period, and returns how long each took.
 func exchangeFor(t *testing.T, l *vaulttest.Link, length, period time.Duration) (waits []time.Duration) {
-	for range length / period {
+	for origin := time.Now(); time.Since(origin) < length; {
 		began := time.Now()
 		number, _ := l.Ask([]byte("question"))
 		if err := l.Send(l.Piece(number, "answer", wire.Stop)).Wait(t.Context()); err != nil {
 			t.Error(err)
 		}
 		waits = append(waits, time.Since(began))
-		time.Sleep(period - time.Since(began))
+		time.Sleep(period - time.Since(origin)%period)
 	}
 	return waits
 }
@@ -81,7 +81,9 @@ func TestGatewaysSpareSlowVaultsWithoutSwampingTheOthers(t *testing.T) {
 	longtest.Only(t)
 	sim.Test(t, func(t *testing.T) {
 		const gateways, period = 64, 32 * time.Millisecond
-		ring, hosts := vaulttest.Start(t, wideRing, inThreeRacks), map[string]*host{}
+		// Segments then last as long as a busy link's.
+		shortEpochs := func(terms *wire.Terms) { terms.Policy.Epoch.Duration = 10 * time.Second }
+		ring, hosts := vaulttest.Start(t, wideRing, inThreeRacks, shortEpochs), map[string]*host{}
 		for i := range wideRing {
 			hosts[fmt.Sprint("vault-", i)] = &host{mean: 520 * time.Microsecond}
 		}

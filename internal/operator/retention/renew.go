@@ -34,6 +34,7 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	w.bound.Store(max(w.bound.Load(), below+1))
 	w.requestsMu.Unlock()
 	w.admitArrived()
+	w.tails.removeAll(w.client.self.Accord())
 	var due []*exchange
 	size, all := 0, true
 	for _, x := range w.open {

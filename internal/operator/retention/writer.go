@@ -53,7 +53,7 @@ type Writer struct {
 	sequence sequence
 	bound    atomic.Uint64 // above every exchange number so far
 	used     atomic.Int64  // the tick of the last call of Request or Frame
-	first    atomic.Int32  // Client.first, as it was when the latest segment of frames ended
+	first    atomic.Int32  // Client.position, as it was when the latest segment of frames ended
 	closed   chan struct{}
 	extents  extents
 	lost     chan struct{} // see Lost
@@ -76,12 +76,15 @@ type Writer struct {
 	framesMu    sync.Mutex
 	frames      *segment // nil between segments
 	frameLimits limitChooser
-	framed      uint64 // above every exchange number in a frame so far
-	open        map[uint64]*exchange
+	framed      uint64               // above every exchange number in a frame so far
+	open        map[uint64]*exchange // The answer, at.Block and lastPiece of one that has a tail are out of date.
+	tails       tails
 	encoder     frameEncoder
 	unsaved     map[uint64]int  // how many exchanges have no saved transcript in this segment of frames, by their requests' segment
 	saved       []byte          // scratch space for an encoded transcript
 	inFrame     []*exchange     // scratch space for the exchange of each of a frame's pieces
+	tailless    []int           // the positions of those of its pieces that no tail took
+	fullTails   []uint64        // the exchanges whose tails it has nearly filled
 	dueCopies   []*copyBlock    // the blocks of copies that the current frame has started
 	copyStart   uint64          // the first block of the next segment of copies
 	copyLimit   uint64          // above every exchange number that has a copy
@@ -157,7 +160,7 @@ func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 func (c *Client) Writer(conn link.ConnID) *Writer {
 	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{}), lost: make(chan struct{})}
 	w.extents.latest, w.sequence.extents = map[shard.Kind]shard.Extent{}, &w.extents
-	w.first.Store(c.first.Load())
+	w.first.Store(c.position())
 	c.writers.Store(conn, w)
 	go w.endWhenIdle()
 	return w
@@ -176,7 +179,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 		return nil
 	}
 	if now := w.client.now.Load(); now-w.used.Swap(now) > idleTicks { // Both segments have ended.
-		w.first.Store(w.client.first.Load())
+		w.first.Store(w.client.position())
 	}
 	first := w.first.Load()
 	if s := w.requests; s != nil {
@@ -267,6 +270,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	}
 
 	defer w.writeCopies() // only later segments need them, so they wait until the shards have been sent
+	defer w.keepPieces(f) // likewise
 	endFrame := w.client.beginFrame()
 	defer endFrame()
 	bound := w.bound.Load()
@@ -326,18 +330,32 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 // block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	w.encoder.reset()
-	now := w.client.now.Load()
+	now, accord := w.client.now.Load(), w.client.self.Accord()
 	if start == f.Number {
 		clear(w.unsaved)
 	}
 	w.inFrame = slices.Delete(w.inFrame, 0, len(w.inFrame))
 	for i := range f.Pieces { // a loop of its own, so that its cache misses overlap
-		w.inFrame = append(w.inFrame, w.open[f.Pieces[i].Exchange])
+		if t := w.tails.of(f.Pieces[i].Exchange); t != nil {
+			w.inFrame = append(w.inFrame, t.x)
+		} else {
+			w.inFrame = append(w.inFrame, w.open[f.Pieces[i].Exchange])
+		}
 	}
 	for i, x := range w.inFrame {
 		p := &f.Pieces[i]
 		if x == nil {
 			return 0, errors.New("a frame has a piece of an exchange that is not open")
+		}
+		if t := w.tails.of(p.Exchange); t != nil && t.frame >= start && t.extend(p) {
+			t.frame, t.lastPiece = f.Number, now
+			if !t.fits(2, p) {
+				w.fullTails = append(w.fullTails, p.Exchange)
+			}
+			w.encoder.add(p, nil)
+			continue
+		} else if t != nil {
+			t.remove(accord)
 		}
 		if !w.hasOutput(*p) {
 			// The exchange cannot be drawn, and its request may not have been retained. But a reader that opens
@@ -374,14 +392,13 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		w.encoder.add(p, from)
 		w.framed = max(w.framed, p.Exchange+1)
 		x.at, x.lastPiece = origin{Kind: shard.Frames, Block: f.Number}, now
-		if p.Finish == wire.Open {
-			x.add(w.client.self.Accord(), p)
-		} else {
+		w.tailless = append(w.tailless, i)
+		if p.Finish != wire.Open {
 			delete(w.open, p.Exchange)
 		}
 	}
-	for i, x := range w.inFrame { // No later frame needs the request of an exchange that has ended.
-		if x.unsaved && f.Pieces[i].Finish != wire.Open {
+	for _, i := range w.tailless { // No later frame needs the request of an exchange that has ended.
+		if x := w.inFrame[i]; x.unsaved && f.Pieces[i].Finish != wire.Open {
 			w.unsaved[x.requestSegment]--
 			if w.unsaved[x.requestSegment] == 0 {
 				delete(w.unsaved, x.requestSegment)
@@ -389,6 +406,24 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		}
 	}
 	return requestBlocks, nil
+}
+
+// keepPieces adds the pieces of the frame that was just encoded to the exchanges that stay open, and makes room in
+// their tails. The caller holds framesMu.
+func (w *Writer) keepPieces(f *link.Frame) {
+	accord := w.client.self.Accord()
+	for _, i := range w.tailless {
+		if x, p := w.inFrame[i], &f.Pieces[i]; p.Finish == wire.Open {
+			x.add(accord, p)
+			w.tails.offer(x, p, len(w.open))
+		}
+	}
+	for _, number := range w.fullTails {
+		t := w.tails.of(number)
+		t.empty(accord)
+		t.x.hashes(accord) // while the text is in the cache
+	}
+	w.tailless, w.fullTails = w.tailless[:0], w.fullTails[:0]
 }
 
 // saveTranscript returns an exchange's transcript, encoded. The next call overwrites it. The caller holds framesMu.
@@ -419,7 +454,7 @@ func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, reques
 func (w *Writer) endFrames() {
 	w.frames.end(w.framed)
 	w.frames = nil
-	w.first.Store(w.client.first.Load())
+	w.first.Store(w.client.position())
 }
 
 // endWhenIdle ends the segments of a connection that has gone quiet, so that the vaults can prune them.
@@ -448,6 +483,7 @@ func (w *Writer) endSegments(andThen func()) {
 	if w.frames != nil {
 		w.endFrames()
 	}
+	w.tails.removeAll(w.client.self.Accord())
 	andThen()
 }
 
