@@ -70,7 +70,8 @@ type conn struct {
 	// mu guards the fields below, and the fields of every exchange.
 	mu      sync.Mutex
 	open    map[uint64]*exchange
-	next    []link.Piece // the next frame's pieces; the spare capacity keeps old buffers for reuse
+	next    []link.Piece // the next frame's pieces
+	arena   arena        // has their text and metadata
 	due     time.Time    // the earliest that one of those was due at the schedule's pace, or zero
 	closed  bool
 	holds   map[uint64]*hold // see hold.go
@@ -223,13 +224,12 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 		if e.pieceIndex == c.putBack {
 			c.flushTimer.Reset(smallFrameDelay)
 		}
-		old := c.addPiece()
-		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
+		c.next = append(c.next, link.Piece{Exchange: p.Exchange})
 	}
 	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
 		c.next[e.pieceIndex].Server = c.self.Name
 	}
-	c.next[e.pieceIndex].Extend(p)
+	c.arena.extend(&c.next[e.pieceIndex], p)
 	if e.perMetadata > 0 {
 		if e.due.IsZero() {
 			e.due = time.Now()
@@ -245,16 +245,11 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 	}
 }
 
-// addPiece lengthens the next frame by a piece, which may be an old one. The caller holds c.mu.
-func (c *conn) addPiece() *link.Piece {
-	c.next = slices.Grow(c.next, 1)[:len(c.next)+1]
-	return &c.next[len(c.next)-1]
-}
-
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
 // round, which is a few milliseconds (see rounds.go).
 func (c *conn) flushFrames(ctx context.Context) {
 	var reused []link.Piece
+	var reusedArena arena
 	var triedRenewal time.Time
 	rounds := rounds{links: len(c.self.Accord().Names(wire.Tap))}
 	for number := uint64(0); ; {
@@ -276,6 +271,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		c.mu.Lock()
 		pieces, due := c.next, c.due
 		c.next, c.due, reused = reused[:0], time.Time{}, pieces
+		c.arena, reusedArena = reusedArena[:0], c.arena
 		pieces = c.putBackHeld(pieces)
 		c.putBack = len(c.next)
 		if c.putBack > 0 {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -68,23 +69,21 @@ func (c *conn) pieceOf(number uint64, e *exchange) *link.Piece {
 }
 
 // putBackHeld moves those of some pieces that are held to the next frame, which is empty, and returns the others.
-// Pieces are swapped, so that no two share their buffers. The caller holds c.mu.
+// The caller holds c.mu.
 func (c *conn) putBackHeld(pieces []link.Piece) []link.Piece {
 	if len(c.holds) == 0 {
 		return pieces
 	}
-	free := 0
-	for i := range pieces {
-		to := &pieces[free]
-		if h := c.holds[pieces[i].Exchange]; h == nil {
-			free++
-		} else {
-			if h.exchange != nil {
-				h.pieceIndex = len(c.next)
-			}
-			to = c.addPiece()
+	return slices.DeleteFunc(pieces, func(p link.Piece) bool {
+		h := c.holds[p.Exchange]
+		if h == nil {
+			return false
 		}
-		*to, pieces[i] = pieces[i], *to
-	}
-	return pieces[:free]
+		if h.exchange != nil {
+			h.pieceIndex = len(c.next)
+		}
+		p.Text, p.Metadata = c.arena.adopt(p.Text), c.arena.adopt(p.Metadata)
+		c.next = append(c.next, p)
+		return true
+	})
 }
