@@ -42,7 +42,7 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	digest := resumed.Hashes().Digest(nonce)
 	leaves := []wire.Leaf{{Digest: wire.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
 	frame := &wire.Record{
-		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: wire.FrameTree(nonce, leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: 132},
+		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: wire.FrameTree(nonce, leaves).Root(), Totals: wire.Totals{Bytes: 132},
 	}
 	byByte := wire.Sample{By: wire.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){

@@ -42,7 +42,7 @@ func Committed(sample wire.Sample, r *wire.Record, leaves []wire.Leaf) (digest w
 		return r.Digest, len(leaves) == 0
 	}
 	i := sample.Piece(r, leaves)
-	if i < 0 || !r.HasPieces(uint64(len(leaves))) || wire.FrameTree(r.Nonce, leaves, wire.Tree{}).Root() != r.Digest {
+	if i < 0 || !r.HasPieces(uint64(len(leaves))) || wire.FrameTree(r.Nonce, leaves).Root() != r.Digest {
 		return digest, false
 	}
 	return leaves[i].Digest, true

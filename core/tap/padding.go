@@ -245,7 +245,7 @@ func (h *heldRecord) repeat(size uint32) wire.Record {
 	for i, slot := range slots {
 		leaves[i] = wire.Leaf{Digest: h.hashes[slot.Piece].Digest(r.Nonce), Size: slot.Size}
 	}
-	r.Number, r.Digest = uint64(len(leaves)), wire.FrameTree(r.Nonce, leaves, wire.Tree{}).Root()
+	r.Number, r.Digest = uint64(len(leaves)), wire.FrameTree(r.Nonce, leaves).Root()
 	return r
 }
 

@@ -60,10 +60,8 @@ type Leaf struct {
 // FrameTree builds the tree over a frame's leaves. One more leaf comes after them, with the nonce and all
 // their sizes. The root therefore fixes which piece holds each byte of the frame, and yet a receipt shows
 // no size.
-//
-// The tree reuses the memory of reused, which may be nil.
-func FrameTree(nonce Nonce, leaves []Leaf, reused Tree) Tree {
-	hashes := slices.Grow(reused.nodes[:0], 2*len(leaves)+20)
+func FrameTree(nonce Nonce, leaves []Leaf) Tree {
+	hashes := make([]Hash, 0, 2*len(leaves)+20)
 	for i := range leaves {
 		hashes = append(hashes, leaves[i].Digest)
 	}

@@ -23,7 +23,7 @@ type design func(records []wire.Record, pieces []piece, leaves []wire.Leaf) []wi
 
 // perFrame is what a tap does.
 func perFrame(records []wire.Record, pieces []piece, leaves []wire.Leaf) []wire.Record {
-	records = append(records, wire.Record{Kind: wire.FrameRecord, Number: uint64(len(leaves)), Digest: wire.FrameTree(wire.Nonce{}, leaves, wire.Tree{}).Root()})
+	records = append(records, wire.Record{Kind: wire.FrameRecord, Number: uint64(len(leaves)), Digest: wire.FrameTree(wire.Nonce{}, leaves).Root()})
 	for i, p := range pieces {
 		records[0].Size += leaves[i].Size
 		if p.Finish != wire.Open {

@@ -43,7 +43,7 @@ func commit(text string) (r signedRecord) {
 	t := link.NewTranscript(new(wire.Accord), new(link.Exchange))
 	t.Add(&f.Pieces[0])
 	leaf := wire.Leaf{Digest: t.Hashes().Digest(r.Nonce), Size: f.Pieces[0].Size()}
-	r.Kind, r.Digest = wire.FrameRecord, wire.FrameTree(r.Nonce, []wire.Leaf{leaf}, wire.Tree{}).Root()
+	r.Kind, r.Digest = wire.FrameRecord, wire.FrameTree(r.Nonce, []wire.Leaf{leaf}).Root()
 	return r
 }
 

@@ -54,7 +54,7 @@ func (b bench) drawStream(whole *link.Opening) *streamDraw {
 		o := &link.Opening{Exchange: whole.Exchange, Answer: whole.Answer.Prefix(extentOf(whole.Answer.Text, tokens))}
 		size := uint32(len(o.Answer.Text) - sent)
 		o.Leaves = []wire.Leaf{{Digest: b.committed(o).Digest, Size: size}, {Digest: wire.Hash{9}, Size: 1}}
-		frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: size + 1, Digest: wire.FrameTree(wire.Nonce{}, o.Leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: position + uint64(size) + 1}}
+		frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: size + 1, Digest: wire.FrameTree(wire.Nonce{}, o.Leaves).Root(), Totals: wire.Totals{Bytes: position + uint64(size) + 1}}
 		d.distinct[add(wire.ByByte, position, frame, o)] = o
 		add(wire.ByByte, position+uint64(size)-1, frame, o)
 		if tokens == 1 {

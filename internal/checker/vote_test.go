@@ -196,7 +196,7 @@ func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
 	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
 	leaves := []wire.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
 	honest.Leaves, forged.Leaves = leaves, leaves
-	frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: 20, Digest: wire.FrameTree(wire.Nonce{}, leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: 20}}
+	frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: 20, Digest: wire.FrameTree(wire.Nonce{}, leaves).Root(), Totals: wire.Totals{Bytes: 20}}
 	first, second := wire.Sample{Epoch: 1, By: wire.ByByte, Position: 9}, wire.Sample{Epoch: 1, By: wire.ByByte, Position: 10}
 	b.want(evidence.Replayed, first, frame, b.blob(first, honest))
 	b.want(evidence.TextDiffers, second, frame, b.blob(second, forged))

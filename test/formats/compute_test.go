@@ -45,7 +45,7 @@ func computeExample(t *testing.T) object {
 	frameNonce, endNonce := wire.Nonce{3}, wire.Nonce{4}
 	leaves := []wire.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
 	records = append(records,
-		wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: wire.FrameTree(frameNonce, leaves, wire.Tree{}).Root()},
+		wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: wire.FrameTree(frameNonce, leaves).Root()},
 		wire.Record{
 			Kind: wire.ExchangeRecord, Finish: wire.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
 			Credit: c.Credit(8, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),

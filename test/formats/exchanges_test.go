@@ -202,7 +202,7 @@ func (e *epoch) commit(records []wire.Record, f *link.Frame) ([]wire.Record, obj
 		leaves = append(leaves, wire.Leaf{Digest: digest, Size: s.Size})
 		described = append(described, object{"piece": s.Piece, "digest": digest, "size": s.Size})
 	}
-	tree := wire.FrameTree(nonce, leaves, wire.Tree{})
+	tree := wire.FrameTree(nonce, leaves)
 	records = append(records, wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Nonce: nonce, Digest: tree.Root()})
 
 	for _, p := range f.Pieces {

@@ -42,7 +42,7 @@ func newExample(a *wire.Accord) example {
 	e.first.Leaves = []wire.Leaf{{Digest: e.first.Hashes(a).Digest(nonce), Size: 3}, {Digest: wire.Hash{9}, Size: 29}}
 	frame := wire.Proof{Index: 0, Record: wire.Record{
 		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Totals: wire.Totals{Bytes: 32},
-		Digest: wire.FrameTree(nonce, e.first.Leaves, wire.Tree{}).Root(),
+		Digest: wire.FrameTree(nonce, e.first.Leaves).Root(),
 	}}
 	ended := wire.Proof{Index: 2, Record: wire.Record{Kind: wire.ExchangeRecord, Nonce: nonce, Digest: e.whole.Hashes(a).Digest(nonce)}}
 	e.draw = newDraw(&quorum.Challenges{

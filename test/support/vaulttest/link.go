@@ -120,7 +120,7 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 		lastBytes[s.Piece] = position - 1 // for one piece, this is in the padding
 	}
 	l.totals = l.totals.After(&frame)
-	frame.Digest, frame.Totals = wire.FrameTree(frame.Nonce, leaves, wire.Tree{}).Root(), l.totals
+	frame.Digest, frame.Totals = wire.FrameTree(frame.Nonce, leaves).Root(), l.totals
 	for i, p := range pieces {
 		if p.Size() > 0 {
 			l.Draws = append(l.Draws, Draw{wire.Sample{By: wire.ByByte, Lane: l.Lane, Position: lastBytes[i]}, frame})
