@@ -75,6 +75,7 @@ type LinkCoverage struct {
 
 	declared, unrecorded time.Duration // how long in the period the accord had the link, and how much of that was not recorded
 	expected             float64       // how many probes each checker should have sent while it was recorded, by the terms of that time
+	before               []CoverageGap // the link's own gaps within a [wire.Policy.BudgetWindow] before the period
 }
 
 // ReportedProbes is one checker's own statement about its probes of one link. Nobody else has confirmed it.
@@ -125,8 +126,9 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 	concealed, found := p.coverageFindings(a, e.Findings)
 	goingOn, seen := p.sightings(a, own, e.Findings)
 	concealed = append(concealed, goingOn...)
+	overspent, crashed := judgeWindows(a, e)
 	doubts = slices.Concat(doubts, c.gapDoubts(), earlySealDoubts(a, p.Of(e.Epochs)), found, p.undatedDoubts(e.Undated),
-		seen, windowDoubts(a, p.Of(e.Epochs)),
+		seen, overspent,
 		c.earlierBypassDoubts(p, e.Findings), p.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, p, e.Findings))
 	if len(sheets) > 0 {
 		doubts = slices.Concat(doubts, c.probeDoubts(a, reports, p.First), unprobedStretches(a, own, sheets))
@@ -148,6 +150,10 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 			c.Because += fmt.Sprintf(
 				" Every link was recording for at least %g%% of the time that was inspected, and its gaps were within budget.",
 				math.Floor(worst*1e4)/100)
+		}
+		if len(crashed) > 0 {
+			c.Because += " What " + evidence.ListNames(crashed) + " left unanswered needed the accord's allowance " +
+				"for a crash. Nothing shows whether there was one."
 		}
 		if longest := c.longestOutage(func(CoverageGap) bool { return true }); longest > 0 {
 			c.Because += fmt.Sprintf(" Long before its end, the inspection itself was down for %s, and nothing is known about traffic meanwhile.", spell(longest))
@@ -232,6 +238,11 @@ func measureLink(a *wire.Accord, tap string, timeline Timeline, p Period) LinkCo
 	keep := sort.Search(len(l.Gaps), func(i int) bool { return l.Gaps[i].at.To > 0 })
 	for 0 < keep && keep < len(l.Gaps) && l.Gaps[keep-1].goesOnAs(l.Gaps[keep]) {
 		keep--
+	}
+	for _, g := range l.Gaps[:keep] {
+		if g.Cause == LinkSilent && -g.at.To < g.policy.BudgetWindow.Duration {
+			l.before = append(l.before, g)
+		}
 	}
 	l.Gaps = l.Gaps[keep:]
 	if n := len(l.Gaps); n > 0 && !p.Ended { // The replicas last looked a moment before they answered.

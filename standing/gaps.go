@@ -67,9 +67,14 @@ func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest ti
 //
 // If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
 // So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
-func (l *LinkCoverage) overBudget(gaps []CoverageGap) bool {
-	var counted []CoverageGap
+//
+// Any gaps from before the period count only towards the windows of later ones.
+func (l *LinkCoverage) overBudget(gaps []CoverageGap, before ...CoverageGap) bool {
+	counted := slices.Clip(before)
 	var recent, total, budget time.Duration
+	for _, g := range before {
+		recent = evidence.SaturatingAdd(recent, g.length())
+	}
 	for _, g := range gaps {
 		counted, budget = append(counted, g), g.policy.GapBudget.Duration
 		recent, total = evidence.SaturatingAdd(recent, g.length()), evidence.SaturatingAdd(total, g.length())
@@ -99,7 +104,7 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 				downNow = g.length()
 			}
 		}
-		if gaps := l.wholeGaps(LinkSilent); l.overBudget(gaps) {
+		if gaps := l.wholeGaps(LinkSilent); l.overBudget(gaps, l.before...) {
 			over, budget = append(over, l.Tap), gaps[len(gaps)-1].policy.GapBudget.Duration
 		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) {
 			oftenDown = true
@@ -125,12 +130,13 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 	return doubts
 }
 
-// windowDoubts returns a sentence if a link was over a budget in some epochs that all ended within one
+// judgeWindows returns a sentence if a link was over a budget in some epochs that all ended within one
 // [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply the budgets. An epoch that is over one by itself
-// has a finding instead.
+// has a finding instead. A window may begin before the period, or short periods would multiply them too.
 //
 // If a window has too many bytes, its worst epoch is taken for a crash, unless the link's last was within the hour.
-func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
+// The second result lists the links that needed that in the period.
+func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string) {
 	type dated struct {
 		evidence.Interruption
 		at time.Duration
@@ -144,9 +150,13 @@ func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 	}
 	windows, over := map[string][]dated{}, map[string]bool{}
 	nextCrash := map[string]time.Duration{} // the earliest that is excused, by link
+	excused, unchecked := map[string]bool{}, map[string]bool{}
+	judged := of.Period
+	judged.First = of.Timeline.windowStart(a, of.Period)
 	var now time.Duration
-	for _, e := range period {
+	for _, e := range judged.Of(of.Epochs) {
 		now += e.Length
+		counts := of.Period.Includes(e.Epoch)
 		for _, in := range e.Interruptions {
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
 			alone := in
@@ -161,17 +171,26 @@ func windowDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 			if sum(w).Bytes() > p.UnansweredBudget && p.CrashBudget > 0 && worst.at >= nextCrash[in.Tap] {
 				w[slices.Index(w, worst)].ExcuseCrash(p)
 				nextCrash[in.Tap] = evidence.SaturatingAdd(worst.at, max(time.Hour, p.BudgetWindow.Duration))
+				if counts && judged.First > 1 && p.BudgetWindow.Duration < time.Hour && worst.at < time.Hour {
+					unchecked[in.Tap] = true
+				} else if counts {
+					excused[in.Tap] = true
+				}
 			}
-			if sum(w).Exceeds(p) {
+			if counts && sum(w).Exceeds(p) {
 				over[in.Tap] = true
 			}
 		}
 	}
-	if len(over) == 0 {
-		return nil
+	if len(over) > 0 {
+		doubts = append(doubts, "Over several epochs, "+evidence.ListNames(inAccordOrder(a, over))+
+			" restarted more often, had no gateway for longer, or left more unanswered, than the budgets allow.")
 	}
-	return []string{"Over several epochs, " + evidence.ListNames(inAccordOrder(a, over)) +
-		" restarted more often, had no gateway for longer, or left more unanswered, than the budgets allow."}
+	if len(unchecked) > 0 {
+		doubts = append(doubts, "What "+evidence.ListNames(inAccordOrder(a, unchecked))+" left unanswered is allowed "+
+			"only once an hour, for a crash. To check that, choose a period that begins an hour earlier.")
+	}
+	return doubts, inAccordOrder(a, excused)
 }
 
 // earlySealDoubts returns a sentence if the operator may have had more than its budgets, because they start again with each

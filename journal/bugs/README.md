@@ -280,6 +280,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
+- [Each period had an hour's budgets anew](short-periods-renew-budgets.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
 - [The standing called verdicts overdue before the reveals were due](standing-ignores-longer-deadline.md)
 - [The standing gave a share of a period that had hardly been inspected](standing-omits-its-period.md)
