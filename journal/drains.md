@@ -37,11 +37,12 @@ A closed port is then an outage, and a balancer that never asks for `/health` ne
 | Close it for only a few minutes | Not built. That loses in both set-ups |
 | Close it if `/health` is polled | Not built. A mere monitor polls it, and some balancers do not |
 | Close it if another `Host` was ever seen | Not built. One stray request would decide a restart weeks later |
-| **Close it once a request with another `Host` comes during the drain** | [Chosen](bugs/drain-darkens-one-of-several-links.md). That request is served too. `--linger` closes it regardless |
+| **Close it once a request with another `Host` comes during the drain** | [Chosen](bugs/drain-darkens-one-of-several-links.md). That request is served too |
+| Close it also with `--linger` | [Taken back](bugs/linger-closes-a-link.md), since the guides give that to every tap |
 
 If `/health` is polled, old connections are sent away even while the port is open, and their answers are waited for. So a balancer that has the link's own name loses nothing, if it follows `/health`. Later answers are cut when the tap exits, as at f980cadb.
 
-Two set-ups look like their opposites, and need a flag. A balancer with the link's own name and no health checks needs `--linger`. Direct clients that use a second name close the link, unless it has `--drain 5s`.
+Two set-ups look like their opposites. A balancer with the link's own name needs health checks. Direct clients that use a second name close the link, unless it has `--drain 5s`.
 
 ## What was measured
 

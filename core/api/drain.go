@@ -26,8 +26,8 @@ const (
 //     may bring one more request. The port closes, so that a balancer tries its next server.
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut.
 //
-// With no balancer, a closed port is an outage. So it stays open unless Options.Linger says that there is one, or a
-// request has come through one since the drain began. A drain that is too short skips the second stage.
+// With no balancer, a closed port is an outage. So it stays open unless a request has come through one since the
+// drain began. A drain that is too short skips the second stage.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
 	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
@@ -38,7 +38,6 @@ func (s *server) drain(port io.Closer) {
 			drain, linger = min(drain, most), 0
 		}
 	}
-	s.balanced.Store(s.Linger > 0)
 	s.draining.Store(true)
 	s.hurried.Store(linger == 0)
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)

@@ -67,7 +67,7 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 			ended <- api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
 				calls <- c
 				return func(wire.FinishReason) {}, nil
-			}), api.Options{Drain: time.Minute, Linger: time.Second})
+			}), api.Options{Drain: time.Minute, Linger: time.Second, IsBalancer: func(string) bool { return true }})
 		}()
 		var dials atomic.Int32
 		transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -91,6 +91,14 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 		call := await(t, calls)
 		statuses, before := []int{health()}, dials.Load()
 		stop()
+		for health() == 200 {
+			time.Sleep(time.Millisecond)
+		}
+		forwarded, _ := http.NewRequest(http.MethodPost, s.url+"/v1/chat/completions", strings.NewReader(unstreamed))
+		forwarded.Host, forwarded.Close = "balancer", true
+		forwarded.Header.Set("Content-Type", "application/json")
+		go http.DefaultClient.Do(forwarded)
+		await(t, calls).Release(&link.Piece{Finish: wire.Stop}, nil)
 		for began := time.Now(); statuses[len(statuses)-1] != 0; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 30*time.Second {
 				t.Fatalf("with HTTP/2 %t, the client was never sent away", http2)

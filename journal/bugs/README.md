@@ -445,6 +445,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
 - [With no balancer, a restart closed one of several links until its longest answer ended](drain-darkens-one-of-several-links.md)
+- [A tap installed as the guide says still closed its link at a restart](linger-closes-a-link.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)

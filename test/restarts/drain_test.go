@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -65,13 +66,17 @@ func TestATapThatDrainsBehindABalancerClosesItsPortAndCostsNoCoverage(t *testing
 }
 
 func TestATapWithNoBalancerRefusesNobodyWhileItsOldAnswersEnd(t *testing.T) {
-	for name, taps := range map[string]int{"alone": 1, "among others": 2, "monitored": 2} {
+	for name, taps := range map[string]int{"alone": 1, "among others": 2, "monitored": 2, "lingering": 2} {
 		t.Run(name, func(t *testing.T) {
 			if name != "alone" {
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {
-				c, longest := startPatient(t, fmt.Sprint("--taps=", taps)), 46*time.Second
+				flags, longest := []string{fmt.Sprint("--taps=", taps)}, 46*time.Second
+				if name == "lingering" { // as deploy/tap.conf and the chart have it; otherwise like a monitored one
+					flags, longest = append(flags, "--node-flag=tap=--linger=10s"), longest+20*time.Second
+				}
+				c := startPatient(t, flags...)
 				if name == "monitored" {
 					response, err := c.HTTP.Get(c.Node("tap-0").Public + "/health")
 					if err != nil {
@@ -94,6 +99,24 @@ func TestATapWithNoBalancerRefusesNobodyWhileItsOldAnswersEnd(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientWithAnotherNameForALinkDoesNotCloseIt(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--taps=2")
+		const alias = "http://127.0.0.3:80"
+		c.Redirect(alias, c.Node("tap-0").Public)
+		time.AfterFunc(10*time.Second, func() { c.Post(alias, short) })
+		answered := make(chan bubble.Answer, 1)
+		time.AfterFunc(20*time.Second, func() { answered <- c.Post("tap-0", short) })
+		stopDuring(t, c, "tap-0")
+		var broken error
+		if a := <-answered; !a.Whole() {
+			broken = fmt.Errorf("another client got status %d", a.Status)
+		}
+		knownbug.Shows(t, broken, "got status 0")
+	})
 }
 
 // The tap listens at another port, so probes find its own closed, and it has signed no drain.
