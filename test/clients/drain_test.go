@@ -39,7 +39,7 @@ func TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves(t *testing.T) {
 			time.AfterFunc(time.Second, func() { open.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond})
+	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, IsBalancer: func(string) bool { return true }})
 	if output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String()).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -59,7 +59,7 @@ func TestHTTPXLeavesADrainingServerThoughItIsNeverIdle(t *testing.T) {
 			time.AfterFunc(50*time.Millisecond, func() { last.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond})
+	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond, IsBalancer: func(string) bool { return true }})
 	output, err := python(t, "testdata/python/never_idle.py", "http://"+l.Addr().String()).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, output)

@@ -5,7 +5,7 @@ import sys
 import httpx
 
 request = {"model": "nano", "stream": True, "messages": [{"role": "user", "content": "Hello"}]}
-client = httpx.Client(base_url=sys.argv[1], http1=False, http2=True, timeout=60)
+client = httpx.Client(headers={"Host": "balancer"}, base_url=sys.argv[1], http1=False, http2=True, timeout=60)
 
 # The first stream only keeps the server from falling idle.
 with httpx.stream("POST", sys.argv[1] + "/v1/chat/completions", json=request, timeout=60):

@@ -5,7 +5,7 @@ import sys
 import httpx
 
 body = {"model": "nano", "stream": True, "messages": [{"role": "user", "content": "Hello"}]}
-client = httpx.Client(base_url=sys.argv[1], http1=False, http2=True, timeout=60)
+client = httpx.Client(headers={"Host": "balancer"}, base_url=sys.argv[1], http1=False, http2=True, timeout=60)
 
 
 def begin() -> httpx.Response:
