@@ -1,9 +1,9 @@
-// Package backlog tells overload from a pause, by watching a queue of requests that have yet to begin.
+// Package backlog tells overload from a pause, by watching the queues of requests that have yet to begin.
 //
-// A newcomer's wait is predicted as the queue's length over the best rate at which it has lately moved. Overload begins
-// when that exceeds the queue's MaxWait, and the queue has kept growing while it moved. A pause does not do that: its
-// queue grows while it stands still, and then shrinks. During overload the queue is kept much shorter, since a longer
-// one would serve no more requests. journal/admission.md has the measurements.
+// A newcomer's wait is predicted as a queue's length over the best rate at which it has lately moved. Overload begins
+// when that exceeds maxWait, and the queue has kept growing while it moved. What a pause or a slow second has left
+// behind does not count: see [Link]. During overload the queue is kept much shorter, since a longer one would serve no
+// more requests. journal/admission.md has the measurements.
 package backlog
 
 import (
@@ -15,14 +15,49 @@ const (
 	// few requests may always wait. At low rates, chance alone makes such a queue.
 	few = 16
 
-	// MaxWait is divided into so many spans. Rates and growth are measured over a span, and during overload a
-	// request is admitted only if it will wait for less than one.
-	spans = 7
+	// Rates and growth are measured over a span, and during overload a request is admitted only if it will wait for
+	// less than one.
+	spanLength = 50 * time.Millisecond
+	spans      = 5
+	maxWait    = spans * spanLength
+
+	maxPause = 1.25 // the most that a link's arrears can be, in seconds of its usual traffic
+	margin   = 1.25 // on arrears, since more than usual may have arrived during a pause
 )
 
-// A Queue follows the requests that wait for one server. It is not safe for concurrent use.
+// A Link is what the queues of one link share. Whichever node or client has been slow, the requests that it delayed are
+// those by which the link has fallen short of its usual rate. A surge comes with no such shortfall.
+type Link struct {
+	moved       time.Time // when a request last left a queue
+	usual       float64   // how many do so in a second while no queue stands; a moving average
+	arrears     float64   // the shortfall
+	overloadEnd time.Time // unless a queue still stands by then
+}
+
+// Overloaded reports whether the link's queues are being kept short.
+func (l *Link) Overloaded(now time.Time) bool { return now.Before(l.overloadEnd) }
+
+func (l *Link) advance(now time.Time, left float64, standing bool) {
+	elapsed := max(now.Sub(l.moved).Seconds(), 0)
+	short := l.usual*elapsed - left
+	l.moved, l.arrears = now, max(l.arrears+short, 0)
+	switch {
+	case standing && l.Overloaded(now):
+		l.overloadEnd, l.arrears = now.Add(time.Second), 0
+	case standing:
+		l.arrears = min(l.arrears, l.usual*maxPause)
+	case l.arrears > l.usual*maxPause: // The load has fallen.
+		l.usual, l.arrears = 0, 0
+	default:
+		calm := min(elapsed, spanLength.Seconds()) // The rest may have been a pause.
+		l.arrears = max(l.arrears-l.usual*calm/8, 0)
+		l.usual -= short * min(1, spanLength.Seconds()/elapsed)
+	}
+}
+
+// A Queue follows the requests that wait for one server. The queues of a link are not safe for concurrent use.
 type Queue struct {
-	MaxWait time.Duration
+	Link *Link
 
 	joined []time.Time   // oldest first
 	left   uint64        // how many have ever left
@@ -30,11 +65,10 @@ type Queue struct {
 	gap    time.Duration // since the time before
 	delay  time.Duration // the least that any has taken, which is distance and not waiting
 
-	span        span
-	rates       [spans]float64 // requests a second, in the latest spans
-	growth      int            // of a standing queue, in the latest run of spans in which it grew, less burst
-	burst       int            // the most that it grew in one of those
-	overloadEnd time.Time      // unless the queue still stands by then
+	span   span
+	rates  [spans]float64 // requests a second, in the latest spans
+	growth int            // of a standing queue, in the latest run of spans in which it grew, less burst
+	burst  int            // the most that it grew in one of those
 }
 
 // A span is the state of a queue when its current measurement began.
@@ -43,6 +77,7 @@ type span struct {
 	left     uint64
 	length   int
 	standing bool
+	shed     bool // some may have left it unserved since
 }
 
 // Len returns how many requests are waiting.
@@ -57,26 +92,29 @@ func (q *Queue) Advance(now time.Time, total uint64) {
 	if n == 0 {
 		return
 	}
-	standing := len(q.joined) > int(n) && now.Sub(q.joined[n]) > q.delay+q.MaxWait/spans/2
+	standing := len(q.joined) > int(n) && now.Sub(q.joined[n]) > q.delay+spanLength/2
+	// During overload a server refuses what has waited too long. That says nothing of how fast it serves.
+	q.span.shed = q.span.shed || q.Link.Overloaded(now) && now.Sub(q.joined[0]) > q.delay+q.gap+2*spanLength
 	if took := now.Sub(q.joined[n-1]); q.left == 0 || took < q.delay {
 		q.delay = max(took, 0)
 	}
-	q.joined, q.left, q.moved, q.gap = q.joined[n:], q.left+n, now, min(now.Sub(q.moved), q.MaxWait)
-	if standing && now.Before(q.overloadEnd) {
-		q.overloadEnd = now.Add(3 * q.MaxWait)
-	}
+	q.joined, q.left, q.moved, q.gap = q.joined[n:], q.left+n, now, min(now.Sub(q.moved), maxWait)
+	q.Link.advance(now, float64(n), standing)
 	elapsed := now.Sub(q.span.began)
-	if elapsed < q.MaxWait/spans {
+	if elapsed < spanLength {
 		return
 	}
 	copy(q.rates[1:], q.rates[:])
 	q.rates[0] = float64(q.left-q.span.left) / elapsed.Seconds()
+	if q.span.shed {
+		q.rates[0] = min(q.rates[0], slices.Max(q.rates[1:]))
+	}
 	grew := len(q.joined) - q.span.length
 	q.growth, q.burst = q.growth+min(grew, q.burst), max(grew, q.burst)
 	if !q.span.standing || grew <= 0 {
 		q.growth, q.burst = 0, 0
 	}
-	q.span = span{now, q.left, len(q.joined), standing}
+	q.span = span{now, q.left, len(q.joined), standing, false}
 }
 
 // Refuses reports whether a new request would wait too long. A modest client, which holds much less than another, may
@@ -89,13 +127,14 @@ func (q *Queue) Refuses(now time.Time, modest bool) bool {
 	if length < few {
 		return false
 	}
-	wait := float64(length)/slices.Max(q.rates[:]) - q.delay.Seconds()
-	if now.Before(q.overloadEnd) {
-		return wait > (q.MaxWait/spans + q.gap).Seconds() // Requests that have begun count until the news comes.
+	rate, l := slices.Max(q.rates[:]), q.Link
+	if l.Overloaded(now) { // Requests that have begun count until the news comes.
+		known := q.span.standing || now.Sub(q.joined[0]) > q.delay+spanLength/2 // or it may be far faster than its rate
+		return known && float64(length) > rate*(spanLength+q.gap+q.delay).Seconds()
 	}
-	if q.growth < few/4 || wait <= q.MaxWait.Seconds() {
+	if q.growth < few/4 || float64(length)-margin*l.arrears <= max(rate, l.usual)*(maxWait+q.delay).Seconds() {
 		return false
 	}
-	q.overloadEnd = now.Add(3 * q.MaxWait)
+	l.overloadEnd = now.Add(time.Second)
 	return true
 }

@@ -14,7 +14,8 @@ type scene struct {
 	reportEvery    int
 	serverPause    int // these come every five seconds
 	arrivalsPause  int
-	surgeEnds      int // after which the load is 0.5
+	slowed         float64 // the share of its capacity that the server keeps in its pause
+	surgeEnds      int     // after which the load is 0.5
 }
 
 type outcome struct {
@@ -24,7 +25,7 @@ type outcome struct {
 }
 
 func (s scene) run() (o outcome) {
-	q, random := Queue{MaxWait: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+	q, random := Queue{Link: new(Link)}, rand.New(rand.NewPCG(1, 2))
 	var joined, waits []int
 	var next, work float64
 	for ms := range 30_000 {
@@ -40,10 +41,14 @@ func (s scene) run() (o outcome) {
 			q.Join(now)
 			joined = append(joined, ms)
 		}
+		speed := 1.0
 		if into < s.serverPause {
+			speed = s.slowed
+		}
+		if speed == 0 {
 			continue
 		}
-		for work = min(work+s.capacity/1000, float64(len(joined)-len(waits))); work >= 1; work-- {
+		for work = min(work+speed*s.capacity/1000, float64(len(joined)-len(waits))); work >= 1; work-- {
 			waits = append(waits, ms-joined[len(waits)])
 		}
 		if ms%s.reportEvery == 0 {
@@ -83,6 +88,26 @@ func TestAPauseOrSlowNewsHasNothingRefused(t *testing.T) {
 	}
 }
 
+func TestASlowSecondHasNothingRefused(t *testing.T) {
+	for _, capacity := range []float64{100, 500, 5000} {
+		for _, load := range []float64{0.4, 0.75} {
+			for _, slowed := range []float64{0, 0.02, 0.1, 0.5} {
+				s := scene{capacity: capacity, load: load, reportEvery: 8, serverPause: 1000, slowed: slowed}
+				if o := s.run(); o.lastRefusal > 0 {
+					t.Errorf("%+v gave %+v", s, o)
+				}
+			}
+		}
+	}
+}
+
+func TestAServerThatStaysSlowIsOverloaded(t *testing.T) {
+	s := scene{capacity: 5000, load: 0.75, reportEvery: 8, serverPause: 2500, slowed: 0.1}
+	if o := s.run(); o.lastRefusal == 0 {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestRefusalsEndWithTheSurge(t *testing.T) {
 	o := scene{capacity: 5000, load: 3, reportEvery: 8, serverPause: 300, surgeEnds: 10_000}.run()
 	if o.lastRefusal < 9900 || o.lastRefusal > 10_100 {
@@ -91,7 +116,7 @@ func TestRefusalsEndWithTheSurge(t *testing.T) {
 }
 
 func TestAnyCountIsSafe(t *testing.T) {
-	q := Queue{MaxWait: time.Second}
+	q := Queue{Link: new(Link)}
 	for _, total := range []uint64{math.MaxUint64, 0, 1, 1 << 63} {
 		q.Join(time.Now())
 		q.Advance(time.Now(), total)
@@ -103,7 +128,7 @@ func TestAnyCountIsSafe(t *testing.T) {
 
 func TestBurstsToADistantServerAreNoOverload(t *testing.T) {
 	for _, delay := range []int{30, 60, 150} {
-		q, random := Queue{MaxWait: 350 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+		q, random := Queue{Link: new(Link)}, rand.New(rand.NewPCG(1, 2))
 		totals := make([]uint64, delay+1)
 		for ms := 1; ms < 500_000; ms++ {
 			now, arrivals := time.UnixMilli(int64(ms)), random.Uint64N(10)/9

@@ -275,6 +275,8 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 	// Count what did not run to its end, under the party that ended it. The accord has budgets for that.
 	if counters := &c.session.counters; x.isSeed() {
 		c.forgetSeed(x)
+	} else if x.size == 0 && reason == wire.Overloaded && c.shedding {
+		counters.Shed++
 	} else if x.size == 0 {
 		counters.Unanswered[reason.By()] += uint64(x.input)
 		counters.Refused[reason.By()]++

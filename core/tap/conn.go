@@ -27,10 +27,6 @@ const (
 	batchInterval = time.Millisecond
 	maxGather     = 64 * time.Millisecond // the most to which a gateway may raise that
 
-	// maxWait is the predicted wait for a gateway at which overload begins. It is more than a pause of 300 ms can
-	// leave behind.
-	maxWait = 350 * time.Millisecond
-
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection, besides those in slices
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 	maxWaiting    = 64 << 20 // and the bytes that they hold
@@ -70,6 +66,7 @@ type conn struct {
 	batch    link.RequestBatch    // what send has yet to send
 	backlog  backlog.Queue        // the exchanges that the gateway has yet to begin
 	answered uint64               // how many have had a piece, and so have begun whatever it says
+	shedding bool                 // the last batch said that the link is overloaded; only send writes it
 	sliced   slicing
 	slow     bool // at the last heartbeat; see mostlyWaiting
 	queued   int  // bytes in batch
@@ -98,7 +95,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	c := &conn{
 		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
 		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting), room: semaphore.NewWeighted(maxWaiting),
-		backlog: backlog.Queue{MaxWait: maxWait},
+		backlog: backlog.Queue{Link: &s.backlog},
 	}
 	s.mu.Lock()
 	s.lastConn++
@@ -155,8 +152,10 @@ func (c *conn) send(ctx context.Context) error {
 		c.session.mu.Lock()
 		batch, slice, renew := c.batch, c.sliced.next(), c.renew
 		c.batch, c.queued, c.renew, more = link.RequestBatch{}, 0, 0, c.sliced.bytes > 0
+		c.shedding = c.session.backlog.Overloaded(time.Now())
 		c.session.mu.Unlock()
 		msg = &linkpb.Message{Data: canon.Append(nonblock.Emptied(msg.Data), batch.Code), Slice: msg.Slice[:0], Renew: renew}
+		msg.Refusing = c.shedding
 		if len(slice.Text) > 0 {
 			msg.Slice = canon.Append(msg.Slice, slice.Code)
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/backlog"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -68,6 +69,7 @@ type session struct {
 	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
 	renewal  renewal
+	backlog  backlog.Link
 
 	// For resume.go, and guarded by mu.
 	kept        int    // bytes of the exchanges' requests
@@ -190,7 +192,13 @@ func (c *conn) full(modest bool) bool {
 }
 
 // busy reports whether the connection would refuse an ordinary request. The caller holds session.mu.
-func (c *conn) busy(now time.Time) bool { return c.full(false) || c.backlog.Refuses(now, false) }
+func (c *conn) busy(now time.Time) bool {
+	refuses := c.backlog.Refuses(now, false)
+	if refuses && !c.shedding {
+		c.wake() // to tell the gateway, to which no request may go for a while
+	}
+	return refuses || c.full(false)
+}
 
 // refusal returns an error, and counts it, if the gateway is full or a request would wait too long for it. The caller
 // holds session.mu.

@@ -339,6 +339,7 @@ type Counters struct {
 	TurnedAway [Parties]uint64
 	// Shed counts the other requests that it refused: those that would have waited too long for a gateway. Clients can
 	// cause that by a surge, and the operator by being slow, so it is held against nobody and excuses nothing.
+	// What a gateway refuses as overloaded meanwhile is counted here too, and not in Refused.
 	Shed uint64
 	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
 	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.

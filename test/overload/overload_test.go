@@ -115,6 +115,20 @@ func TestASurgeIsRefusedAtOnceAndSparesTheOtherLink(t *testing.T) {
 	})
 }
 
+func TestASurgesFirstAnswersDoNotWaitLongEither(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, time.Second/limit, true)
+		for _, times := range []int{3, 10} {
+			r := send(t, c, "tap-0", times*limit, 1, true)
+			if len(r.answers) < limit*9/10 || p99(r.answers) > time.Second/4 {
+				t.Errorf("at %d times the limit, %d were answered, in %v", times, len(r.answers), p99(r.answers))
+			}
+			time.Sleep(2 * time.Second)
+		}
+		c.WantClean()
+	})
+}
+
 func TestPausesHaveNothingRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, time.Second/limit, true)

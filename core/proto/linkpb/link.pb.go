@@ -25,7 +25,7 @@ type Message struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Data       []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                           // the canonical encoding of one of those types
 	Slice      []byte                 `protobuf:"bytes,9,opt,name=slice,proto3" json:"slice,omitempty"`                         // from the tap: a link.Slice, which comes after the batch
-	Refusing   bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`                  // from the gateway: new exchanges should go elsewhere for now
+	Refusing   bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`                  // from the gateway: new exchanges should go elsewhere; from the tap: the link is overloaded
 	Stuck      bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                       // from the gateway: it is refusing, and even a refusal would wait for the vaults
 	Unused     bool                   `protobuf:"varint,41,opt,name=unused,proto3" json:"unused,omitempty"`                     // from the gateway: its next heartbeat may come link.UnusedPause later than usual
 	GatherMs   uint32                 `protobuf:"varint,49,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"` // from the gateway, while frames queue up: how seldom it would like batches of requests

@@ -61,6 +61,7 @@ type conn struct {
 	slots      chan struct{}     // a semaphore for maxRetaining; flushFrames acquires it and send releases it
 	renew      atomic.Uint64     // the renewal that the tap has asked for and flushFrames has yet to finish, or 0
 	begun      atomic.Uint64     // calls of start, from which the tap predicts how long a request would wait
+	shedding   atomic.Bool       // the tap has said that the link is overloaded
 	round      atomic.Int64      // the length of the latest
 
 	// Owned by receive.

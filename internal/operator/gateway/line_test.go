@@ -10,9 +10,9 @@ func TestALinkWaitsForOneRequestOfAnothersSurge(t *testing.T) {
 	l, surging, other, started := line{crowded: crowded.Load}, new(conn), new(conn), make(chan int, 101)
 	crowded.Store(true)
 	for i := range 100 {
-		l.join(surging, func() { started <- i })
+		l.join(surging, waiter{start: func() { started <- i }})
 	}
-	l.join(other, func() { started <- -1 })
+	l.join(other, waiter{start: func() { started <- -1 }})
 	if len(started) > 0 {
 		t.Fatal("a crowded engine was given a request")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -55,6 +56,7 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 	if err := canon.Decode(msg.Data, batch.Code); err != nil {
 		return err
 	}
+	c.shedding.Store(msg.Refusing)
 	for _, x := range batch.Start {
 		if x.Number <= c.last {
 			return errors.New("the tap repeated an exchange number")
@@ -110,13 +112,26 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 
 	switch retained := c.writer.Request(x); {
 	case retained == nil:
-		c.line.join(c, func() { c.start(x, e, c.lacksSpace()) })
+		c.line.join(c, waiter{
+			start: func() { c.start(x, e, c.lacksSpace()) },
+			shed:  func() { c.shed(x, e) },
+		})
 	case retained.Pending():
 		c.holdUntil(ctx, x.Number, retained, true)
 		go c.start(x, e, nil) // The engine's adapter may take long over a large prompt.
 	default:
 		go c.start(x, e, retained.Wait(ctx))
 	}
+}
+
+// shed refuses a client's request that has waited too long. A seed is for another engine, and so is started.
+func (c *conn) shed(x *link.Exchange, e *exchange) {
+	if e.isSeed {
+		c.start(x, e, c.lacksSpace())
+		return
+	}
+	c.begun.Add(1)
+	c.add(e, &link.Piece{Exchange: x.Number, Finish: wire.Overloaded})
 }
 
 // lacksSpace returns an error if the vaults have no space for another answer. If they are only too few, a request that
