@@ -79,7 +79,7 @@ func LogprobsNote(tokens []Logprob) Event {
 
 // Logprobs reverses [LogprobsNote]. It returns nil if the note is malformed.
 func (e Event) Logprobs() []Logprob {
-	var tokens logprobs
+	tokens := make(logprobs, 0, min(1+MaxLikeliest, len(e.Text)/10)) // Each takes over ten bytes.
 	if canon.Decode(e.data(), tokens.code) != nil {
 		return nil
 	}

@@ -18,14 +18,14 @@ type ChatEncoder struct {
 	Head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
 	id           ResponseID
 	includeUsage bool
-	continuous   bool             // every chunk has the counts so far
-	begun        bool             // a chunk of the stream has been written
-	calls        int              // how many tool calls have been written
-	inContent    bool             // the last event of the stream was content
-	logprobs     bool             // the client wants them
-	choice       int64            // the index of the one that is being written
-	earlierCalls int              // how many of the calls were in earlier choices
-	steps        [][]link.Logprob // for the next chunk
+	continuous   bool         // every chunk has the counts so far
+	begun        bool         // a chunk of the stream has been written
+	calls        int          // how many tool calls have been written
+	inContent    bool         // the last event of the stream was content
+	logprobs     bool         // the client wants them
+	choice       int64        // the index of the one that is being written
+	earlierCalls int          // how many of the calls were in earlier choices
+	steps        []link.Event // for the next chunk
 	events       link.Decoder
 	room         [144]byte // holds head, unless the model's name is long
 }

@@ -100,9 +100,13 @@ func (e *completionEncoder) openChoice(b []byte, p link.Piece) []byte {
 }
 
 // appendLogprobs appends this API's form of log-probabilities, which is four lists.
-func (e *completionEncoder) appendLogprobs(b []byte, steps [][]link.Logprob) []byte {
-	if len(steps) == 0 {
+func (e *completionEncoder) appendLogprobs(b []byte, notes []link.Event) []byte {
+	if len(notes) == 0 {
 		return append(b, "null"...)
+	}
+	var steps [][]link.Logprob
+	for _, note := range notes {
+		steps = append(steps, note.Logprobs())
 	}
 	b = appendList(append(b, `{"tokens":`...), steps, func(step []link.Logprob, b []byte) []byte {
 		return appendToken(b, step[0].Token)

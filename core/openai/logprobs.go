@@ -2,6 +2,7 @@ package openai
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"unicode/utf8"
@@ -9,18 +10,18 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 )
 
-// logprobsIn returns a step for each token that a piece's text reports: that token, and then the likeliest.
-func logprobsIn(text []byte) (steps [][]link.Logprob) {
+// logprobsIn returns the note of each token that a piece's text reports.
+func logprobsIn(text []byte) (steps []link.Event) {
 	for event := range (&link.Decoder{WithNotes: true}).Events(text) {
 		if event.Kind == link.Logprobs {
-			steps = append(steps, event.Logprobs())
+			steps = append(steps, event)
 		}
 	}
 	return steps
 }
 
 // appendChatLogprobs appends the value of a chat choice's member logprobs.
-func appendChatLogprobs(b []byte, steps [][]link.Logprob) []byte {
+func appendChatLogprobs(b []byte, steps []link.Event) []byte {
 	openEntry := func(t link.Logprob, b []byte) []byte {
 		b = appendLogprob(append(appendToken(append(b, `{"token":`...), t.Token), `,"logprob":`...), t.Value)
 		return appendList(append(b, `,"bytes":`...), t.Token, func(c byte, b []byte) []byte {
@@ -29,7 +30,7 @@ func appendChatLogprobs(b []byte, steps [][]link.Logprob) []byte {
 	}
 	entry := func(t link.Logprob, b []byte) []byte { return append(openEntry(t, b), '}') }
 	b = appendLongList(append(b, `{"content":`...), len(steps), true, func(i int, b []byte) []byte {
-		step := steps[i]
+		step := steps[i].Logprobs()
 		return append(appendList(append(openEntry(step[0], b), `,"top_logprobs":`...), step[1:], entry), '}')
 	})
 	return append(b, `,"refusal":null}`...)
@@ -45,22 +46,24 @@ func appendLongList(b []byte, n int, ofNumbers bool, appendOne func(i int, b []b
 		}
 		return append(b, ']')
 	}
-	var parts [4][]byte
+	const cores = 4
+	elements, size := make([][]byte, n), n // Growing one buffer by appending would copy it five times over.
 	var writing sync.WaitGroup
-	for k := range parts {
+	for k := range cores {
 		writing.Go(func() {
-			var part []byte
-			for i := k * n / len(parts); i < (k+1)*n/len(parts); i++ {
-				part = append(appendOne(i, part), ',')
+			var element []byte
+			for i := k * n / cores; i < (k+1)*n/cores; i++ {
+				element = appendOne(i, element[:0])
+				elements[i] = slices.Clone(element)
 			}
-			parts[k] = part
 		})
 	}
 	writing.Wait()
-	for _, part := range parts {
-		b = append(b, part...)
+	for _, element := range elements {
+		size += len(element)
 	}
-	return append(b[:len(b)-1], ']')
+	b = slices.Grow(b[:len(b)-1], size+1024) // with room for the end of the response
+	return appendList(b, elements, func(element, b []byte) []byte { return append(b, element...) })
 }
 
 // appendToken appends a token as a JSON string. One that is not UTF-8 is spelt as OpenAI spells it.
