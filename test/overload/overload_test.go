@@ -22,13 +22,13 @@ import (
 // A slowEngine takes some time over each prompt.
 type slowEngine struct {
 	inference.Engine
-	prefill time.Duration
+	prefill func() time.Duration
 	reading atomic.Int64
 }
 
 func (e *slowEngine) Start(x *link.Exchange, emit func(*link.Piece)) func() {
 	e.reading.Add(1)
-	time.AfterFunc(e.prefill, func() {
+	time.AfterFunc(e.prefill(), func() {
 		e.reading.Add(-1)
 		e.Engine.Start(x, emit)
 	})
@@ -37,6 +37,10 @@ func (e *slowEngine) Start(x *link.Exchange, emit func(*link.Piece)) func() {
 
 // start returns two links on one gateway. If oneSlot is set, its engine reads one prompt at a time.
 func start(t *testing.T, prefill time.Duration, oneSlot bool, flags ...string) *bubble.Cluster {
+	return startVarying(t, func() time.Duration { return prefill }, oneSlot, flags...)
+}
+
+func startVarying(t *testing.T, prefill func() time.Duration, oneSlot bool, flags ...string) *bubble.Cluster {
 	c := bubble.Start(t, append(flags, "--taps=2", "--gateways=1")...)
 	c.Stop("gateway-0")
 	c.Wrap("gateway-0", func(daemon.Role) daemon.Role {
@@ -140,6 +144,22 @@ func TestPausesHaveNothingRefused(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			c.Resume(role)
 		}
+		if r := <-done; len(r.refusals) > 0 || p99(r.answers) < time.Second/4 {
+			t.Errorf("%d were refused, and answers took %v", len(r.refusals), p99(r.answers))
+		}
+	})
+}
+
+func TestAGatewayThatLosesMostOfASecondHasNothingRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var slower atomic.Int64
+		c := startVarying(t, func() time.Duration { return time.Duration(1+slower.Load()) * time.Second / limit }, true)
+		done := make(chan result)
+		go func() { done <- send(t, c, "tap-0", limit*7/10, 5, true) }()
+		time.Sleep(3 * time.Second)
+		slower.Store(4)
+		time.Sleep(time.Second)
+		slower.Store(0)
 		if r := <-done; len(r.refusals) > 0 || p99(r.answers) < time.Second/4 {
 			t.Errorf("%d were refused, and answers took %v", len(r.refusals), p99(r.answers))
 		}
