@@ -29,7 +29,7 @@ The figures are counts, or shares of a profile. Cores were measured only for gro
 
 | Change | By itself | Why it is safe |
 |---|---|---|
-| **Eight taps are on duty for a draw.** Twice as many step in for each eighth of a deadline without a reveal | With 256 links, 8 fetches of the proofs, not 256, and 160 signed standbys a second, not 5,120 | A tap that offers nothing runs no deadline. It goes by the replicas' word, so the operator gains no signal |
+| **Eight taps are on duty for a draw.** Twice as many step in for each 10 s without a reveal, or each eighth of a deadline if that is less | With 256 links, 8 fetches of the proofs, not 256, and 160 signed standbys a second, not 5,120 | A tap that offers nothing runs no deadline. It goes by the replicas' word, so the operator gains no signal |
 | **A vault at rest follows a share of the taps,** so that each has about two followers | A tap takes 2.0 calls a second from 3 vaults, and 2.3 from 8, at two links for each vault | Any doubt ends the rest, and it asks all at once. So it does unless two of its share hear the replicas |
 | **Taps and vaults check a seal by its cosigned root** | 3 signatures, not one more for each link | The root covers every head, and honest cosigners have verified them. What it does not cover is dropped, so no liar can send that inward |
 | A call that stalls turns to 8 further taps, not all. So does the search for amendments | After two slow seconds, each gateway and vault began 256 handshakes a second, or 512 | It still reaches them all, within seconds |
@@ -45,7 +45,7 @@ The figures are counts, or shares of a profile. Cores were measured only for gro
 
 ## What it costs
 
-- If the vaults reach only the last tap in a draw's order, of 256, its openings begin five eighths of a deadline late.
+- If the vaults reach only the last tap in a draw's order, of 256, its openings begin up to 50 s late. [It used to be five eighths of a deadline](bugs/taps-step-in-late.md).
 - A request may go to a fallback gateway that hung up to 600 ms before, not 200.
 - A missing record of a probe is found up to a second later.
 - Stretched rounds add up to 200 ms, and their text takes more space than zstd would leave. That space was not measured.

@@ -158,6 +158,18 @@ func TestATapStepsInIfTheVaultsReachNoneOnDuty(t *testing.T) {
 	})
 }
 
+func TestALongDeadlineDoesNotKeepATapFromSteppingInSoon(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, append(slices.Clone(manyLinks), "--epoch=10s", "--deadline=10m")...)
+		c.Restart("replica", "vault", "gateway", "office", "checker", "replayer", "tap-0")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitSealed(1)
+		if !bubble.Within(30*time.Second, func() bool { return c.Progress().Settled >= 1 }) {
+			t.Error("the first draw still lacks reveals")
+		}
+	})
+}
+
 func TestAColdStartHearsVaultsWhoseUsualTapsAreCutOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, append(slices.Clone(manyLinks), "--vaults=7")...)

@@ -10,7 +10,7 @@ import (
 )
 
 // The vaults need only one tap, so in a large accord a draw is first left to the [quorum.FewTaps] that are on duty for
-// it. The others neither fetch its proofs nor sign standbys. For each eighth of a deadline in which it gains no reveal,
+// it. The others neither fetch its proofs nor sign standbys. Each time that it gains no reveal for a few seconds,
 // twice as many step in. A tap goes by what a majority of the replicas says, so the operator has no new way to signal.
 
 // A duty is a tap's part in the oldest unsettled draw.
@@ -40,8 +40,8 @@ func (r *Relay) noteDuty() {
 	}
 	taps := r.self.Admitted(wire.Tap)
 	wave := bits.Len64(quorum.DutyRank(slices.Index(taps, r.self.Name), len(taps), epoch) / quorum.FewTaps)
-	timeout := r.self.Accord().TermsAt(epoch).Policy.Deadline.Duration / 8 * time.Duration(wave)
-	d.excused = len(r.draws) == 0 && time.Since(d.moved) < timeout
+	timeout := min(r.self.Accord().TermsAt(epoch).Policy.Deadline.Duration/8, quorum.GiveUpAfter)
+	d.excused = len(r.draws) == 0 && time.Since(d.moved) < timeout*time.Duration(wave)
 }
 
 // crowding is 1 in a small accord, and grows with its taps. Those share the work of following verdicts.
