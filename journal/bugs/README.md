@@ -379,6 +379,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
+- [A draw waited for minutes while its taps on duty were down](taps-step-in-late.md)
 - [A challenge with three different votes never ended](three-votes-never-end.md)
 
 ### Retaining and pruning text
@@ -386,6 +387,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
 - [A vault that kept crashing never freed text](crashes-kept-text.md)
 - [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
+- [An idle gateway admitted requests long after the vaults had hung](idle-gateway-misses-hung-vaults.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
 - [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
 - [An old source could be lost with no alarm](old-source-lost-in-silence.md)

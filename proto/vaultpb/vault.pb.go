@@ -661,7 +661,9 @@ type Shards struct {
 	// From a gateway, by position in "shards": the sources of each recipe, as shard.AppendSources encodes them.
 	Sources map[uint32][]byte `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From a gateway: how many microseconds it waited for this vault's latest Ack of frames, or 0 if it has said so.
-	WaitedMicros  uint32 `protobuf:"varint,6,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	WaitedMicros uint32 `protobuf:"varint,6,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	// From a gateway that has had nothing to send for a while: it asks for an Ack, even if nothing has changed.
+	Ping          bool `protobuf:"varint,7,opt,name=ping,proto3" json:"ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *Shards) GetWaitedMicros() uint32 {
 		return x.WaitedMicros
 	}
 	return 0
+}
+
+func (x *Shards) GetPing() bool {
+	if x != nil {
+		return x.Ping
+	}
+	return false
 }
 
 type Ack struct {
@@ -1617,14 +1626,15 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\x8c\x02\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\xa0\x02\n" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x16\n" +
 	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x1d\n" +
 	"\aextents\x18\x04 \x01(\fH\x00R\aextents\x88\x01\x01\x124\n" +
 	"\asources\x18\x05 \x03(\v2\x1a.vault.Shards.SourcesEntryR\asources\x12#\n" +
-	"\rwaited_micros\x18\x06 \x01(\rR\fwaitedMicros\x1a:\n" +
+	"\rwaited_micros\x18\x06 \x01(\rR\fwaitedMicros\x12\x12\n" +
+	"\x04ping\x18\a \x01(\bR\x04ping\x1a:\n" +
 	"\fSourcesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +

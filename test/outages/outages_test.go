@@ -128,6 +128,26 @@ func TestAnOutageOfTwentySecondsCutsNoAnswer(t *testing.T) {
 	}
 }
 
+// No request and no probe shows these gateways that the vaults have hung, or that they are back.
+func TestAnIdleLinkRefusesAtOnceWhileTooManyVaultsHang(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5m", "--policy=probe=1000h")
+		body := bubble.Request("Hello", 1, false)
+		c.WaitAnswer("tap-0", body)
+		c.Pause("vault-0", "vault-1")
+		time.Sleep(2500 * time.Millisecond)
+		a := c.Post("tap-0", body)
+		if took := a.Ended.Sub(a.Sent); a.Status != http.StatusServiceUnavailable || took > 200*time.Millisecond {
+			t.Errorf("a new request got the status %d, after %v", a.Status, took)
+		}
+		c.Resume("vault-0", "vault-1")
+		time.Sleep(500 * time.Millisecond)
+		if a := c.Post("tap-0", body); !a.Whole() {
+			t.Errorf("with the vaults back, a request got the status %d", a.Status)
+		}
+	})
+}
+
 func TestAnswersDoNotWaitForEver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=5s", "--samples=2", "--pace=50")

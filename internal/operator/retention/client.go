@@ -165,6 +165,7 @@ func (c *Client) run() {
 			v.queueFor(true).flush()
 		}
 		c.updateRefusal()
+		c.pingQuietVaults()
 	}
 }
 

@@ -110,6 +110,8 @@ type vaultQueue struct {
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 	ackedAt     time.Time     // when it last acknowledged shards
 	waited      time.Duration // how long that took; 0 once the vault has been told
+	heardAt     time.Time     // when it last sent any Ack
+	pinged      bool          // it has since been asked for one
 }
 
 // connect starts the queue to a vault.
@@ -185,7 +187,7 @@ func (v *vaultQueue) expire(now int64) {
 	if v.large == nil { // This is the queue of large requests, whose syncs take longer.
 		stall *= 2
 	}
-	if len(v.sent)+len(v.queued) == 0 {
+	if !v.owesAck() {
 		v.progress = now
 	} else if now-v.progress > stall {
 		v.health.Store(int32(unavailable))
@@ -309,7 +311,7 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 		v.waited = v.ackedAt.Sub(v.sent[0].sentAt)
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
-	v.progress = v.client.now.Load()
+	v.progress, v.heardAt, v.pinged = v.client.now.Load(), time.Now(), false
 	now := hasSpace
 	if ack.NearlyFull {
 		now = nearlyFull

@@ -57,6 +57,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	// Only this gateway may know that the vault's folder lacks something, so a provisional vault hears it out first.
 	var unheard atomic.Bool
 	unheard.Store(s.askedTaps != nil && s.provisional.Load())
+	var pinged atomic.Bool
 	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. An Ack's count means that
 	// the call's first that many shards are all synced, so no Ack may be sent after a write has failed.
 	acknowledge := func(shards int, refused ...uint64) {
@@ -87,7 +88,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
 			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
 			ack.DelayMicros != last.DelayMicros
-		if ctx.Err() == nil && changed {
+		if wanted := pinged.Swap(false); ctx.Err() == nil && (changed || wanted) {
 			if err := call.Send(ack); err != nil {
 				fail(err)
 			}
@@ -126,6 +127,10 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 					unheard.Store(false)
 					acknowledge(0)
 				}()
+			}
+			if m.Ping {
+				pinged.Store(true)
+				acknowledge(0)
 			}
 			if len(m.Shards) > 0 {
 				return store.NewWrite(m.Shards, func(err error) { stored(m, err) })
