@@ -22,7 +22,7 @@ const (
 	maxWait    = spans * spanLength
 
 	maxPause = 1.25 // the most that a link's arrears can be, in seconds of its usual traffic
-	margin   = 1.25 // on arrears, since more than usual may have arrived during a pause
+	margin   = 1.5  // on arrears, since more than usual may have arrived during a pause
 )
 
 // A Link is what the queues of one link share. Whichever node or client has been slow, the requests that it delayed are
@@ -49,9 +49,11 @@ func (l *Link) advance(now time.Time, left float64, standing bool) {
 	case l.arrears > l.usual*maxPause: // The load has fallen.
 		l.usual, l.arrears = 0, 0
 	default:
-		calm := min(elapsed, spanLength.Seconds()) // The rest may have been a pause.
-		l.arrears = max(l.arrears-l.usual*calm/8, 0)
-		l.usual -= short * min(1, spanLength.Seconds()/elapsed)
+		l.arrears = max(l.arrears-left/16, 0) // so that chance does not add up
+		if l.arrears > l.usual/8 {            // The clients or the tap may only be slow for a while.
+			short /= 8
+		}
+		l.usual -= short * min(1, spanLength.Seconds()/elapsed) // A pause counts as one span.
 	}
 }
 

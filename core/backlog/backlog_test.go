@@ -15,6 +15,7 @@ type scene struct {
 	serverPause    int // these come every five seconds
 	arrivalsPause  int
 	slowed         float64 // the share of its capacity that the server keeps in its pause
+	trickle        float64 // if set, this share of the load arrives in the pause, and the rest at three times the capacity
 	surgeEnds      int     // after which the load is 0.5
 }
 
@@ -27,13 +28,21 @@ type outcome struct {
 func (s scene) run() (o outcome) {
 	q, random := Queue{Link: new(Link)}, rand.New(rand.NewPCG(1, 2))
 	var joined, waits []int
-	var next, work float64
+	var next, work, passes float64
 	for ms := range 30_000 {
 		now, into := time.UnixMilli(int64(ms)), (ms+2500)%5000
 		if ms > 0 && ms == s.surgeEnds {
 			s.load = 0.5
 		}
-		for ; next <= float64(ms) && into >= s.arrivalsPause; next += 1000 * random.ExpFloat64() / s.capacity / s.load {
+		if into < s.arrivalsPause {
+			passes = min(passes, 0.999) + s.trickle*s.load*s.capacity/1000
+		} else if s.trickle > 0 {
+			passes = min(passes, 1) + 3*s.capacity/1000
+		} else {
+			passes = math.Inf(1)
+		}
+		for ; next <= float64(ms) && passes >= 1; next += 1000 * random.ExpFloat64() / s.capacity / s.load {
+			passes--
 			if q.Refuses(now, false) {
 				o.lastRefusal = ms
 				continue
@@ -92,9 +101,11 @@ func TestASlowSecondHasNothingRefused(t *testing.T) {
 	for _, capacity := range []float64{100, 500, 5000} {
 		for _, load := range []float64{0.4, 0.75} {
 			for _, slowed := range []float64{0, 0.02, 0.1, 0.5} {
-				s := scene{capacity: capacity, load: load, reportEvery: 8, serverPause: 1000, slowed: slowed}
-				if o := s.run(); o.lastRefusal > 0 {
-					t.Errorf("%+v gave %+v", s, o)
+				for _, s := range []scene{{serverPause: 1000, slowed: slowed}, {arrivalsPause: 1000, trickle: slowed}} {
+					s.capacity, s.load, s.reportEvery = capacity, load, 8
+					if o := s.run(); o.lastRefusal > 0 {
+						t.Errorf("%+v gave %+v", s, o)
+					}
 				}
 			}
 		}
