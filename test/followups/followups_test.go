@@ -50,26 +50,51 @@ func wantFollowUps(t *testing.T, c *bubble.Cluster, epoch uint64) {
 	}
 }
 
-// The calls' first message was stored many epochs before. The draw comes several epochs after the order's seal, by when
-// every vault has been wiped.
+// The calls' first message was stored many epochs before.
 func TestTheOldestHeldEpochOpensWithSharedChunksAndWipedVaults(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t)
-		stop := c.StartLoad(bubble.Load{Rate: 2, Key: bubble.AgentsKey, Body: bubble.Conversation})
+		stop := c.StartLoad(agents)
 		c.WaitSealed(8)
-		open := orderOldest(t, c, "tap-1")
-		c.Kill("office")
-		stop()
-		for _, name := range c.Names("vault") {
-			c.Wipe(name)
-			c.Restart(name)
-			c.WaitReady(name)
-		}
-		c.WaitSealed(open + 2)
-		c.Restart("office")
-		wantFollowUps(t, c, open)
-		bubble.Eventually(t, "the text to be freed", func() bool { return c.Metric("vault-0", "vault_bytes") == 0 })
+		wantOldestOpens(t, c, stop)
 	})
+}
+
+// Vaults prune whole segments, so one that runs on into later epochs would keep the oldest's text by chance. Here the
+// links fall quiet after that epoch, which ends its segments.
+func TestTheOldestHeldEpochOpensThoughItsSegmentsHaveEnded(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t)
+		stop := c.StartLoad(agents)
+		c.WaitSealed(6)
+		time.Sleep(1500 * time.Millisecond)
+		stop()
+		c.WaitSealed(8)
+		wantOldestOpens(t, c, c.StartLoad(agents))
+	})
+}
+
+var agents = bubble.Load{Rate: 2, Key: bubble.AgentsKey, Body: bubble.Conversation}
+
+// wantOldestOpens orders the oldest held epoch, and stops the load. The draw comes several epochs after the order's
+// seal, by when every vault has been wiped.
+func wantOldestOpens(t *testing.T, c *bubble.Cluster, stop func() bubble.History) {
+	open := orderOldest(t, c, "tap-1")
+	// The last epoch must settle, or the vaults could not prune up to the oldest that is held.
+	bubble.Eventually(t, "the last epoch's draw", func() bool { return c.Progress().Drawn >= open-1 })
+	c.Kill("office")
+	stop()
+	c.WaitSealed(open) // They have now heard of that. A wiped vault rebuilds only what it may not prune.
+	for _, name := range c.Names("vault") {
+		c.Wipe(name)
+		c.Restart(name)
+		c.WaitReady(name)
+	}
+	c.WaitSealed(open + 2)
+	c.Restart("office")
+	wantFollowUps(t, c, open)
+	bubble.Eventually(t, "the text to be freed", func() bool { return c.Metric("vault-0", "vault_bytes") == 0 })
 }
 
 func TestVaultsThatPruneAnEpochTooSoonMissReveals(t *testing.T) {
