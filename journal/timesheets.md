@@ -83,6 +83,11 @@ Those have a few dozen epochs, and a year has 105,000. [One slot for each took h
 
 Any two timesheets that are due together make a backlog, so every long outage runs this code too.
 With four replicas and the other nodes on four cores of a very busy VM, 5,000 old epochs went at 230 a second, against 20. Processor time is now the limit: 2.7 ms an epoch in each replica.
+A year's 105,000 took 11 minutes there, in one run, while old epochs were also being filed. Before that, the replicas took 5 minutes to be ready, mostly to verify each other's watches on one thread. They now use half their cores for that, which we have not timed.
+
+    TAPSEAL_LONG=1 go test ./internal/replica -run ALongPast -v -timeout 1h -old-epochs 105000
+
+That writes such a past, with no traffic, and runs the real programs on it. The figures are from `tapseal up` on the same pasts.
 
 ## Where an old scenario's right result changed
 
