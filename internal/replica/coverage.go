@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -113,7 +114,10 @@ func (t *timekeeper) ownWatches(state rules.State) (encoded [][]byte, _ error) {
 func (t *timekeeper) certifyTime() task {
 	var due wait
 	return func(ctx context.Context, state rules.State) (err error) {
-		for state.LastTimed() < state.LastSealed() || t.observer.HasUndated() {
+		for began := time.Now(); state.LastTimed() < state.LastSealed() || t.observer.HasUndated(); {
+			if time.Since(began) > quorum.CallTimeout/2 { // A round that ran out of time would be logged as held up.
+				return nil
+			}
 			turn := t.decider.turn(lastSealer(state))
 			if turn <= 0 { // The others can wait for the task copying.
 				if state, err = t.copier.fresh(ctx); err != nil {
