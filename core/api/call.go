@@ -70,13 +70,15 @@ type Call struct {
 	withheld     int    // bytes at the end of output.body that have been encoded, and not yet sent
 	deferred     []byte // text that waits for the client to catch up; see maxUnread
 	output       output // what the connection has not yet taken
+	backendHolds int    // see memory.go
+	meter        *meter // nil unless the request has [openai.UsageHeader]
 	sent         link.Sent
 	preamble     wire.Hash
 
 	// For memory.go.
-	server                *server
-	keeper                *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
-	backendHolds, charged int
+	server  *server
+	keeper  *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
+	charged int
 
 	// Only for Prefetch. Each may be nil.
 	chat   *openai.ChatEncoder // the encoder
@@ -94,7 +96,6 @@ type Call struct {
 	ReceiptSoFar func() []byte
 
 	socket  *socket // never changes
-	meter   *meter  // nil unless the request has [openai.UsageHeader]
 	path    string
 	context uint32                  // the model's, in tokens
 	body    []byte                  // of the request, until the backend's Start returns
@@ -134,25 +135,34 @@ func (c *Call) Bind(a *wire.Accord) wire.Preamble {
 	return p
 }
 
-// Prefetch is as [link.Transcript.Prefetch], for Send, or with all set for Encode and take. The call may be nil.
-// It takes no lock, since it makes no use of what it reads.
+// A Step is one of the three things that are done with each piece of a call, often on three cores.
+type Step int
+
+const (
+	Encoding Step = iota
+	Sending
+	taking
+)
+
+// Prefetch is as [link.Transcript.Prefetch], for one step. The call may be nil. It takes no lock, since it makes no use
+// of what it reads.
 //
 //go:noinline
 //go:norace
-func (c *Call) Prefetch(all bool) (n int) {
+func (c *Call) Prefetch(s Step) (n int) {
 	if c == nil {
 		return 0
 	}
-	if all && c.chat != nil {
-		n = int(c.chat.Head[0] + c.chat.Head[len(c.chat.Head)-1])
+	if s == Encoding && c.chat != nil {
+		n = int(c.chat.Head[0]+c.chat.Head[len(c.chat.Head)-1]+c.preamble[0]) + int(c.sent.Length)
 	}
-	if b := c.buffer; all && b != nil {
-		n += int(c.sent.Length) + int(c.preamble[0]+b[0]+b[64]+b[128]+b[192])
+	if b := c.buffer; s != Sending && b != nil {
+		n += int(b[0] + b[64] + b[128] + b[192])
 	}
-	if w := c.waker; !all && w != nil && *w {
+	if w := c.waker; s == Sending && w != nil && *w {
 		n++
 	}
-	return n + c.withheld + c.output.largest + c.charged
+	return n + c.withheld + c.output.largest + c.backendHolds
 }
 
 // A Part is a piece of an answer that has been encoded, and waits in its call to be sent.

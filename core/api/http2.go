@@ -357,7 +357,7 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 	c.wokenMu.Unlock()
 
 	for _, st := range c.ready {
-		st.call.Prefetch(true)
+		st.call.Prefetch(taking)
 	}
 	c.out = append(w.wire[:0], c.out...)
 	visited := 0

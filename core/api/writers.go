@@ -144,7 +144,7 @@ func (w *writer) prefetch(batch []flusher) {
 			continue
 		}
 		w.loaded = w.loaded != (r.socket.server != nil)
-		r.call.Prefetch(true)
+		r.call.Prefetch(taking)
 		if secure, ok := r.to.(*tls.Conn); ok {
 			w.loaded = w.loaded != (secure.NetConn() != nil)
 		}

@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -33,7 +34,7 @@ func (s *session) encode(m *commit) wire.Nonce {
 		pieces := m.order[from:][:len(leaves)]
 		for leaf, i := range pieces {
 			m.pieces[i].leaf = uint32(from + leaf)
-			m.exchanges[i].call.Prefetch(true)
+			m.exchanges[i].call.Prefetch(api.Encoding)
 		}
 		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
