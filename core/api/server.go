@@ -218,6 +218,9 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	if h.usage != "" && h.usage != openai.RunningUsage {
 		return nil, errUsage
 	}
+	if len(body) > smallBody && s.UntilTick == nil { // Under a schedule, its time could be a signal.
+		socket.acknowledge()
+	}
 	d := openai.DialectAt(h.path, h.agent)
 	request, err := openai.Parse(d, body, s.MaxTokens)
 	if err != nil {

@@ -151,6 +151,13 @@ func (s *socket) isBehind(bytes int) bool {
 	})
 }
 
+// acknowledge has the kernel acknowledge an upload now, and not with the answer. A client that uses BBR would take the
+// wait for a slow network, and send its next uploads at a few megabytes a second. See journal/agents-tail.md.
+func (s *socket) acknowledge() {
+	const quickAck = 12 // Linux's TCP_QUICKACK
+	s.ask(func(fd int) bool { return syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, quickAck, 1) == nil })
+}
+
 func (s *socket) ask(question func(fd int) bool) (yes bool) {
 	if s.Raw != nil {
 		_ = s.Raw.Control(func(fd uintptr) { yes = question(int(fd)) })
