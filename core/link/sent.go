@@ -2,8 +2,6 @@ package link
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding"
 	"encoding/binary"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -30,10 +28,6 @@ func (s *Sent) Add(response []byte) {
 }
 
 // Leaf returns the leaf of a receipt for all that has been added. preamble is the receipt's [wire.Preamble.Digest].
-func (s *Sent) Leaf(preamble *wire.Hash, c *wire.Coverage) (leaf wire.Hash) {
-	h := sha256.New()
-	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.state[:])
-	h.Write(c.AppendTo(append(make([]byte, 0, 128), preamble[:]...)))
-	h.Sum(leaf[:0])
-	return leaf
+func (s *Sent) Leaf(preamble *wire.Hash, c *wire.Coverage) wire.Hash {
+	return s.state.sum(c.AppendTo(append(make([]byte, 0, 128), preamble[:]...)))
 }

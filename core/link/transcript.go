@@ -41,9 +41,11 @@ func (s *hashState) write(input ...[]byte) {
 	_, _ = h.(encoding.BinaryAppender).AppendBinary(s[:0])
 }
 
-func (s *hashState) sum() (sum wire.Hash) {
+// sum returns the hash of the input so far, followed by last. It does not change s.
+func (s *hashState) sum(last []byte) (sum wire.Hash) {
 	h := sha256.New()
 	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:])
+	h.Write(last)
 	h.Sum(sum[:0])
 	return sum
 }
@@ -91,10 +93,7 @@ func appendEnding(b []byte, finish wire.FinishReason, u wire.Usage) []byte {
 
 // Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
-	t.text.write(p.Text)
-	if p.Finish != wire.Open {
-		t.text.write(appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
-	}
+	t.text.write(p.Text, appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
 	if !t.started {
 		t.meta.write(p.Profile[:])
 		t.started = true
@@ -118,7 +117,7 @@ func (t *Transcript) Extent() Extent { return t.extent }
 type Hashes struct{ Text, Metadata wire.Hash }
 
 // Hashes returns the hashes so far.
-func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(), t.meta.sum()} }
+func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(nil), t.meta.sum(nil)} }
 
 // Digest returns the combined hash, which is what a tap commits in a record with the given nonce.
 func (h Hashes) Digest(nonce wire.Nonce) wire.Hash {

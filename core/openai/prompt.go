@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -137,11 +138,8 @@ func appendPart(p part, b []byte) []byte {
 	if p.image == nil {
 		return append(p.text.append(append(b, `{"type":"text","text":`...)), '}')
 	}
-	if p.detail == "" {
-		p.detail = "auto"
-	}
 	b = p.image.append(append(b, `{"type":"image_url","image_url":{"url":`...))
-	return append(AppendString(append(b, `,"detail":`...), p.detail), "}}"...)
+	return append(AppendString(append(b, `,"detail":`...), cmp.Or(p.detail, "auto")), "}}"...)
 }
 
 func appendToolCall(c toolCall, b []byte) []byte {
@@ -173,13 +171,10 @@ func (p *promptBuilder) appendOptions(b []byte) []byte {
 	if len(p.tools) > 0 {
 		b = appendList(append(b, `"tools":`...), p.tools, appendTool)
 		b = append(b, `,"tool_choice":`...)
-		switch {
-		case p.forcedTool != nil:
+		if p.forcedTool != nil {
 			b = append(p.forcedTool.append(append(b, `{"type":"function","function":{"name":`...)), "}}"...)
-		case p.toolChoice != "":
-			b = AppendString(b, p.toolChoice)
-		default:
-			b = append(b, `"auto"`...)
+		} else {
+			b = AppendString(b, cmp.Or(p.toolChoice, "auto"))
 		}
 		b = append(strconv.AppendBool(append(b, `,"parallel_tool_calls":`...), !p.serialCalls), ',')
 	}
