@@ -73,12 +73,13 @@ func (s *Store) needsOf(f *file, oldest func(wire.LaneID) uint64, born *uint64) 
 func (s *Store) Holds(sources []shard.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held blockSet // in the section of the latest source, which is usually that of the next
+	var files []fileSection // with the section of the latest source, which is usually that of the next
 	for i, source := range sources {
 		if name := sectionOf(source); i == 0 || name != sectionOf(sources[i-1]) {
-			held, _ = s.heldIn(name)
+			files = s.filesBySection[name]
 		}
-		if !held.has(source.Start) {
+		holds := func(f fileSection) bool { return f.section.blocks.has(source.Start) && f.dependable() }
+		if !slices.ContainsFunc(files, holds) {
 			return false
 		}
 	}

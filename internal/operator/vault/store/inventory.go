@@ -106,15 +106,17 @@ func (s *Store) Covers(e *shard.Entry) bool {
 	return !lacksListed && (e.End == 0 || ended.has(start))
 }
 
+// dependable reports whether the shards that a file's index lists can be counted on. The caller holds Store.mu.
+func (f *file) dependable() bool { return !f.condemned && !f.unreadable && !f.suspect }
+
 // heldIn joins a section's sets from all the files that can be counted on. The caller holds mu.
 func (s *Store) heldIn(name sectionName) (blocks, ended blockSet) {
 	for _, f := range s.filesBySection[name] {
-		if f.condemned || f.unreadable || f.suspect {
+		if !f.dependable() {
 			continue
 		}
-		sec := f.index.sections[name]
 		for i := range blocks {
-			blocks[i], ended[i] = blocks[i]|sec.blocks[i], ended[i]|sec.ended[i]
+			blocks[i], ended[i] = blocks[i]|f.section.blocks[i], ended[i]|f.section.ended[i]
 		}
 	}
 	return blocks, ended

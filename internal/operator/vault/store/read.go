@@ -23,14 +23,18 @@ type fileEntry struct {
 }
 
 // latestSegment returns the entries, from all files, of the last segment in a section that starts at or before block.
+// For a shared stream, it looks only in the files that have that very block.
 // If there is an error, some file's index could not be read, and there may be more entries.
 func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry, failed error) {
 	s.mu.Lock()
 	files := slices.Clone(s.filesBySection[name])
+	if name.stream.Kind == shard.Shared { // A recipe names dozens of segments, each of which has one block.
+		files = slices.DeleteFunc(files, func(f fileSection) bool { return !f.section.blocks.has(block) })
+	}
 	s.mu.Unlock()
 	for _, f := range files {
 		s.mu.Lock()
-		entries, err := s.section(f, name)
+		entries, err := s.section(f.file, name)
 		failed = errors.Join(failed, unlessGone(err))
 		for _, h := range slices.Backward(entries) {
 			if h.Start > block || len(found) > 0 && h.Start < found[0].Start {
@@ -39,7 +43,7 @@ func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry
 			if len(found) > 0 && h.Start > found[0].Start {
 				found = found[:0]
 			}
-			found = append(found, fileEntry{cloneEntry(h), f})
+			found = append(found, fileEntry{cloneEntry(h), f.file})
 		}
 		s.mu.Unlock()
 	}

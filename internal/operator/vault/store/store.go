@@ -48,8 +48,8 @@ type Store struct {
 
 	// mu guards the fields below. Every commit takes it, so no work under it may grow with the bytes stored.
 	mu             sync.Mutex
-	files          []*file                 // in order of number
-	filesBySection map[sectionName][]*file // the files whose indexes have each section (see index.go)
+	files          []*file                       // in order of number
+	filesBySection map[sectionName][]fileSection // the files whose indexes have each section (see index.go)
 	cache          sectionCache
 	active         [seriesCount]*file  // the one being written, or nil
 	next           [seriesCount]uint64 // the next file's number
@@ -122,7 +122,7 @@ func Open(d disk.Disk) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{disk: d, next: [...]uint64{large: FirstLarge}, filesBySection: map[sectionName][]*file{}}
+	s := &Store{disk: d, next: [...]uint64{large: FirstLarge}, filesBySection: map[sectionName][]fileSection{}}
 	for _, number := range numbers {
 		if err := s.adopt(&file{number: number, index: newIndex()}); err != nil {
 			return nil, err
@@ -171,6 +171,12 @@ func (s *Store) adopt(f *file) error {
 	return nil
 }
 
+// A fileSection is a file with one section of its present index.
+type fileSection struct {
+	*file
+	section *section
+}
+
 // indexShard adds a shard that has been synced to an active file's index. The caller holds mu.
 func (s *Store) indexShard(f *file, written *shard.Shard, offset int64, size int) {
 	h, began := f.index.add(written, offset, size)
@@ -178,20 +184,21 @@ func (s *Store) indexShard(f *file, written *shard.Shard, offset int64, size int
 	s.floor.heed(written.Segment.Stream, h)
 	if began {
 		name := sectionOf(written.Segment)
-		s.filesBySection[name] = append(s.filesBySection[name], f)
+		s.filesBySection[name] = append(s.filesBySection[name], fileSection{f, f.index.sections[name]})
 	}
 }
 
 // setIndex gives a finished file another index. The caller holds mu.
 func (s *Store) setIndex(f *file, x *index) {
+	isOfFile := func(g fileSection) bool { return g.file == f }
 	for name := range f.index.sections {
-		s.filesBySection[name] = slices.DeleteFunc(s.filesBySection[name], func(g *file) bool { return g == f })
+		s.filesBySection[name] = slices.DeleteFunc(s.filesBySection[name], isOfFile)
 		if len(s.filesBySection[name]) == 0 {
 			delete(s.filesBySection, name)
 		}
 	}
 	for name, sec := range x.sections {
-		s.filesBySection[name] = append(s.filesBySection[name], f)
+		s.filesBySection[name] = append(s.filesBySection[name], fileSection{f, sec})
 		for _, h := range sec.entries {
 			s.floor.heed(name.stream, h)
 		}

@@ -120,7 +120,7 @@ func TestMemoryKeepsNoSavedIndexAndPruningFreesWholeFiles(t *testing.T) {
 		}
 	}
 	for name, files := range s.filesBySection {
-		if slices.ContainsFunc(files, func(f *file) bool { return f.index.sections[name].entries != nil }) {
+		if slices.ContainsFunc(files, func(f fileSection) bool { return f.index.sections[name].entries != nil }) {
 			t.Error("an index is in memory")
 		}
 	}
