@@ -49,12 +49,19 @@ func NewPlan(prompt []byte, chunks []Chunk, places []Place, last shard.Segment) 
 	for i, source := range p.Sources {
 		numbers[source], p.Packs = i, append(p.Packs, source.Segment)
 	}
+	unstored := 0
+	for i, c := range chunks {
+		if places[i].Pack == nil {
+			unstored += int(c.Size)
+		}
+	}
+	p.New[0].Text = make([]byte, 0, min(unstored, PackSize+maxSize))
 	for i, c := range chunks {
 		if number, ok := numbers[places[i].Pack]; ok {
 			p.add(number, places[i].Offset, c.Size)
 		} else {
 			if len(p.New[len(p.New)-1].Text) >= PackSize {
-				p.New = append(p.New, NewPack{})
+				p.New = append(p.New, NewPack{Text: make([]byte, 0, min(len(prompt), PackSize+maxSize))})
 			}
 			own := &p.New[len(p.New)-1]
 			p.add(len(p.Sources)+len(p.New)-1, len(own.Text), c.Size)
