@@ -77,6 +77,8 @@ type Client struct {
 	largeDue   atomic.Bool  // see flushLarge
 	busy       atomic.Bool  // during the last tick, text arrived faster than quietRate
 
+	largeSent atomic.Pointer[time.Time] // when flushLarge last sent shards
+
 	fastUntil atomic.Int64 // the last tick for which CompressFast has made it busy too
 
 	unconfirmedBytes atomic.Int64 // of stripes without a quorum, and of large requests that are not yet stripes
@@ -346,13 +348,17 @@ func (c *Client) flush() {
 // seldom wait for that. Gateways whose clocks agree share the vaults' syncs, midway between those of their frames.
 const largeRound = 4 * time.Millisecond
 
-// flushLarge has the queued shards of large requests sent in the next round.
+// flushLarge has the queued shards of large requests sent in the next round. If it has sent none for a whole
+// round, there are too few to wait for, and they go at once: see journal/agents-tail.md.
 func (c *Client) flushLarge() {
 	if c.largeDue.Swap(true) {
 		return
 	}
 	go func() {
-		sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
+		if last := c.largeSent.Load(); last != nil && time.Since(*last) < largeRound {
+			sleep.Precisely(largeRound - (time.Duration(time.Now().UnixNano())+largeRound/2)%largeRound)
+		}
+		c.largeSent.Store(new(time.Now()))
 		c.largeDue.Store(false)
 		for _, v := range c.ring.Load().vaults {
 			if q := v.queueFor(true); q.awaited() { // End marks alone would cost a message and a sync for each request.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -139,4 +141,41 @@ func TestEndMarksAloneAreNoReasonForAMessage(t *testing.T) {
 	if alone || !p.vaults[0].awaited() {
 		t.Errorf("a queue is awaited with a mark: %t, and with a block too: %t", alone, p.vaults[0].awaited())
 	}
+}
+
+func TestLargeRequestsWaitForARoundOnlyWhenTheyAreMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, v := new(Client), &vaultQueue{ctx: t.Context()}
+		c.ring.Store(&ring{vaults: []*vaultQueue{v}})
+		v.enqueue(queuedShard{stripe: &stripe{conf: new(sequence).add()}})
+		flushed := func() (did bool) { // A flush leaves a queue with no stream behind.
+			synctest.Wait()
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			did, v.behind = v.behind, false
+			return did
+		}
+		for range 10 {
+			time.Sleep(largeRound + time.Millisecond)
+			c.flushLarge()
+			if !flushed() {
+				t.Error("a lone request waits")
+			}
+			time.Sleep(largeRound)
+			flushed()
+		}
+		const rounds, inRound = 20, 8
+		flushes := 0
+		for range rounds * inRound {
+			c.flushLarge()
+			time.Sleep(largeRound / inRound)
+			if flushed() {
+				flushes++
+			}
+		}
+		if flushes < rounds || flushes > rounds+1 {
+			t.Errorf("%d rounds had %d flushes", rounds, flushes)
+		}
+		time.Sleep(largeRound)
+	})
 }
