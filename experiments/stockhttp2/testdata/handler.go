@@ -133,7 +133,7 @@ func (s *server) startInTurn(h *head, body []byte, r *http.Request, wake func())
 	if r.Context().Err() != nil {
 		panic(http.ErrAbortHandler)
 	}
-	return s.start(nil, h, body, wake)
+	return s.start(nil, h, body, func(int) bool { return true }, wake)
 }
 
 // refuse answers a request for an answer with an error, and then discards what is left of the
