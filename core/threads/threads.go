@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,17 +40,31 @@ func BeforeLongTask() {
 	}
 }
 
-// helpers is what Helpers was last asked for, if that was since the last poll.
+// helpers is how many further threads InParts last wanted, if that was since the last poll.
 var helpers atomic.Int64
 
-// Helpers returns how many of n further threads may share a burst of work now. [Follow] adds n for a while, since the
-// cores that a node uses on average do not show its bursts.
-func Helpers(n int) int {
-	if n <= 0 {
-		return 0
+// InParts calls do for ranges of a size, which together cover n items. Each should be about 100 µs of work. Up to three
+// further threads share them, which [Follow] adds for a while, since a node's average load does not show its bursts.
+//
+// The caller takes parts too, and so never waits for a thread to wake.
+func InParts(n, size int, do func(from, to int)) {
+	var taken atomic.Int64
+	var parts sync.WaitGroup
+	parts.Add((n + size - 1) / size)
+	work := func() {
+		for to := int(taken.Add(1)) * size; to-size < n; to = int(taken.Add(1)) * size {
+			do(to-size, min(to, n))
+			parts.Done()
+		}
 	}
-	helpers.Store(int64(n))
-	return min(n, runtime.GOMAXPROCS(0)-2) // The network is polled promptly only while a thread is idle.
+	if wanted := min(n/(2*size), 4) - 1; wanted > 0 {
+		helpers.Store(int64(wanted))
+		for range min(wanted, runtime.GOMAXPROCS(0)-2) { // The network is polled promptly only while a thread is idle.
+			go work()
+		}
+	}
+	work()
+	parts.Wait()
 }
 
 // Follow keeps setting GOMAXPROCS, between least and its present value, until ctx ends. It does nothing if the

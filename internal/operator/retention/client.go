@@ -84,8 +84,9 @@ type Client struct {
 	unconfirmedBytes atomic.Int64 // of stripes without a quorum, and of large requests that are not yet stripes
 	largeBytes       atomic.Int64 // the part of that which is of large requests
 
-	index *chunk.Index
-	acks  *intake.Loop[struct{}] // reads all vaults' Acks on one thread
+	index    *chunk.Index
+	acks     *intake.Loop[struct{}] // reads all vaults' Acks on one thread
+	resolved atomic.Bool            // a write has had its outcome since that thread last looked
 
 	confirmationTime   confirmationTime // of hedged blocks, but for large requests
 	largeTime          confirmationTime // of those, and of recipes
@@ -110,7 +111,11 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	}
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, key: shard.Fingerprint(self.Secrets.Retention[:])}
 	c.index = chunk.NewIndex(maxChunks)
-	c.acks = intake.New(func([]struct{}) {})
+	c.acks = intake.New(func([]struct{}) {
+		if c.resolved.Swap(false) { // Whoever waited for that would otherwise wait for another thread to wake, too.
+			runtime.Gosched()
+		}
+	})
 	c.acks.Unhurried = runtime.GOMAXPROCS(0) < 4 // It then has no thread to spare.
 	c.recall()
 	c.refusal.Store(&ErrTooFewVaults)
@@ -266,7 +271,7 @@ func (c *Client) choosePlacement() placement { return c.placeFrom(int(c.first.Lo
 func (c *Client) placeFrom(first int) placement {
 	r := c.currentRing()
 	if r.wide() {
-		p, prompt := r.chooseFunc(first, r.shape.Quorum()+1, (*vaultQueue).prompt)
+		p, prompt := r.choosePrompt(first)
 		if prompt >= r.shape.Quorum() {
 			return p
 		}
@@ -463,6 +468,7 @@ func (s *stripe) resolve(err error) {
 		s.client.addUnconfirmed(s.placement.large, -s.size)
 		if s.conf != nil {
 			s.conf.resolve(err)
+			s.client.resolved.Store(true)
 		}
 	}
 }

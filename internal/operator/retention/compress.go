@@ -7,6 +7,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tapseal/tapseal/core/threads"
 )
 
 // A segment is compressed in one of two ways. A quiet gateway has processor time to spare, and uses zstd, whose better
@@ -31,6 +33,38 @@ var (
 			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true)))
 	}}
 )
+
+// apartSize is the size of the parts in compressApart.
+const apartSize = 24 << 10
+
+var apartEncoder = sync.OnceValue(func() *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(32<<10),
+		zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true)))
+})
+
+// compressApart writes b, which is not empty, to an encoder whose output is out. It compresses it on several threads,
+// in parts that need nothing before them. Nothing after them can refer to anything earlier either.
+func compressApart(encoder compressor, out *bytes.Buffer, b []byte) {
+	z, thorough := encoder.(*zstd.Encoder)
+	last := len(b) - 1 // Readers expect the encoder's own stream to be open at the end of a block.
+	parts := make([]bytes.Buffer, last/apartSize+1)
+	threads.InParts(last, apartSize, func(from, to int) {
+		if part := &parts[from/apartSize]; thorough {
+			*part = *bytes.NewBuffer(apartEncoder().EncodeAll(b[from:to], nil))
+		} else {
+			_ = flate.StatelessDeflate(part, b[from:to], false, nil)
+		}
+	})
+	_ = encoder.Flush()
+	if thorough {
+		_ = z.Close()
+	}
+	for i := range parts {
+		out.Write(parts[i].Bytes())
+	}
+	encoder.Reset(out)
+	_, _ = encoder.Write(b[last:])
+}
 
 func must[T any](coder T, err error) T {
 	if err != nil {

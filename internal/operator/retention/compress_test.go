@@ -20,6 +20,10 @@ func TestASegmentCanBeReadUpToAnyBlockWhicheverWayItWasCompressed(t *testing.T) 
 			for i, block := range slices.Concat(blocks[first:], blocks[:first]) {
 				want.Write(block)
 				_, _ = encoder.Write(block)
+				if i == 2 {
+					want.Write(block)
+					compressApart(encoder, &compressed, block)
+				}
 				_ = encoder.Flush()
 				got, err := new(Cache).decompress(bytes.Clone(compressed.Bytes()))
 				if err != nil || !bytes.Equal(got, want.Bytes()) {

@@ -56,3 +56,11 @@ func (h Held) Store() error {
 
 // Resolve tells the writer the block's outcome.
 func (h Held) Resolve(err error) { h.stripe.resolve(err) }
+
+// Delays returns what each vault last said of how long gateways wait for it.
+func (c *Client) Delays() (delays []time.Duration) {
+	for _, v := range c.ring.Load().vaults {
+		delays = append(delays, time.Duration(v.delayMicros.Load())*time.Microsecond)
+	}
+	return delays
+}

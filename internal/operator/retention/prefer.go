@@ -48,6 +48,17 @@ func (r *ring) prefer() int32 {
 	return best
 }
 
+// choosePrompt is [ring.chooseFunc] for vaults that are not late. If all gateways went on around the ring from a late
+// vault, half of them would end just after it. So the position's higher digits are first tried as other positions.
+func (r *ring) choosePrompt(first int) (p placement, prompt int) {
+	for n := len(r.vaults); ; first /= n {
+		p, prompt = r.chooseFunc(first, r.shape.Quorum()+1, (*vaultQueue).prompt)
+		if int(p.recorded.First) == first%n || first < n*n {
+			return p, prompt
+		}
+	}
+}
+
 // delayAt returns how long the quorum of a placement lately took.
 func (r *ring) delayAt(first int32) time.Duration {
 	p, _ := r.choose(int(first), hasSpace)

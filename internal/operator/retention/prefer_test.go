@@ -1,140 +1,51 @@
-package retention_test
+package retention
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/operator/retention"
-	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/proto/vaultpb"
-	"github.com/tapseal/tapseal/test/support/longtest"
-	"github.com/tapseal/tapseal/test/support/nodetest"
-	"github.com/tapseal/tapseal/test/support/sim"
-	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
-const wideRing = 18
+const moves = 18_000
 
-func inThreeRacks(terms *wire.Terms) {
-	for i := range terms.Nodes {
-		if n := &terms.Nodes[i]; n.Role == wire.Vault {
-			n.Rack = fmt.Sprint("rack-", i%3)
+// tallyMoves counts how often each of 18 positions is chosen.
+func tallyMoves(choose func() int) []int {
+	chosen := make([]int, 18)
+	for range moves {
+		chosen[choose()%len(chosen)]++
+	}
+	return chosen
+}
+
+func TestAGatewayAvoidsSlowVaultsButNotSlightlySlowerOnes(t *testing.T) {
+	r := newFakeRing(t, 18).ring.Load()
+	withBoth := func(slowMicros uint32) (share float64) {
+		for _, v := range r.vaults {
+			v.delayMicros.Store(4000)
 		}
+		r.vaults[10].delayMicros.Store(slowMicros)
+		r.vaults[11].delayMicros.Store(slowMicros)
+		for _, n := range tallyMoves(func() int { return int(r.prefer()) })[3:11] {
+			share += float64(n) / moves
+		}
+		return share
+	}
+	r.shape.Data, r.shape.Parity = 5, 4 // as with racks
+	if share := withBoth(11_000); share > 0.06 {
+		t.Errorf("%.2f of its placements wait for a slow vault", share)
+	}
+	if share := withBoth(4900); share < 0.41 {
+		t.Errorf("%.2f of its placements have both vaults, where 8 of 18 would fill their disks evenly", share)
 	}
 }
 
-// hookedLink returns a link through a new gateway, whose messages to the vaults pass through a hook.
-func hookedLink(t *testing.T, ring *vaulttest.Ring, lane uint64,
-	hook func(vault string, m proto.Message, post func(...proto.Message)),
-) *vaulttest.Link {
-	self := ring.Self("gateway-0")
-	self.RPC.Hooks.Post = hook
-	c, err := retention.NewClient(t.Context(), self)
-	if err != nil {
-		t.Fatal(err)
+func TestGatewaysThatLeaveLateVaultsSpreadOverTheOtherPlacements(t *testing.T) {
+	f := newFakeRing(t, 18)
+	for _, v := range f.vaults[10:12] {
+		v.sent = []queuedShard{{sentAt: time.Now().Add(-time.Second)}}
 	}
-	nodetest.Eventually(t, "the vaults to greet", func() bool {
-		return ring.MetricOf(self, "retention_vaults_storing") == wideRing && c.Err() == nil
-	})
-	return ring.Link(c, lane)
-}
-
-// exchangeFor retains a whole exchange in each period, and returns how long each took.
-func exchangeFor(t *testing.T, l *vaulttest.Link, length, period time.Duration) (waits []time.Duration) {
-	for origin := time.Now(); time.Since(origin) < length; {
-		began := time.Now()
-		number, _ := l.Ask([]byte("question"))
-		if err := l.Send(l.Piece(number, "answer", wire.Stop)).Wait(t.Context()); err != nil {
-			t.Error(err)
-		}
-		waits = append(waits, time.Since(began))
-		time.Sleep(period - time.Since(origin)%period)
+	chosen := tallyMoves(func() int { return int(f.placeFrom(int(randomPosition())).recorded.First) })
+	if slices.Max(chosen[3:11]) > 0 || slices.Max(chosen) > moves/8 {
+		t.Errorf("the positions were chosen %v times", chosen)
 	}
-	return waits
-}
-
-// A host takes messages one at a time, as a machine does that is bound by its rate of packets.
-type host struct {
-	mean time.Duration // for each message
-	mu   sync.Mutex
-	free time.Time
-}
-
-func (h *host) after(deliver func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	wait := max(0, time.Until(h.free)) + 1 + time.Duration(rand.ExpFloat64()*float64(h.mean))
-	h.free = time.Now().Add(wait)
-	time.AfterFunc(wait, deliver)
-}
-
-// An even share would keep two neighbours busy all of the time, and each of the others over half of it. So gateways
-// must neither stay on the slow vaults nor all leave them.
-func TestGatewaysSpareSlowVaultsWithoutSwampingTheOthers(t *testing.T) {
-	longtest.Only(t)
-	sim.Test(t, func(t *testing.T) {
-		const gateways, period = 64, 32 * time.Millisecond
-		// Segments then last as long as a busy link's.
-		shortEpochs := func(terms *wire.Terms) { terms.Policy.Epoch.Duration = 10 * time.Second }
-		ring, hosts := vaulttest.Start(t, wideRing, inThreeRacks, shortEpochs), map[string]*host{}
-		for i := range wideRing {
-			hosts[fmt.Sprint("vault-", i)] = &host{mean: 520 * time.Microsecond}
-		}
-		hosts["vault-10"].mean, hosts["vault-11"].mean = time.Millisecond, time.Millisecond
-		viaHost := func(peer string, m proto.Message, post func(...proto.Message)) {
-			if h := hosts[peer]; h != nil {
-				h.after(func() { post(m) })
-			}
-		}
-		waits := make([][]time.Duration, gateways)
-		var running sync.WaitGroup
-		for i := range waits {
-			l := hookedLink(t, ring, uint64(i+1), viaHost)
-			running.Go(func() {
-				time.Sleep(rand.N(period))
-				exchangeFor(t, l, 15*time.Second, period)
-				waits[i] = exchangeFor(t, l, 30*time.Second, period)
-			})
-		}
-		running.Wait()
-		all := slices.Concat(waits...)
-		slices.Sort(all)
-		t.Log("p50, p90 and p99:", all[len(all)/2], all[len(all)*9/10], all[len(all)*99/100])
-		if all[len(all)*9/10] > 6*time.Millisecond {
-			t.Error("a tenth of the frames waited for a swamped vault")
-		}
-	})
-}
-
-func TestAFrameAndItsRequestsGoToTheSameVaultsAsTheGatewayMoves(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		var mu sync.Mutex
-		messages, used := 0, map[string]bool{}
-		hasData := func(encoded []byte) bool {
-			s, _, _ := shard.Parse(encoded)
-			return len(s.Data) > 0
-		}
-		ring := vaulttest.Start(t, wideRing, inThreeRacks)
-		l := hookedLink(t, ring, 1, func(vault string, m proto.Message, post func(...proto.Message)) {
-			post(m)
-			mu.Lock()
-			defer mu.Unlock()
-			if m, ok := m.(*vaultpb.Shards); ok && slices.ContainsFunc(m.Shards, hasData) {
-				messages, used[vault] = messages+1, true
-			}
-		})
-		frames := len(exchangeFor(t, l, 70*time.Second, 250*time.Millisecond))
-		mu.Lock()
-		defer mu.Unlock()
-		if messages > frames*shard.Widest*104/100 || len(used) <= shard.Widest {
-			t.Errorf("%d frames took %d messages, to %d vaults", frames, messages, len(used))
-		}
-	})
 }

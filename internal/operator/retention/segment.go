@@ -133,8 +133,20 @@ func (s *segment) frame(f *columns) {
 		if len(column) >= ownTablesSize && i > 0 {
 			s.flushEncoder()
 		}
-		s.field(column)
+		if i == hashesColumn && len(column) >= 2*apartSize {
+			s.fieldApart(column)
+		} else {
+			s.field(column)
+		}
 	}
+}
+
+// fieldApart is field for the thousands of transcripts with which a segment of slow answers begins. Every answer on the
+// link waits for them, and they have little in common, so they are compressed on several threads.
+func (s *segment) fieldApart(b []byte) {
+	s.write(binary.AppendUvarint(s.length[:0], uint64(len(b))))
+	compressApart(s.encoder, &s.block, b)
+	s.size += len(b)
 }
 
 // flushEncoder ends the encoder's current block, so that the following bytes get entropy tables of their own.

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/threads"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -42,14 +43,27 @@ func (t *tail) extend(p *link.Piece) bool {
 // empty brings the exchange up to date.
 func (t *tail) empty(a *wire.Accord) {
 	t.x.at.Block, t.x.lastPiece = t.frame, t.lastPiece
-	t.x.add(a, &link.Piece{Text: t.text[:t.textSize], Metadata: t.metadata[:t.metadataSize]})
-	t.textSize, t.metadataSize = 0, 0
+	if t.textSize > 0 || t.metadataSize > 0 {
+		t.x.add(a, &link.Piece{Text: t.text[:t.textSize], Metadata: t.metadata[:t.metadataSize]})
+		t.textSize, t.metadataSize = 0, 0
+	}
 }
 
 // remove empties the tail, and frees its place.
 func (t *tail) remove(a *wire.Accord) {
 	t.empty(a)
 	t.x = nil
+}
+
+// hashAll brings some tails' exchanges and their transcripts up to date, on several threads if they are many.
+func hashAll(a *wire.Accord, some []*tail) {
+	const part = 64
+	threads.InParts(len(some), part, func(from, to int) {
+		for _, t := range some[from:to] {
+			t.empty(a)
+			t.x.hashes(a)
+		}
+	})
 }
 
 // tails is the table. Its length is a power of two, or 0.

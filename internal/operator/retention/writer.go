@@ -335,13 +335,18 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		clear(w.unsaved)
 	}
 	w.inFrame = slices.Delete(w.inFrame, 0, len(w.inFrame))
+	var resumed []*tail       // whose transcripts this frame must save
 	for i := range f.Pieces { // a loop of its own, so that its cache misses overlap
 		if t := w.tails.of(f.Pieces[i].Exchange); t != nil {
 			w.inFrame = append(w.inFrame, t.x)
+			if t.frame < start {
+				resumed = append(resumed, t)
+			}
 		} else {
 			w.inFrame = append(w.inFrame, w.open[f.Pieces[i].Exchange])
 		}
 	}
+	hashAll(accord, resumed)
 	for i, x := range w.inFrame {
 		p := &f.Pieces[i]
 		if x == nil {
