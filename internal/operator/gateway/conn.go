@@ -251,6 +251,7 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 func (c *conn) flushFrames(ctx context.Context) {
 	var reused []link.Piece
 	var reusedArena arena
+	var sorter pieceSorter
 	var triedRenewal time.Time
 	rounds := rounds{links: len(c.self.Accord().Names(wire.Tap))}
 	for number := uint64(0); ; {
@@ -284,6 +285,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 			<-c.slots
 			continue
 		}
+		pieces = sorter.sorted(pieces)
 
 		for len(pieces) > 0 {
 			n, size := nextFrame(c.self.Accord(), c.self.Epoch(), pieces)
