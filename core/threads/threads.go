@@ -43,7 +43,7 @@ func BeforeLongTask() {
 // helpers is how many further threads InParts last wanted, if that was since the last poll.
 var helpers atomic.Int64
 
-// InParts calls do for ranges of a size, which together cover n items. Each should be about 100 µs of work. Up to three
+// InParts calls do for ranges of a size, which together cover n items. Each should take about 100 µs. Up to three
 // further threads share them, which [Follow] adds for a while, since a node's average load does not show its bursts.
 //
 // The caller takes parts too, and so never waits for a thread to wake.

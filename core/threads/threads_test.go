@@ -71,7 +71,7 @@ func TestALongTaskGetsASecondThreadAtOnce(t *testing.T) {
 func TestBurstsGetThreadsBeyondTheAverageForAWhile(t *testing.T) {
 	c := newThreadCount(leastThreads, 16)
 	usual := settle(c, 16, threadsMemory, 1, 1)
-	Helpers(3)
+	InParts(8, 1, func(int, int) {})
 	bursting := settle(c, usual, threadsMemory, 1, 1)
 	if after := settle(c, bursting, 1, 1, 1); bursting != usual+3 || after != usual {
 		t.Errorf("the threads went from %d to %d and %d", usual, bursting, after)

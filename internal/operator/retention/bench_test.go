@@ -41,7 +41,8 @@ func BenchmarkPacedFrames(b *testing.B) {
 				writers[l].Request(&link.Exchange{Number: a.number, Request: link.Request{Prompt: some(100)}})
 			}
 			p := link.Piece{Exchange: a.number, Text: some(2 + random.IntN(6)), Metadata: some(1)}
-			if a.left--; a.left == 0 {
+			a.left--
+			if a.left == 0 {
 				p.Finish = wire.Stop
 			}
 			f.Pieces = append(f.Pieces, p)

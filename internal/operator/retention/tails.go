@@ -7,7 +7,7 @@ import (
 )
 
 // At a real model's pace a frame has one token of each of a thousand answers, and nothing of theirs is in the
-// processor's caches. To look each up, and to add to its text, takes eight misses, one after another. So such an answer's
+// processor's caches. To look each up, and to add to its text, takes eight misses in a row. So such an answer's
 // latest tokens gather in a tail, in a table that its number indexes, and its [exchange] gets a dozen at a time.
 //
 // The table is only a cache. An answer whose place is taken has no tail, and neither has one whose pieces are large.

@@ -13,7 +13,7 @@ import (
 )
 
 // Whatever reads an exchange must first get the tokens that wait in its tail: a segment's transcripts, a copy, a
-// renewal, and a piece that is too large for the tail. The first answers never end, so that later ones want their places.
+// renewal, and a piece that is too large for the tail. The first answers never end, so later ones want their places.
 func TestSlowAnswersOpenWholeAcrossSegmentsCopiesRenewalsAndPauses(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		const open, endless, frames = 300, 100, 480
