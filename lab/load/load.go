@@ -96,9 +96,8 @@ func Links(a *wire.Accord) (links []string) {
 // waking them, and every burst of tokens takes the processors away from the servers. With fewer, the generator falls
 // seconds behind its schedule once the machine is busy, and that looks like a collapse of the servers.
 func (c *Config) Threads() int {
-	// A request takes about 150 µs with its receipt, and a burst is half as many again. On a full machine a thread also
-	// waits for a core about as long as it runs, and Go counts it as busy meanwhile.
-	cost := 450 * time.Microsecond
+	// A request takes about 90 µs at the highest rates, and a burst is half as many again.
+	cost := 150 * time.Microsecond
 	cost += time.Duration((1.5*c.Agents + 20*c.Huge) * float64(time.Millisecond))
 	if c.Pace > 0 {
 		cost += time.Duration(MeanAnswer(c.Agents+c.Huge)) * 16 * time.Microsecond

@@ -28,8 +28,7 @@ type line struct {
 
 	mu      sync.Mutex
 	waiting map[*conn][]waiter
-	turns   []*conn // the keys of waiting
-	served  bool    // serve is running
+	turns   []*conn // the keys of waiting; serve runs while there are any
 	latest  *conn   // whose turn it last was
 }
 
@@ -37,11 +36,6 @@ type line struct {
 func (l *line) join(c *conn, w waiter) {
 	if l.crowded == nil || !l.holds(c, w) {
 		w.start()
-		return
-	}
-	// On a busy machine serve wakes too seldom to keep the engine fed. So each newcomer shortens the line if it can.
-	if l.advance() {
-		l.advance()
 	}
 }
 
@@ -49,11 +43,11 @@ func (l *line) join(c *conn, w waiter) {
 func (l *line) holds(c *conn, w waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.turns) == 0 && !l.crowded() {
-		return false
-	}
-	if !l.served {
-		l.waiting, l.served = map[*conn][]waiter{}, true
+	if len(l.turns) == 0 {
+		if !l.crowded() {
+			return false
+		}
+		l.waiting = map[*conn][]waiter{}
 		go l.serve()
 	}
 	if l.waiting[c] == nil {
@@ -71,48 +65,29 @@ func (l *line) holds(c *conn, w waiter) bool {
 // serve starts requests as the engine gets room, until none waits.
 func (l *line) serve() {
 	for more := true; more; {
-		sleep.Precisely(crowdedRecheck)
-		for l.advance() {
+		for l.crowded() {
+			sleep.Precisely(crowdedRecheck)
 		}
 		l.mu.Lock()
-		more = len(l.turns) > 0
-		l.served = more
-		l.mu.Unlock()
-	}
-}
-
-// advance starts the next request, and reports whether there was one, and room for it.
-func (l *line) advance() bool {
-	taken := l.take()
-	for i, w := range slices.Backward(taken) {
-		if i == len(taken)-1 {
-			w.start()
+		c := l.turns[0]
+		queue := l.waiting[c]
+		l.turns, l.latest = l.turns[1:], c
+		late := 0 // The newest is always served, so that the turn is not wasted.
+		for late < len(queue)-1 && c.shedding.Load() && time.Since(queue[late].joined) > shedAfter {
+			late++
+		}
+		taken, rest := queue[:late+1], queue[late+1:]
+		if len(rest) > 0 {
+			l.turns, l.waiting[c] = append(l.turns, c), rest
 		} else {
+			delete(l.waiting, c)
+		}
+		more = len(l.turns) > 0
+		l.mu.Unlock()
+		taken[late].start()
+		for _, w := range taken[:late] {
 			w.shed()
 		}
+		clear(taken)
 	}
-	clear(taken)
-	return len(taken) > 0
-}
-
-// take removes the request whose turn it is, if the engine has room. Before it come those of its link that are to be
-// shed. A link's newest never is, so that no turn is wasted.
-func (l *line) take() []waiter {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.turns) == 0 || l.crowded() {
-		return nil
-	}
-	c, n := l.turns[0], 1
-	queue := l.waiting[c]
-	l.turns, l.latest = l.turns[1:], c
-	for n < len(queue) && c.shedding.Load() && time.Since(queue[n-1].joined) > shedAfter {
-		n++
-	}
-	if n < len(queue) {
-		l.turns, l.waiting[c] = append(l.turns, c), queue[n:]
-	} else {
-		delete(l.waiting, c)
-	}
-	return queue[:n]
 }
