@@ -61,6 +61,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself. **That limit was replaced by [overload](overload.md)** |
 | [overload](overload.md) | Why did a busy host collapse, and how should a tap refuse load? | The generator ran out of threads; by a fixed rate and the gateway's capacity, before parsing. **That rule was replaced by [admission](admission.md)** |
 | [admission](admission.md) | How does a tap refuse overload with no setting, and leave room in a flood? | By the predicted wait, once a moving queue has grown; links take turns; whoever holds most loses a place |
+| [arrears](arrears.md) | How is a slow second told from a surge, and what collapses on 32 cores? | By the link's shortfall; the gateway sheds a surge's first requests; the machine is full at 26 cores |
 | [pushes](pushes.md) | Why did an idle cluster take a core? | Polling; calls are now held until there is news, which saves nearly half |
 | [growth](growth.md) | Why did 256 links and large draws overwhelm a machine? | Every node turned to every tap; a few now do, and rounds stretch under overload |
 | [loss-at-peak](loss-at-peak.md) | What does losing a node at peak cost the other links? | At most 7 ms, if it is killed; a silent host is unmeasured |

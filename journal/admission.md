@@ -1,5 +1,7 @@
 # Admission by the predicted wait, and places for others
 
+**[Arrears](arrears.md) have since changed when overload begins.**
+
 **The problem.** With no `--max-rate`, three times the limit was answered at a p99 of 6.5 s, and hardly anything was refused. A surge on one link added 56 to 452 ms to the others.
 A flood of ordinary requests could take every connection or call. [An earlier shedder](overload.md#a-link-that-surges) had lost: it took a busy host for a surge, and saw no unstreamed load.
 
