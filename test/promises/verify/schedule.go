@@ -93,8 +93,13 @@ func (a *Accord) Price(c Choices) float64 {
 
 // NextRelease returns the length of the release that takes the start of a stream's remaining text.
 func (a *Accord) NextRelease(text []byte) int {
-	n := 0
-	for n < len(text) && n < int(a.at(0).schedule.bytes) {
+	n, notes := 0, 0
+	for n < len(text) && n-notes < int(a.at(0).schedule.bytes) {
+		if text[n] >= floatsMarker {
+			size := slices.Index(text[n:], '\n') + 1
+			n, notes = n+size, notes+size
+			continue
+		}
 		if text[n] == 0xfa {
 			n += slices.Index(text[n:], 0xfb) + 1
 			continue

@@ -51,6 +51,9 @@ func TestTheDocumentIsEnoughToCheckASchedule(t *testing.T) {
 	if !slices.Equal(releases, v.Releases) {
 		t.Errorf("the text is released in %v bytes, and not %v", releases, v.Releases)
 	}
+	if got := a.NextRelease(append([]byte("\xfe\x02\n"), text...)); got != 3+v.Releases[0] {
+		t.Errorf("a note counts towards a release, which has %d bytes", got)
+	}
 
 	r = statement(v.Claim)
 	lane, mask := a.claim(r)
