@@ -100,6 +100,8 @@ type vaultQueue struct {
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
 	large *vaultQueue // nil in that second queue
 
+	sending sync.Mutex // keeps the messages in the order of sent; taken before mu
+
 	mu          sync.Mutex
 	stream      *rpc.Stream   // nil until the vault has sent its first Ack
 	queued      []queuedShard // not sent yet, oldest first
@@ -154,10 +156,15 @@ func (v *vaultQueue) enqueue(p queuedShard) {
 
 // flush sends what is queued, without waiting. If sending fails, runStream gets the error from its next receive.
 func (v *vaultQueue) flush() {
+	v.sending.Lock()
+	defer v.sending.Unlock()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for v.stream != nil && len(v.queued) > 0 && v.sentBytes < maxUnacknowledged {
-		v.stream.Post(v.take())
+		stream, message := v.stream, v.take()
+		v.mu.Unlock() // Other links' shards, and the vault's Acks, need not wait for the system call.
+		stream.Post(message)
+		v.mu.Lock()
 	}
 	v.behind = len(v.queued) > 0
 }
