@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -29,6 +30,10 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		check(f)
 	case *wire.Order: // It names an old epoch, and acts on a new one.
 		check(f)
+	case *Certificate: // A date may be in any epoch, and brings its finding with it.
+		if f.Decides(Time) && !f.IsTimesheet() && f.HasReplacedKey(a, epoch) {
+			parts = append(parts, sha256.Sum256(canon.Encode(f.Endorsement().Body))) // The signers may differ.
+		}
 	case *Reply:
 		if f.verifySince(a, epoch) != nil {
 			parts = append(parts, HashOf(f))
@@ -56,6 +61,15 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		}
 	}
 	return parts
+}
+
+// HasReplacedKey reports whether any signature of a verified certificate is by a key that was replaced before an epoch.
+func (f *Certificate) HasReplacedKey(a *wire.Accord, epoch uint64) bool {
+	e := f.Endorsement()
+	return slices.ContainsFunc(append(slices.Clone(f.Others), f.Signed), func(signed wire.Signed) bool {
+		e.Signed = signed
+		return a.SignedWithReplacedKey(e, epoch)
+	})
 }
 
 // maxOffers bounds what one replica can make a [Vouching] remember.

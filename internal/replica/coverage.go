@@ -156,7 +156,13 @@ func (t *timekeeper) certifyTime() task {
 // certifyBacklog gets a certificate for each timesheet of a state's backlog. Any replica may do so at any time.
 func (t *timekeeper) certifyBacklog(ctx context.Context, state rules.State) error {
 	request := &ballotpb.Backlog{End: state.BacklogEnd()}
-	signed, err := fromMajority(ctx, state.Accord, 0, func(name string) ([]wire.Signed, error) {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() { // A replica that has the certificates cosigns no more, so a silent one might be awaited in vain.
+		t.await(asking, t.local(), func(state rules.State) bool { return state.LastTimed() >= request.End })
+		stop()
+	}()
+	signed, err := fromMajority(asking, state.Accord, 0, func(name string) ([]wire.Signed, error) {
 		reply, err := askVoter(ctx, t.decider, name, voter.CosignBacklog, ballotpb.BallotsClient.CosignBacklog, request)
 		sheets := state.Backlog(request.End)
 		if len(reply.GetSignatures()) != len(sheets) {

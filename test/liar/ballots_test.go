@@ -28,6 +28,7 @@ func TestTheLiarLiesInEveryFieldOfTheBallots(t *testing.T) {
 		&ballotpb.Motion{Step: 3, Proposal: wire.Marshal(f), Shown: tally.Marshal()},
 		&ballotpb.Leading{Round: 1, Proposal: wire.Marshal(f)},
 		&ballotpb.Ballot{Ballot: wire.Marshal(ballot)}, &ballotpb.Tally{Tally: tally.Marshal()},
+		&ballotpb.Backlog{End: 9}, &ballotpb.Cosignatures{Signatures: [][]byte{ballot.Signature[:]}},
 	} {
 		for i := range 400 {
 			lie := l.Change(m, string(rune('a'+i)), []Tactic{Corrupt, Equivocate}[i%2])

@@ -21,6 +21,9 @@ func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
 	if len(parts) == 0 || !s.Lacks(f) {
 		return nil
 	}
+	if f, ok := f.(*evidence.Certificate); ok && !s.IsDecided(f.Slot) {
+		return nil // It comes in its turn, like any other certificate, and those after it cannot be saved without it.
+	}
 	if e, ok := f.(*evidence.Exhibit); ok && e.NonInclusion != nil && e.Cause != evidence.ReceiptMissing && s.ByLanesKey(e.NonInclusion.Release.Lane, &e.NonInclusion.Release) {
 		return nil // It convicts nobody, and touches only a lane of the replaced key itself.
 	}
