@@ -103,6 +103,11 @@ func (h *history) mendFacts(ctx context.Context, id rules.ChapterID) error {
 	if found := len(s.damaged) - len(s.lost); found > 0 {
 		h.repairs.Add(1)
 		h.self.Log.Warn("copying damaged facts from the other replicas", "first", id.First, "epochs", found)
+		// copyRemains may have gone past them. Once they are in the file, nothing would note them again.
+		h.change(func(state rules.State) kv.Txn { return state.NoteSalvaged(s.closings) })
+		if err := h.store.Sync(); err != nil {
+			return err
+		}
 	}
 	if len(s.lost) == 0 {
 		return h.fileChapter(id, s.copies)

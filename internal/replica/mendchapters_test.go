@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -290,6 +291,23 @@ func TestAFalseClaimToHaveLostAChapterIsCheckedOnceASecond(t *testing.T) {
 	})
 }
 
+// No replica has an epoch 0, so that claim is true in any cluster.
+func TestATrueClaimOfLossThatBringsNothingIsCheckedOnceASecond(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _ := agedCluster(t, 16)
+		for name := range c.replicas {
+			must(t, c.drive(name).Remove(c.chapterFiles(name, 1)[0]))
+		}
+		r := c.replicas["replica-1"].copier
+		for _, id := range []rules.ChapterID{{}, {First: 1, Last: shortChapter}} {
+			if r.passLoss(c.ctx, r.source(liarName), id) == nil && r.passLoss(c.ctx, r.source(liarName), id) == nil {
+				t.Errorf("the claim from epoch %d is checked twice", id.First)
+			}
+			sleep.For(c.ctx, 2*time.Second)
+		}
+	})
+}
+
 func TestALaneThatALostEpochClosedStaysClosedAndAccusesNobody(t *testing.T) {
 	lane := wire.LaneID{Tap: "tap-0", Number: 1}
 	state := rules.State{View: kv.Empty()}
@@ -300,6 +318,30 @@ func TestALaneThatALostEpochClosedStaysClosedAndAccusesNobody(t *testing.T) {
 	if at := state.Locate(lane, 7, state.Seal); state.IsOpen(lane) || !at.Expired {
 		t.Errorf("the lane is open, or a receipt's record is at %+v", at)
 	}
+}
+
+// Otherwise it would go on calling a receipt expired that is beyond the lane's end.
+func TestAReplicaThatGetsALostEpochBackLearnsWhereItsLanesEnded(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 16)
+		seals, end := past.seals(nil, 2), wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Size: 3}
+		seals[2].Cut = []wire.Entry{{Head: end, Closed: true}}
+		var closing rules.Closing
+		_, facts := past.close(t, seals[1], seals[2])
+		for _, f := range facts {
+			closing.Add(2, f)
+		}
+		r := c.replicas["replica-0"]
+		ch, _ := r.local().Chapter(2)
+		for _, name := range r.others() {
+			must(t, c.replicas[name].chapters.facts(ch.ChapterID).Put(2, canon.Encode(closing.Code)))
+		}
+		must(t, c.drive("replica-0").Remove(c.chapterFiles("replica-0", 2)[0]))
+		c.eventually("it is mended", func() bool { return c.hasEpoch("replica-0", 2) })
+		if closed, _ := r.local().Closed(end.Lane); closed.Size != end.Size || closed.Epoch != 2 {
+			t.Errorf("the lane ended at %+v", closed)
+		}
+	})
 }
 
 // The console and the register hold such a reading.

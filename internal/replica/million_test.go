@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,51 @@ func TestALongPastOfFormat3IsSoonJudged(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	t.Log("the last old epochs could be judged after", time.Since(began).Round(time.Second))
+}
+
+func TestEveryDiskIsReplacedBesideALostChapterWhoseBackupThenTurnsUp(t *testing.T) {
+	longtest.Only(t)
+	c := harness.Start(t, "--epoch=5m", "--taps=1", "--vaults=3", "--no-restart")
+	c.Down()
+	past := writePast(t, site.Dir(c.Dir), &replica.Past{Epochs: 2*chapter.Epochs + 10})
+	c.Up("--no-restart")
+	c.WaitServing()
+	answers, epochs, replicas := c.Chat(4), c.Epochs()[:past.Epochs], c.Nodes("replica")
+	files, _ := filepath.Glob(filepath.Join(replicas[0].Data, "history", "*.facts"))
+	backup, err := os.ReadFile(files[0])
+	for _, n := range replicas {
+		err = cmp.Or(err, os.Remove(filepath.Join(n.Data, "history", filepath.Base(files[0]))))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range replicas {
+		c.Kill(n.Name)
+		c.Wipe(n.Name)
+		c.Restart(n.Name)
+		c.WaitReady(n.Name)
+	}
+	c.WaitReady("tap-0")
+	answers = append(answers, c.Chat(4)...)
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	if got := c.Run("export", "--epoch=5", "--out", bundle); got.Exit != 2 {
+		t.Errorf("exporting a lost epoch gives %+v", got)
+	}
+	if err := os.WriteFile(files[0], backup, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range replicas {
+		harness.Eventually(t, n.Name+" to be mended", func() bool {
+			return c.Run("epochs", "--replica", n.Name).Exit == 0
+		})
+		if !slices.Equal(c.Epochs("--replica", n.Name)[:past.Epochs], epochs) {
+			t.Errorf("%s has other epochs", n.Name)
+		}
+	}
+	c.Must("export", "--epoch=5", "--out", bundle)
+	if got := c.Receipts(c.History(answers...)); got["sealed"]+got["committed"] != len(answers) {
+		t.Errorf("the receipts are %v", got)
+	}
 }
 
 // writePast replaces the data of a cluster that is not running.

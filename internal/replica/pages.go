@@ -171,7 +171,10 @@ func (c *copier) copyChapter(ctx context.Context, name string, id rules.ChapterI
 	for !at.done {
 		reply, err := c.history.askClosing(ctx, name, id.First, id.Last, at.cursor)
 		if status.Code(err) == codes.NotFound {
-			return c.passLoss(ctx, c.source(name), id)
+			if err = c.passLoss(ctx, c.source(name), id); err == nil {
+				progress.Store(id.Last, chapterCopy{id: id, done: true})
+			}
+			return err
 		} else if err != nil {
 			return err
 		}
@@ -190,12 +193,14 @@ func (c *copier) copyChapter(ctx context.Context, name string, id rules.ChapterI
 }
 
 // passLoss gets past a chapter of which a source says that it has lost some. That makes work for all the replicas, and
-// a liar could say it at every call. So its claims are checked one at a time, with a pause after each that fails.
+// a liar could say it at every call. So its claims are checked one at a time, with a pause after each that brings
+// this replica no further.
 func (c *copier) passLoss(ctx context.Context, from *source, id rules.ChapterID) error {
 	if from.checking.Swap(true) {
 		return errors.New("it has lost some of them")
 	}
-	if err := c.history.copyRemains(ctx, id); err != nil {
+	filed := c.local().LastFiled()
+	if err := c.history.copyRemains(ctx, id); err != nil || c.local().LastFiled() == filed {
 		time.AfterFunc(sleep.AfterFailure, func() { from.checking.Store(false) })
 		return err
 	}

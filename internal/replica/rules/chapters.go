@@ -276,7 +276,11 @@ func (s State) FileRemains(ch Chapter, closings []Closing) kv.Txn {
 	if ch.First != s.LastFiled()+1 {
 		return kv.Txn{}
 	}
-	change := put(chapters.at(ch.Last).entry(ch), passedKey.entry(""))
+	return put(append(s.NoteSalvaged(closings).Put, chapters.at(ch.Last).entry(ch), passedKey.entry(""))...)
+}
+
+// NoteSalvaged returns the notes that some closings add, if they go into a chapter without passing through the store.
+func (s State) NoteSalvaged(closings []Closing) (change kv.Txn) {
 	for _, c := range closings {
 		if len(c.archive) > 0 {
 			change.Put = append(change.Put, s.noteArchive(certificateIn(c.archive)).Put...)
