@@ -173,6 +173,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
 - [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
 - [An old epoch that every replica had lost kept out every empty replica](lost-epoch-keeps-replicas-out.md)
+- [A lost epoch that was mended still hid where its lanes had ended](mended-epoch-forgets-its-lanes.md)
 - [Three files were not synced as they should be](three-files-not-synced.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
 
@@ -194,6 +195,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A liar that held a seal up could make an honest operator look over budget](held-up-seal-moves-time.md)
 - [Concealment was not listed once timesheets had been held up for long](held-up-timesheets-hide-concealment.md)
 - [An upgrade certified old epochs' timesheets a few a second](upgrade-certifies-slowly.md)
+- [A replica waited a minute for a backlog that was done](finished-backlog-awaited.md)
+- [Replaced replica keys could fix new timesheets, and add dates](replaced-keys-in-old-slots.md)
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
 - [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
 - [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
