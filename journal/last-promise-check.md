@@ -25,6 +25,12 @@ Each was run once, on four cores of a machine with a load average of 100 to 270.
 
 | Planted bug | Caught as | Seconds |
 |---|---|---|
+| `release-after-one-ack` | P1 | 20 |
+| `draw-before-the-seal` | P3 | 13 |
+| `verdict-from-one-vote` | P4 | 23 |
+| `plaintext-in-a-log` | P5 | 44 |
+| `hasty-complaint` | P7 | 9 |
+| `outage-counts-as-recorded` | standing, which is P10 | 54 |
 | `token-counts-not-drawn` | P6 | 16 |
 | `vaults-number-posted` | P8 | 15 |
 | `stale-reports` | P9 | 24 |
@@ -38,6 +44,7 @@ Each was run once, on four cores of a machine with a load average of 100 to 270.
 | `register-forgets` | sites | 57 |
 
 The first `vault-calls-a-replica` was not caught, and rightly: the vault's own dialler refused the call. The patch now removes that guard too.
+**P4's control had gone dead.** It still compiled, and three lone votes in 70 s did not trip it. Votes are now provisional until a verdict is certified, and the patched function never saw them. It is planted again, before that filter.
 
 ## What it found
 
@@ -45,4 +52,4 @@ The first `vault-calls-a-replica` was not caught, and rightly: the vault's own d
 - [The soak's own check of late votes was wrong](bugs/soak-saw-third-votes-go.md).
 - The specification does not say how a tap bounds the whole answer to a task. So the second verifier compares those requests without that one field.
 
-**Two full sites did not fit on four cores.** With the same kinds of load on both, no epoch closed for 90 s before any fault. The second site now has three vaults and no long streams. It still wants a core or so of its own.
+**Two full sites did not fit on four cores.** With the same kinds of load on both, no epoch closed for 90 s before any fault. The second site now has three vaults and no long streams. Even so, one of three further runs on those cores missed a limit of 60 s for progress: taps refused for want of a seal, and the one whose log we read served again 10 s later.
