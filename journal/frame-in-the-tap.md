@@ -27,10 +27,10 @@ The roofline is the hashing. A token takes about 15 blocks of SHA-256, which is 
 
 - A release is queued whole before any of it is written, first tokens apart.
 - Each part of 64 pieces hashes its own subtree. A tap with large frames gets up to three more threads.
-- Each step first reads the memory of 64 pieces in a tight loop, so that the misses overlap.
+- Each part first reads its transcripts in a tight loop, so that the misses overlap. In one pair of profiles, hashing fell from 19% of the tap to 14%.
 - The receipt for a stream's text so far is copied after the writers have started.
 
-We measured on 32 cores, for 5 s after a warm-up of 8 or 9, with the builds in turn:
+We measured on 32 cores, for 5 s after a warm-up of 8 or 9, with the builds in turn. The new one still read calls ahead too (see below).
 
     tapseal up --dir D --https --taps 2 --pace 50 --epoch 5s --samples 100
     tapseal load --dir D --pace 50 --rate 1600 --seed 7 --http2
@@ -46,13 +46,13 @@ We measured on 32 cores, for 5 s after a warm-up of 8 or 9, with the builds in t
 
 A thread that loses its core holds up its part, and so the frame. Sharing may therefore lose on a starved host.
 
-With eight links at 4,500 a second, one pair of runs had under 3 cores stolen. The new build had rarer collections there, and read ahead more than it now does.
+With eight links at 4,500 a second, one pair of runs had under 3 cores stolen. The new build had rarer collections there.
 Writes fell from 73,000 a second to 35,000, and the taps from 8.2 cores to 8.0. The first token's p99 was 76 ms before and 89 after.
 
-We expected reading ahead to save a quarter of the tap. In a pair of profiles on a busy machine, the hashing step fell from 19% of the tap to 11%, and the call's lock from 6% to 1%. But the reading itself took 6%.
-The table's taps are a tenth to a quarter cheaper, and fewer writes are part of that.
-
 ## What we did not keep
+
+**Reading each call ahead,** before it is encoded, released and written, is in `experiments/prefetch`. We expected it to save a quarter of the tap. On a busy machine, those three steps took 2.8 to 3.8 times as long as the hashing
+in four profiles with it, and 2.9 to 3.9 times in three without. It cost 50 lines, and reads without a lock.
 
 **Rarer collections** gave a tap the other nodes' headroom. Each tap took about 70 MB more, and the gain was not shown. `GOGC` can still try it.
 

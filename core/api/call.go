@@ -80,11 +80,6 @@ type Call struct {
 	keeper  *openai.ResponsesEncoder // the encoder, if it is one that keeps the text
 	charged int
 
-	// Only for Prefetch. Each may be nil.
-	chat   *openai.ChatEncoder // the encoder
-	buffer *[256]byte          // the start of output.body
-	waker  *bool               // a field of what wake uses
-
 	Request link.Request // owned by the backend: the server does not use it after Start
 	Shape   openai.Shape // of its task
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
@@ -133,36 +128,6 @@ func (c *Call) Bind(a *wire.Accord) wire.Preamble {
 	}
 	c.bound, c.sent, c.preamble = true, link.NewSent(c.body), p.Digest(a)
 	return p
-}
-
-// A Step is one of the three things that are done with each piece of a call, often on three cores.
-type Step int
-
-const (
-	Encoding Step = iota
-	Sending
-	taking
-)
-
-// Prefetch is as [link.Transcript.Prefetch], for one step. The call may be nil. It takes no lock, since it makes no use
-// of what it reads.
-//
-//go:noinline
-//go:norace
-func (c *Call) Prefetch(s Step) (n int) {
-	if c == nil {
-		return 0
-	}
-	if s == Encoding && c.chat != nil {
-		n = int(c.chat.Head[0]+c.chat.Head[len(c.chat.Head)-1]+c.preamble[0]) + int(c.sent.Length)
-	}
-	if b := c.buffer; s != Sending && b != nil {
-		n += int(b[0] + b[64] + b[128] + b[192])
-	}
-	if w := c.waker; s == Sending && w != nil && *w {
-		n++
-	}
-	return n + c.withheld + c.output.largest + c.backendHolds
 }
 
 // A Part is a piece of an answer that has been encoded, and waits in its call to be sent.
@@ -417,10 +382,7 @@ func (c *Call) take(reused []byte) output {
 		return out
 	}
 	body := out.body
-	out.body, c.buffer = append(reused[:0], body[:taken]...), nil
-	if cap(body) >= len(c.buffer) && cap(body) <= 4<<10 {
-		c.buffer = (*[256]byte)(body[:256])
-	}
+	out.body = append(reused[:0], body[:taken]...)
 	if c.withheld <= 4<<10 {
 		c.output = output{body: body[:copy(body, body[taken:])]}
 	} else {

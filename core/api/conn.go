@@ -258,7 +258,7 @@ func (c *conn) serve() bool {
 		r.reservation.release()
 		return c.answer(&h, nil, e)
 	}
-	r.form.id, r.call.waker = h.id, &r.begun
+	r.form.id = h.id
 	r.reservation.started(r.call, len(body))
 	c.reply.Store(r)
 	r.disown(1)    // only now may a writer use the reply, because r.call is set

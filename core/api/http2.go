@@ -356,9 +356,6 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 	c.woken = slices.Delete(c.woken, 0, len(c.woken))
 	c.wokenMu.Unlock()
 
-	for _, st := range c.ready {
-		st.call.Prefetch(taking)
-	}
 	c.out = append(w.wire[:0], c.out...)
 	visited := 0
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {

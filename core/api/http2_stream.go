@@ -172,7 +172,6 @@ func (st *stream) startInTurn() {
 			st.answer(nil, e)
 		default:
 			st.reservation.started(call, len(body))
-			call.waker = &st.known
 			if st.early {
 				st.wake()
 			}

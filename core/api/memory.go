@@ -89,5 +89,5 @@ func (c *Call) free() {
 	if c.charged > 0 {
 		c.server.answerBytes.Add(-int64(c.charged))
 	}
-	c.charged, c.encoder, c.keeper, c.buffer, c.deferred, c.output = 0, nil, nil, nil, nil, output{}
+	c.charged, c.encoder, c.keeper, c.deferred, c.output = 0, nil, nil, nil, output{}
 }

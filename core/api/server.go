@@ -258,7 +258,6 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	if h.usage != "" {
 		call.meter = &meter{id: openai.IDOf(salt), model: model.Name}
 	}
-	call.chat, _ = call.encoder.(*openai.ChatEncoder)
 	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)
 	if call.keeper != nil {
 		call.repeats = call.keeper.Kept

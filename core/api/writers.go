@@ -144,7 +144,7 @@ func (w *writer) prefetch(batch []flusher) {
 			continue
 		}
 		w.loaded = w.loaded != (r.socket.server != nil)
-		r.call.Prefetch(taking)
+		w.loaded = w.loaded != r.call.stream
 		if secure, ok := r.to.(*tls.Conn); ok {
 			w.loaded = w.loaded != (secure.NetConn() != nil)
 		}

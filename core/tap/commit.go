@@ -56,11 +56,12 @@ type commit struct {
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	ending   wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
-	part     api.Part  // for its client, if it has one
-	leaf     uint32    // that part's position in the tree of receipts
-	repeated repeated
-	sent     bool // its client has taken it
+	ending      wire.Hash // the digest for the exchange's record, which has another nonce; only for a last piece
+	part        api.Part  // for its client, if it has one
+	leaf        uint32    // that part's position in the tree of receipts
+	repeated    repeated
+	wantsCounts bool
+	sent        bool // its client has taken it
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is

@@ -4,7 +4,6 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 
-	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -32,9 +31,8 @@ func (s *session) encode(m *commit) wire.Nonce {
 	rand.Shuffle(len(m.order), func(i, j int) { m.order[i], m.order[j] = m.order[j], m.order[i] })
 	m.receipts = wire.BuildTree(len(m.order), m.receipts, inParts, func(leaves []wire.Hash, from int) {
 		pieces := m.order[from:][:len(leaves)]
-		for leaf, i := range pieces {
-			m.pieces[i].leaf = uint32(from + leaf)
-			m.exchanges[i].call.Prefetch(api.Encoding)
+		for leaf, i := range pieces { // a loop of its own for speed: the processor then fetches many calls at once
+			m.pieces[i].leaf, m.pieces[i].wantsCounts = uint32(from+leaf), m.exchanges[i].call.WantsCounts
 		}
 		for leaf, i := range pieces {
 			x, p, hashed := m.exchanges[i], &m.frame.Pieces[i], &m.pieces[i]
@@ -42,7 +40,7 @@ func (s *session) encode(m *commit) wire.Nonce {
 				p = new(*p)
 				p.Text = p.Text[had:]
 			}
-			if x.call.WantsCounts {
+			if hashed.wantsCounts {
 				p = x.withCounts(*p)
 			}
 			x.call.Encode(&hashed.part, p, &blind)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
@@ -58,11 +57,6 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	for _, first := range []bool{true, false} {
 		s.writers.Together(func() {
 			for i, x := range m.exchanges {
-				if !first && i%wire.TreePart == 0 {
-					for _, next := range m.exchanges[i:min(i+wire.TreePart, len(m.exchanges))] {
-						next.call.Prefetch(api.Sending)
-					}
-				}
 				if first == (m.frame.Pieces[i].Profile != wire.Hash{}) && !x.failed && !x.isSeed() {
 					delivered += x.handOver(m, i, &r)
 				}
