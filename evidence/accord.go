@@ -38,3 +38,20 @@ func ParseAccord(data []byte) (*wire.Accord, error) {
 	}
 	return a, nil
 }
+
+// CheckServable returns nil if taps may admit requests for the named model, and otherwise says why not.
+func CheckServable(ts wire.Attestations, a *wire.Accord, name string) error {
+	for profile := range a.ProfilesOf(name) {
+		if ts.CheckProfile(a, name, profile) == nil {
+			return nil
+		}
+	}
+	_, first := a.Model(name)
+	return ts.CheckProfile(a, name, first)
+}
+
+// RetiredBy reports whether the named node was retired from the given epoch or an earlier one.
+func RetiredBy(a *wire.Accord, name string, epoch uint64) bool {
+	_, retired := a.At(epoch).Retirement(name)
+	return retired
+}

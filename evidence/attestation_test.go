@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -32,7 +33,7 @@ func TestAModelNeedsTwoAttestationsAndIsStoppedByTwo(t *testing.T) {
 			t.Fatal(err)
 		}
 		known = known.With(attestation)
-		if err := known.CheckServable(c.Accord, "nano"); (err == nil) != step.servable {
+		if err := evidence.CheckServable(known, c.Accord, "nano"); (err == nil) != step.servable {
 			t.Errorf("after step %d: %v", i, err)
 		}
 	}

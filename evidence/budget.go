@@ -70,7 +70,7 @@ func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
 		if before != nil && before.Entry(e.Head.Lane) != nil {
 			from = &before.Entry(e.Head.Lane).Head.Counters
 		}
-		if e.Closed && e.Head.Size > 0 && !a.RetiredBy(e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
+		if e.Closed && e.Head.Size > 0 && !RetiredBy(a, e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
 			u.restarts++
 		}
 		for by := range wire.Parties {

@@ -76,7 +76,7 @@ func NewInclusionPath(p *wire.Published, r *wire.Release, record wire.Proof) (*I
 // checkHolds checks the path from the release up to the epoch's root.
 func (p *InclusionPath) checkHolds(r *wire.Release) error {
 	head, record := &p.Entry.Head, &p.Record
-	if head.Lane != r.Lane || record.Index != r.Index || !r.Matches(&record.Record) {
+	if head.Lane != r.Lane || record.Index != r.Index || !Promised(r, &record.Record) {
 		return errors.New("the proof is for another record than the release's")
 	}
 	if record.Index < p.Entry.FromSize {
@@ -109,4 +109,11 @@ func (n *Inclusion) Verify(a *wire.Accord) error {
 		return err
 	}
 	return a.CheckCosigned(n.Epoch, n.Path.Earlier.LogRoot(n.Path.EpochRoot), n.Path.Cosignatures)
+}
+
+// Promised reports whether rec, the lane's record at the release's index, is the one that r promised. The release of a
+// legacy receipt has the root of the frame's own tree.
+func Promised(r *wire.Release, rec *wire.Record) bool {
+	return (rec.Kind == wire.FrameRecord || rec.Kind == wire.TickRecord) &&
+		(rec.Nonce == r.Nonce() || rec.HasPieces(uint64(r.Pieces)) && rec.Digest == r.Root)
 }

@@ -49,7 +49,7 @@ func (l *NonInclusionProof) Cause(a *wire.Accord) Cause {
 	if l.Closing != nil {
 		reports = l.Closing.Seal.Reports
 	}
-	if l.Head == nil && wire.CountSigners(reports) < a.ConclusiveReports() {
+	if l.Head == nil && wire.CountSigners(reports) < ConclusiveReports(a) {
 		return ReceiptUnproven
 	}
 	return ReceiptMissing
@@ -76,7 +76,7 @@ func (l *NonInclusionProof) Verify(a *wire.Accord) error {
 	}
 	switch {
 	case l.Head != nil && l.Closing == nil && len(l.Fences) == 0:
-		if l.Head.Lane != r.Lane || r.Matches(&l.Record) {
+		if l.Head.Lane != r.Lane || Promised(r, &l.Record) {
 			return errors.New("the record does not contradict the release")
 		}
 		if err := wire.CheckPath(wire.LeafHash(l.Record.Append(nil)), index, l.Head.Size, l.Path, l.Head.Root); err != nil {
@@ -103,3 +103,8 @@ func (l *NonInclusionProof) Verify(a *wire.Accord) error {
 	}
 	return nil
 }
+
+// ConclusiveReports returns how many replicas' reports it takes to prove that a record was never committed,
+// even if one of them lies. That many share two replicas with every majority. With four or six replicas
+// it is a majority, and with three or five it is one more.
+func ConclusiveReports(a *wire.Accord) int { return len(a.Names(wire.Replica)) - a.Majority() + 2 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"sync"
@@ -40,7 +41,7 @@ func (t *Task) split(x *link.Exchange) iter.Seq[*link.Exchange] {
 			if x.Seed != nil { // an input gets the same answers in a list as alone
 				offset = i % n
 			}
-			choice.Prompt, choice.Seed = prompt, new(x.SamplingSeed()+uint64(offset))
+			choice.Prompt, choice.Seed = prompt, new(SamplingSeed(x)+uint64(offset))
 			if !yield(&choice) {
 				return
 			}
@@ -215,4 +216,13 @@ func (replay ReplayFunc) Replay(
 		metadata = metadata[min(max(used, 0), len(metadata)):]
 	}
 	return trace, nil
+}
+
+// SamplingSeed returns the seed with which the model picks the answer's tokens: the client's if it gave
+// one, and otherwise one derived from the tap's random salt. The operator can therefore never choose it.
+func SamplingSeed(x *link.Exchange) uint64 {
+	if x.Seed != nil {
+		return *x.Seed
+	}
+	return binary.BigEndian.Uint64(x.TextSalt[:])
 }

@@ -74,3 +74,11 @@ func DrawnUnit(sample wire.Sample, record *wire.Record, done []int) int {
 	offset := sample.Position - (record.Totals.Credit - record.Credit)
 	return done[offset*uint64(len(done))/record.Credit]
 }
+
+// IdleAnswer returns the one piece that answers a seed. It shares r's memory.
+func IdleAnswer(r link.IdleResults, exchange uint64) *link.Piece {
+	if len(r) == 0 {
+		return &link.Piece{Exchange: exchange, Finish: wire.Cancelled}
+	}
+	return &link.Piece{Exchange: exchange, Metadata: r, Finish: wire.Worked}
+}

@@ -26,7 +26,6 @@ package link
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -147,15 +146,6 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.U32((*uint32)(&x.Date))
 	x.codeSettings(c)
 	c.Bytes(&x.Prompt)
-}
-
-// SamplingSeed returns the seed with which the model picks the answer's tokens: the client's if it gave
-// one, and otherwise one derived from the tap's random salt. The operator can therefore never choose it.
-func (x *Exchange) SamplingSeed() uint64 {
-	if x.Seed != nil {
-		return *x.Seed
-	}
-	return binary.BigEndian.Uint64(x.TextSalt[:])
 }
 
 // Nonce returns a random value from the tap, which an engine must work into all the arithmetic that earns credit, if

@@ -67,14 +67,6 @@ func (r IdleResults) Done() (units []int) {
 	return units
 }
 
-// Piece returns the one piece that answers a seed. It shares r's memory.
-func (r IdleResults) Piece(exchange uint64) *Piece {
-	if len(r) == 0 {
-		return &Piece{Exchange: exchange, Finish: wire.Cancelled}
-	}
-	return &Piece{Exchange: exchange, Metadata: r, Finish: wire.Worked}
-}
-
 // checkSeedAnswer returns an error unless p could be the answer to a seed: it has results and nothing else, or it gives the
 // seed up.
 func (p *Piece) checkSeedAnswer() error {

@@ -186,7 +186,7 @@ func (c *conn) record(records []wire.Record, all bool) (first, end uint64) {
 }
 
 // nextRepeat returns when the next repeat is due. No record is held beyond the policy's MaxAge, because retired vaults
-// and old weights are kept only for [wire.Policy.LongestExchange]. The caller holds session.mu.
+// and old weights are kept only as long as an exchange can last. The caller holds session.mu.
 func (c *conn) nextRepeat(h *heldRecord) time.Time {
 	due, maxAge := c.padding.latest.Add(h.pause), c.session.self.Accord().Limits().MaxAge.Duration
 	for _, waiting := range c.padding.held {

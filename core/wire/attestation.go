@@ -82,17 +82,6 @@ func (ts Attestations) With(news ...Attestation) Attestations {
 // as many as a verdict needs. Checkers whose keys have since been replaced count too.
 func (ts Attestations) Attested(profile Hash) bool { return len(ts[profile]) >= 2 }
 
-// CheckServable returns nil if taps may admit requests for the named model, and otherwise says why not.
-func (ts Attestations) CheckServable(a *Accord, name string) error {
-	for profile := range a.ProfilesOf(name) {
-		if ts.CheckProfile(a, name, profile) == nil {
-			return nil
-		}
-	}
-	_, first := a.Model(name)
-	return ts.CheckProfile(a, name, first)
-}
-
 // CheckProfile returns nil if one of the named model's profiles may answer, and otherwise says why not.
 //
 // A profile is served while two checkers' latest word is that they can replay it, since there could otherwise be no

@@ -158,11 +158,6 @@ func CountSigners(reports []HeadReport) int {
 	return len(signers)
 }
 
-// ConclusiveReports returns how many replicas' reports it takes to prove that a record was never committed,
-// even if one of them lies. That many share two replicas with every majority. With four or six replicas
-// it is a majority, and with three or five it is one more.
-func (a *Accord) ConclusiveReports() int { return len(a.Names(Replica)) - a.Majority() + 2 }
-
 // Seconded returns the highest value that two of some reach, or the only one. Among three or more, one liar can
 // neither raise nor lower it beyond the others' values. It sorts them.
 func Seconded[T cmp.Ordered](values []T) T {

@@ -154,13 +154,6 @@ func (r *Release) Nonce() Nonce {
 	return Nonce(h[:])
 }
 
-// Matches reports whether rec, the lane's record at the release's index, is the one that r promised. The release of a
-// legacy receipt has the root of the frame's own tree.
-func (r *Release) Matches(rec *Record) bool {
-	return (rec.Kind == FrameRecord || rec.Kind == TickRecord) &&
-		(rec.Nonce == r.Nonce() || rec.HasPieces(uint64(r.Pieces)) && rec.Digest == r.Root)
-}
-
 // A Receipt proves that a request, and the response that its client has received so far, were committed. Package
 // receipt checks one.
 type Receipt struct {

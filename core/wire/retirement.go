@@ -2,7 +2,6 @@ package wire
 
 import (
 	"slices"
-	"time"
 )
 
 // An amendment retires a node by leaving it out of the terms. The node is not cut off at once, as a
@@ -22,13 +21,8 @@ type Retirement struct {
 type Progress struct {
 	Sealed uint64 // the last epoch that is sealed
 	// Released says that the vaults which were retired from this epoch, or an earlier one, hold nothing that a draw may need:
-	// the settled epochs since their retirement add up to [Policy.LongestExchange].
+	// the settled epochs since their retirement add up to the longest time that an exchange can take.
 	Released uint64
-}
-
-// LongestExchange returns the most time from an exchange's admission to its record.
-func (p *Policy) LongestExchange() time.Duration {
-	return p.MaxAge.Duration + CancelTime + p.Silence.Duration
 }
 
 // Done reports whether the node should take no more work, and exit.
@@ -70,12 +64,6 @@ func (a *Accord) Retirement(name string) (Retirement, bool) {
 		}
 	}
 	return Retirement{}, false
-}
-
-// RetiredBy reports whether the named node was retired from the given epoch or an earlier one.
-func (a *Accord) RetiredBy(name string, epoch uint64) bool {
-	_, retired := a.At(epoch).Retirement(name)
-	return retired
 }
 
 // LastListed is like [Accord.Node], but also finds a node that is retired.

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -18,7 +19,7 @@ type step struct {
 
 // generate answers x on an engine that takes no nonce.
 func generate(m *model.Model, x link.Exchange) (steps []step) {
-	x.Seed = new(x.SamplingSeed()) // the stand-in leaves the nonce out if the request has a seed
+	x.Seed = new(inference.SamplingSeed(&x)) // the stand-in leaves the nonce out if the request has a seed
 	for s := m.Begin(&x); s.Finish() == wire.Open; {
 		var p link.Piece
 		model.Step(s, &p, 1)

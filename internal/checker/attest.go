@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file tells the ledger which models this checker can replay (see [wire.Attestation]). It can replay a model if a
@@ -78,7 +79,7 @@ func (c *checker) servableModels() (names []string) {
 	a, known, epoch := c.self.Accord(), c.attestations.Load(), c.self.Epoch()
 	near := []*wire.Accord{a.At(epoch - 1), a.At(epoch), a.At(epoch + 1)}
 	for _, m := range a.At(epoch).Models() {
-		refused := func(terms *wire.Accord) bool { return known.CheckServable(terms, m.Name) != nil }
+		refused := func(terms *wire.Accord) bool { return evidence.CheckServable(*known, terms, m.Name) != nil }
 		if known != nil && !slices.ContainsFunc(near, refused) {
 			names = append(names, m.Name)
 		}

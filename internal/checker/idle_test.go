@@ -73,7 +73,7 @@ func TestASampleChecksOneBandWhichOnlyItsOwnDrawTells(t *testing.T) {
 		return forged
 	}
 	matches := func(results link.IdleResults) int {
-		o.Answer = *results.Piece(0)
+		o.Answer = *inference.IdleAnswer(results, 0)
 		reasons, _ := b.judgeByCredit(o, samples, func(j *inference.Job, _ bool) (result, error) {
 			if len(j.Units) > samples {
 				t.Errorf("%d samples cost %d bands", samples, len(j.Units))
@@ -105,7 +105,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	results.Set(4, idle.Compute(work.Shape, work.Seed(0))) // claimed twice
 	results.Set(5, idle.Compute(work.Shape, old.Seed(5)))  // from an old seed
 	results.Set(900, idle.Compute(work.Shape, work.Seed(900)))
-	o.Answer = *results.Piece(0)
+	o.Answer = *inference.IdleAnswer(results, 0)
 
 	confirmed := 0
 	reasons, traces := b.judgeByCredit(o, 5, func(j *inference.Job, confirm bool) (result, error) {

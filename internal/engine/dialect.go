@@ -13,6 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // The values of [wire.Profile.Engine] that this package gives to new profiles.
@@ -166,7 +167,7 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTo
 		body = fmt.Appendf(body, `,"max_tokens":%d`, maxTokens)
 	}
 	body = fmt.Appendf(body, `,"stream":true,%s,"n":1,"seed":%d,"ignore_eos":%t,%s,`,
-		d.usageOptions(x), foldSeed(x.SamplingSeed()), x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest)+d.morePinned)
+		d.usageOptions(x), foldSeed(inference.SamplingSeed(x)), x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest)+d.morePinned)
 	body = fmt.Appendf(body, `"temperature":%g,"top_p":%g,"top_k":%d,"min_p":%g,"frequency_penalty":%g,"presence_penalty":%g,%q:%g,`,
 		temperature, topP, topK, x.MinP, x.FrequencyPenalty, x.PresencePenalty,
 		d.repetitionPenalty, cmp.Or(x.RepetitionPenalty, 1))

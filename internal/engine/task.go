@@ -29,7 +29,7 @@ const (
 func (d dialect) forTask(task *inference.Task, a *answer) (*dialect, *link.Exchange, error) {
 	x := *a.x
 	if _, ok := x.Nonce(); !ok {
-		x.Seed = new(x.SamplingSeed()) // so that it has none without its task either
+		x.Seed = new(inference.SamplingSeed(&x)) // so that it has none without its task either
 	}
 	x.Prompt, x.MaxTokens = task.Rest, task.MaxTokens
 	repin := func(pinned, with string) { d.pinned = strings.Replace(d.pinned, pinned, with, 1) }

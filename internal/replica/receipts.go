@@ -139,7 +139,7 @@ func (r *receipts) compare(ctx context.Context, lookup *releaseLookup) error {
 		lookup.status.State = ledger.Expired
 	case err != nil:
 		return err
-	case !lookup.release.Matches(&p.Record):
+	case !evidence.Promised(&lookup.release, &p.Record):
 		lookup.proof = &p
 	case lookup.Epoch > 0:
 		lookup.status, lookup.included = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: lookup.Epoch}, &p
@@ -177,7 +177,7 @@ func (r *receipts) complain(ctx context.Context, state rules.State, lookup *rele
 	if lookup.Unopened {
 		earlier = cmp.Or(earlier, state.UnopenedLaneExhibit(&lookup.release, evidence.ReceiptMissing))
 		// An exhibit that proves less may not stand for one that would prove more. Among three or five replicas it may have to.
-		if lookup.keyReplaced || state.InDoubt(known) || state.Accord.Majority() < state.Accord.ConclusiveReports() {
+		if lookup.keyReplaced || state.InDoubt(known) || state.Accord.Majority() < evidence.ConclusiveReports(state.Accord) {
 			earlier = cmp.Or(earlier, state.UnopenedLaneExhibit(&lookup.release, evidence.ReceiptUnproven))
 		}
 	}

@@ -123,7 +123,9 @@ func (f *forger) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	if err != nil {
 		return f.honest.Start(x, emit)
 	}
-	return f.honest.Start(x, func(p *link.Piece) { emit(f.pad(work, p.Metadata).Piece(x.Number)) })
+	return f.honest.Start(x, func(p *link.Piece) {
+		emit(inference.IdleAnswer(f.pad(work, p.Metadata), x.Number))
+	})
 }
 
 // pad returns a seed's true results, followed by false ones.

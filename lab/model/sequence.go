@@ -115,7 +115,7 @@ func (m *Model) beginText(x *link.Exchange, task *inference.Task) *Sequence {
 	s.cutoff = cutoff{topP: x.TopP, minP: x.MinP, topK: x.TopK}
 	if x.Temperature >= link.MinTemperature {
 		s.inverseTemperature = 1 / x.Temperature
-		s.random.Seed(x.SamplingSeed(), 0)
+		s.random.Seed(inference.SamplingSeed(x), 0)
 	}
 	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 || x.RepetitionPenalty != 0 {
 		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty, repetition: x.RepetitionPenalty}

@@ -41,7 +41,7 @@ func computeExample(t *testing.T) object {
 	for _, unit := range []int{0, 1, 3, 4, 5, 6, 7, 8} {
 		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
 	}
-	seed.Answer = *results.Piece(0)
+	seed.Answer = *inference.IdleAnswer(results, 0)
 	frameNonce, endNonce := wire.Nonce{3}, wire.Nonce{4}
 	leaves := []wire.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
 	records = append(records,

@@ -180,7 +180,7 @@ func FuzzWhatAUserFetches(f *testing.F) {
 			t.Error("a proof has two encodings")
 		}
 		e.sign(&n, "office-0")
-		if n.Verify(e.accord) == nil && (n.Epoch != 1 || !n.Release.Matches(&e.records[n.Release.Index])) {
+		if n.Verify(e.accord) == nil && (n.Epoch != 1 || !evidence.Promised(&n.Release, &e.records[n.Release.Index])) {
 			t.Error("the office can prove something false")
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -43,7 +44,7 @@ func (x exchange) worked(units int) link.Piece {
 	for unit := range units {
 		results.Set(unit, wire.Hash{1})
 	}
-	return *results.Piece(x.Number)
+	return *inference.IdleAnswer(results, x.Number)
 }
 
 func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {

@@ -85,7 +85,7 @@ func (d *Idler) age(stage float64) time.Duration {
 func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	work, err := inference.IdleWorkOf(x)
 	if err != nil {
-		emit(link.IdleResults{}.Piece(x.Number))
+		emit(inference.IdleAnswer(nil, x.Number))
 		return func() {}
 	}
 	s := &seed{IdleWork: work, stopAt: time.Now().Add(d.age(tooOld))}
@@ -102,7 +102,7 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 		s.results = nil // a unit that ends later must not change what is emitted
 		d.mu.Unlock()
 		d.done.Add(uint64(len(results.Done())))
-		emit(results.Piece(x.Number))
+		emit(inference.IdleAnswer(results, x.Number))
 	})
 	return s.answer
 }

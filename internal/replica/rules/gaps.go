@@ -38,7 +38,7 @@ func successor(id wire.LaneID) wire.LaneID { return wire.LaneID{Tap: id.Tap, Num
 func (s State) HasGap(id wire.LaneID) bool { return gaps.at(id).exists(s) }
 
 // isRetired reports whether an amendment has retired a tap, from the open epoch or an earlier one.
-func (s State) isRetired(tap string) bool { return s.Accord.RetiredBy(tap, s.LastSealed()+1) }
+func (s State) isRetired(tap string) bool { return evidence.RetiredBy(s.Accord, tap, s.LastSealed()+1) }
 
 // LastHeard holds the ledger time at which a majority last heard each live lane. Each replica keeps its own, in memory.
 type LastHeard map[wire.LaneID]time.Duration

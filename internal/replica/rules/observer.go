@@ -285,7 +285,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measureme
 	}
 
 	maps.DeleteFunc(o.lanes, func(id wire.LaneID, l *observedLane) bool {
-		gone := o.published > 0 && s.Accord.RetiredBy(id.Tap, o.published-1)
+		gone := o.published > 0 && evidence.RetiredBy(s.Accord, id.Tap, o.published-1)
 		return !s.HasGap(id) && (gone || l.spent && o.now-l.endedAt > observedFor)
 	})
 	return o.taken
@@ -438,7 +438,7 @@ func (o *Observer) measureGap(s State, id wire.LaneID, l *observedLane) {
 	returned := laneTopic(evidence.TapReturned, id)
 	switch {
 	case s.measured(returned, o.Name) != nil:
-	case !l.succeeded && s.Accord.RetiredBy(id.Tap, o.published+1):
+	case !l.succeeded && evidence.RetiredBy(s.Accord, id.Tap, o.published+1):
 		if s.isFound(m.Topic) && !l.sawBypass() {
 			m.Cause = evidence.TapRetired
 			o.measure(s, m, final)
@@ -510,7 +510,8 @@ func (o *Observer) countGaps(s State, seal *wire.Seal) {
 		// Another replica may see the budget passed one epoch later, and a finding needs both to name the same.
 		before := evidence.Topic{Cause: evidence.GapsOverBudget, Subject: tap, Number: seal.Epoch - 1}
 		alone := s.measured(before, o.Name) != nil && !s.isFound(before)
-		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && (counted[tap] <= budget || alone) && !s.Accord.RetiredBy(tap, seal.Epoch) {
+		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && (counted[tap] <= budget || alone) &&
+			!evidence.RetiredBy(s.Accord, tap, seal.Epoch) {
 			o.measure(s, inEpoch(evidence.GapsOverBudget, tap, seal.Epoch, length, 0), final)
 		}
 	}

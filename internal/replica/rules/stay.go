@@ -37,7 +37,7 @@ func (s State) outlasted(from uint64) bool {
 	var since, longest time.Duration
 	for epoch, settled := from, s.droppable(s.LastSettled()); epoch <= settled; epoch++ {
 		policy := s.policy(epoch)
-		since, longest = since+s.length(epoch), max(longest, policy.LongestExchange())
+		since, longest = since+s.length(epoch), max(longest, LongestExchange(policy))
 		if since > longest {
 			return true
 		}
@@ -55,4 +55,9 @@ func (s State) length(epoch uint64) time.Duration {
 		return archive.Summary.Length
 	}
 	return 0
+}
+
+// LongestExchange returns the most time from an exchange's admission to its record.
+func LongestExchange(p wire.Policy) time.Duration {
+	return p.MaxAge.Duration + wire.CancelTime + p.Silence.Duration
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
@@ -70,7 +71,7 @@ func TestARetiredVaultIsReleasedOnceItsLongestAnswerIsSettledAndNoSooner(t *test
 				if epoch >= from {
 					stayed += length
 				}
-				if stayed > w.Accord.Latest().Policy.LongestExchange() {
+				if stayed > rules.LongestExchange(w.Accord.Latest().Policy) {
 					over++
 				}
 				if done() != (over > 0) {

@@ -225,7 +225,8 @@ func describe(o *link.JointOpening) string {
 	}
 	x := &o.Exchange
 	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, top_k %d, min_p %g, penalties %g, %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata: %q",
-		x.MaxTokens, x.Temperature, x.TopP, x.TopK, x.MinP, x.FrequencyPenalty, x.PresencePenalty, x.RepetitionPenalty, x.SamplingSeed(), x.IgnoreEOS, x.Stream, x.Prompt,
+		x.MaxTokens, x.Temperature, x.TopP, x.TopK, x.MinP, x.FrequencyPenalty, x.PresencePenalty, x.RepetitionPenalty,
+		inference.SamplingSeed(x), x.IgnoreEOS, x.Stream, x.Prompt,
 		o.Answer.Finish, o.Answer.Usage, len(o.Answer.Metadata), o.Answer.Text)
 }
 
