@@ -14,6 +14,7 @@ covered in this way, overload can begin at a predicted wait of 250 ms, not 350.
 |---|---|
 | A usual rate over two seconds | A hiccup 2.5 s after the load began had requests refused. It is now over one |
 | Learning that rate whenever no queue stands | A trickle of arrivals, as from a starved tap, became the usual rate, and the burst after it was refused in 9 of 24 scenes. It now learns eight times more slowly while in arrears |
+| Forgetting the usual rate once the arrears pass 1.25 s of it | The simulation passed. But real processes on busy cores take longer than that over a pause of a second, and then had requests refused. It now fades, and only while no connection has a queue |
 | Excusing exactly the arrears, or 1.25 times them | Chance still caused refusals. It is 1.5 times |
 
 On the fake clock, at 70% load, an engine that is five times slower for a second had 87 of 700 requests refused. It now

@@ -29,7 +29,8 @@ const (
 // those by which the link has fallen short of its usual rate. A surge comes with no such shortfall.
 type Link struct {
 	moved       time.Time // when a request last left a queue
-	usual       float64   // how many do so in a second while no queue stands; a moving average
+	usual       float64   // how many do so in a second, leaving out delays; a moving average
+	stood       time.Time // when a queue was last found standing
 	arrears     float64   // the shortfall
 	overloadEnd time.Time // unless a queue still stands by then
 }
@@ -41,20 +42,25 @@ func (l *Link) advance(now time.Time, left float64, standing bool) {
 	elapsed := max(now.Sub(l.moved).Seconds(), 0)
 	short := l.usual*elapsed - left
 	l.moved, l.arrears = now, max(l.arrears+short, 0)
-	switch {
+	if standing {
+		l.stood = now
+	}
+	calm := now.Sub(l.stood) > spanLength // on every connection
+	if calm {
+		l.arrears = max(l.arrears-left/16, 0) // so that chance does not add up
+	}
+	change := -short * min(1, spanLength.Seconds()/elapsed) // A pause counts as one span.
+	switch excess := l.arrears - l.usual*maxPause; {
 	case standing && l.Overloaded(now):
 		l.overloadEnd, l.arrears = now.Add(time.Second), 0
-	case standing:
-		l.arrears = min(l.arrears, l.usual*maxPause)
-	case l.arrears > l.usual*maxPause: // The load has fallen.
-		l.usual, l.arrears = 0, 0
-	default:
-		l.arrears = max(l.arrears-left/16, 0) // so that chance does not add up
-		if l.arrears > l.usual/8 {            // The clients or the tap may only be slow for a while.
-			short /= 8
-		}
-		l.usual -= short * min(1, spanLength.Seconds()/elapsed) // A pause counts as one span.
+	case calm && excess > 0: // The load has fallen.
+		l.usual = max(l.usual-excess/2, 0)
+	case calm && l.arrears > l.usual/8: // The clients or the tap may only be slow for a while.
+		l.usual += change / 8
+	case calm || l.arrears == 0:
+		l.usual += change
 	}
+	l.arrears = min(l.arrears, l.usual*maxPause)
 }
 
 // A Queue follows the requests that wait for one server. The queues of a link are not safe for concurrent use.

@@ -159,3 +159,33 @@ func TestBurstsToADistantServerAreNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkKeepsItsExcuseThroughTroubleButNotThroughALull(t *testing.T) {
+	var l Link
+	var now time.Time
+	pass := func(ms int, left float64, standing ...bool) {
+		for range ms / 10 {
+			now = now.Add(10 * time.Millisecond)
+			for _, s := range standing {
+				l.advance(now, left, s)
+			}
+		}
+	}
+	want := func(after string, least, most float64) {
+		if l.arrears < least || l.arrears > most {
+			t.Errorf("after %s, the arrears are %.0f", after, l.arrears)
+		}
+		l = Link{}
+		pass(5000, 10, false)
+	}
+	pass(5000, 10, true)
+	pass(1000, 1, true)
+	want("a slow second on a host where some queue always stands", 800, 1000)
+	pass(1300, 0)
+	pass(10, 1, false)
+	want("a pause of over a second", 1100, 1300)
+	pass(2000, 1, true, false)
+	want("two slow seconds, with no queue at a second gateway", 1100, 1300)
+	pass(15_000, 0.01, false)
+	want("a lull", 0, 20)
+}
