@@ -21,6 +21,10 @@ On the fake clock, at 70% load, an engine that is five times slower for a second
 has none. The price: a lasting loss of capacity is refused only once about two seconds of traffic wait. A link has
 little usual rate in its first second of load, and so little excuse.
 
+Real processes on four shared cores took 1,500 requests a second. A gateway and then a tap were stopped for 300 ms, for
+a second, and for nine tenths of another. Two runs of four had nothing refused. The others never caught up, and began
+to refuse once the median wait had been over 1.4 s for three and for seven seconds.
+
 ## The onset
 
 A surge's first 150 ms look like any burst, and must get in. No rule at the door can bound their wait, since a link may
