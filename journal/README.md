@@ -85,6 +85,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [large-prompts](large-prompts.md) | How do large prompts cross tap and gateway cheaply, and hold up nothing smaller? | Long strings kept from the JSON library, slices on the link, and room for each size |
 | [second-office](second-office.md) | How does the audit outlive its office? | Several run at once, with one draw key, and count as one party |
 | [racks](racks.md) | Which code bears the loss of one rack in three? | 5+4, confirmed at eight. With a rack out the code changes, and never the margin |
+| [agents-tail](agents-tail.md) | Why were the slowest of agents' calls so slow? | Acknowledge an upload before it is answered; a quiet gateway sends its recipes at once. Seven cores are still missed |
 | [agents-load](agents-load.md) | What does a coding agent send? | Conversations fitted to two public traces, with 96% of their text repeated |
 | [runs-on-many-machines](runs-on-many-machines.md) | And on up to 97 machines? | An hour at full load, three times that load, 400,000 streams, power loss and three sites; over HTTPS, 320,000 requests a second, but no gain in latency at 64 links |
 | [targets-on-many-machines](targets-on-many-machines.md) | Do the paced Accord, a site of agents and the long epoch hold on separate machines? | Nothing is lost, through a lost rack and power cuts. Both targets of 25 ms are missed |

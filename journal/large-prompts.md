@@ -1,5 +1,7 @@
 # Carrying large prompts
 
+[A later entry](agents-tail.md) replaces the figures on 32 cores.
+
 ## The problem
 
 An agent's prompt of 270 KB took about 25 passes and 5.1 ms of processor time. The roofline, of two hops over TLS, one
