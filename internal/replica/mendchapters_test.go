@@ -300,7 +300,8 @@ func TestATrueClaimOfLossThatBringsNothingIsCheckedOnceASecond(t *testing.T) {
 		}
 		r := c.replicas["replica-1"].copier
 		for _, id := range []rules.ChapterID{{}, {First: 1, Last: shortChapter}} {
-			if r.passLoss(c.ctx, r.source(liarName), id) == nil && r.passLoss(c.ctx, r.source(liarName), id) == nil {
+			must(t, r.passLoss(c.ctx, r.source(liarName), id))
+			if r.passLoss(c.ctx, r.source(liarName), id) == nil {
 				t.Errorf("the claim from epoch %d is checked twice", id.First)
 			}
 			sleep.For(c.ctx, 2*time.Second)
