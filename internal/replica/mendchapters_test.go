@@ -345,6 +345,28 @@ func TestAReplicaThatGetsALostEpochBackLearnsWhereItsLanesEnded(t *testing.T) {
 	})
 }
 
+func TestACopyThatIsUnderWayDoesNotUndoCopyingAgain(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, past := agedCluster(t, 4)
+		r, missed := c.replicas["replica-0"], past.Report("checker-0", 2, 0).Key()
+		c.pass(2 * time.Second)
+		r.change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{missed}} })
+		for _, name := range r.others() {
+			r.copier.source(name).saving.Lock()
+			c.replicas[name].save(past.Report("checker-0", 3, 1))
+		}
+		sleep.For(c.ctx, 1500*time.Millisecond)
+		r.copier.copyAgain()
+		for _, name := range r.others() {
+			r.copier.source(name).saving.Unlock()
+		}
+		c.pass(3 * time.Second)
+		if !r.local().HasSaved(missed) {
+			t.Error("the fact was not copied again")
+		}
+	})
+}
+
 // The console and the register hold such a reading.
 func TestAReadingOfTheWholeLifeDoesNotKeepEveryEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {

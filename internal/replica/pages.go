@@ -27,6 +27,7 @@ import (
 // A source is another replica, and how far its facts have been copied.
 type source struct {
 	cursor   atomic.Uint64 // of its last reply
+	rewinds  atomic.Uint64 // how often copyAgain has set that back
 	chapters sync.Map      // from a chapter's last epoch to a chapterCopy, until its listing has been copied to the end
 	checking atomic.Bool   // see passLoss
 
@@ -42,6 +43,7 @@ func (c *copier) source(name string) *source {
 // copyAgain has every other replica's facts listed from the start.
 func (c *copier) copyAgain() {
 	for _, name := range c.others() {
+		c.source(name).rewinds.Add(1)
 		c.source(name).cursor.Store(0)
 	}
 }
@@ -59,6 +61,7 @@ func (c *copier) copyPeer(ctx context.Context, name string, take uint64) (run ui
 // copyPages is like copyPeer, but returns the other's last reply.
 func (c *copier) copyPages(ctx context.Context, name string, take uint64) (*pb.Facts, error) {
 	from := c.source(name)
+	rewinds := from.rewinds.Load()
 	for cursor := from.cursor.Load(); ; {
 		reply, err := c.dial(name).Saved(ctx, &pb.Cursor{After: cursor, Take: take})
 		if err != nil {
@@ -71,6 +74,9 @@ func (c *copier) copyPages(ctx context.Context, name string, take uint64) (*pb.F
 			return nil, err
 		}
 		from.cursor.Store(reply.Cursor)
+		if from.rewinds.Load() != rewinds {
+			from.cursor.Store(0)
+		}
 		if ledger.IsLastPage(reply.Facts) {
 			from.chapters.Clear()
 			return reply, nil

@@ -174,6 +174,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
 - [An old epoch that every replica had lost kept out every empty replica](lost-epoch-keeps-replicas-out.md)
 - [A lost epoch that was mended still hid where its lanes had ended](mended-epoch-forgets-its-lanes.md)
+- [A copy that was under way undid the order to copy everything again](copy-undoes-copying-again.md)
 - [Three files were not synced as they should be](three-files-not-synced.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
 
