@@ -73,6 +73,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [frame-in-the-tap](frame-in-the-tap.md) | Why does a paced frame take 11 ms in a tap? | Hashing on one thread, cache misses, and several packets to each connection. Spacing writes was not kept |
 | [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
+| [retaining-a-frame](retaining-a-frame.md) | Why does retaining take three times a round trip? | Two slow vaults in one stripe, and cache misses; so gateways prefer quick vaults, and tokens gather in a table |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
 | [upkeep](upkeep.md) | What do openings, pruning and repair cost the requests? | Little, once a vault reads each segment once, from six peers, and spreads the work |

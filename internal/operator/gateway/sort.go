@@ -7,7 +7,7 @@ import (
 )
 
 // A pieceSorter puts a frame's pieces in order of exchange. The vaults keep the difference between one piece's number
-// and the next, and for single tokens in the engine's order that takes half as much space as their text.
+// and the next, which then takes only a few bits.
 type pieceSorter struct {
 	keys   []uint64
 	pieces []link.Piece

@@ -112,7 +112,9 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, key: shard.Fingerprint(self.Secrets.Retention[:])}
 	c.index = chunk.NewIndex(maxChunks)
 	c.acks = intake.New(func([]struct{}) {
-		if c.resolved.Swap(false) { // Whoever waited for that would otherwise wait for another thread to wake, too.
+		// Whoever waited for a write runs next, and need not wait for another thread to wake. But a busy gateway may
+		// then have no thread free for the next Acks.
+		if c.resolved.Swap(false) && !c.busy.Load() {
 			runtime.Gosched()
 		}
 	})
