@@ -28,7 +28,6 @@ The roofline is the hashing. A token takes about 15 blocks of SHA-256, which is 
 - A release is queued whole before any of it is written, first tokens apart.
 - Each part of 64 pieces hashes its own subtree. A tap with large frames gets up to three more threads.
 - Each part first reads its transcripts in a tight loop, so that the misses overlap. In one pair of profiles, hashing fell from 19% of the tap to 14%.
-- The receipt for a stream's text so far is copied after the writers have started.
 
 We measured on 32 cores, for 5 s after a warm-up of 8 or 9, with the builds in turn. The new one still read calls ahead too (see below).
 
@@ -53,6 +52,9 @@ Writes fell from 73,000 a second to 35,000, and the taps from 8.2 cores to 8.0. 
 
 **Reading each call ahead,** before it is encoded, released and written, is in `experiments/prefetch`. We expected it to save a quarter of the tap. On a busy machine, those three steps took 2.8 to 3.8 times as long as the hashing
 in four profiles with it, and 2.9 to 3.9 times in three without. It cost 50 lines, and reads without a lock.
+
+**Copying the receipt for a stream's text so far after the writers had started** was in the builds measured above.
+It [gave wrong receipts](bugs/cut-during-a-release.md).
 
 **Rarer collections** gave a tap the other nodes' headroom. Each tap took about 70 MB more, and the gain was not shown. `GOGC` can still try it.
 

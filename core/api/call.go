@@ -87,7 +87,7 @@ type Call struct {
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
 
 	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Send that reported true.
-	// It is called from inside Send or Fail, when a stream that lacks EveryRelease ends with an error.
+	// Any goroutine may call it, under mu, when a stream that lacks EveryRelease ends with an error.
 	ReceiptSoFar func() []byte
 
 	socket  *socket // never changes
@@ -224,11 +224,16 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 // The last part must have one, as must all if EveryRelease is set. Any other may, which is sent as an interim
 // receipt if the answer is streamed.
 //
-// Send reports whether the client was still there to take the part.
-func (c *Call) Send(part *Part, p *link.Piece, receipt []byte) bool {
+// Send reports whether the client was still there to take the part. If so, and the answer goes on, it calls cover,
+// which must bring ReceiptSoFar up to date. Nothing can cut the call between the two. cover may be nil.
+func (c *Call) Send(part *Part, p *link.Piece, receipt []byte, cover func()) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.send(part, p, receipt)
+	sent := c.send(part, p, receipt)
+	if sent && p.Finish == wire.Open && cover != nil {
+		cover()
+	}
+	return sent
 }
 
 // Release is Encode and Send in one step, for a backend that commits nothing.

@@ -61,13 +61,13 @@ func TestNothingThatIsOnlyEncodedReachesTheConnection(t *testing.T) {
 			if got := call.take(nil); string(got.body) != openai.KeepAlive || got.last {
 				t.Fatalf("%T: before any part was sent, the connection got %.200q", d, got.body)
 			}
-			call.Send(&parts[0], &pieces[0], nil)
+			call.Send(&parts[0], &pieces[0], nil, nil)
 			got := string(call.take(nil).body)
 			call.Fail(openai.ErrUnavailable)
 			got += string(call.take(nil).body)
 			want := string(respond(d, true, pieces[0])) + openai.ReceiptComment + "so-far\n\n" +
 				string(newCall(d, true).encoder.Failure(nil, openai.ErrUnavailable))
-			if got != want || call.Send(&parts[1], &pieces[1], nil) {
+			if got != want || call.Send(&parts[1], &pieces[1], nil, nil) {
 				t.Errorf("%T: got\n%s\nwant\n%s", d, got, want)
 			}
 		}

@@ -61,7 +61,6 @@ type hashedPiece struct {
 	leaf        uint32    // that part's position in the tree of receipts
 	repeated    repeated
 	wantsCounts bool
-	sent        bool // its client has taken it
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is

@@ -102,6 +102,7 @@ func (s *session) sign(r wire.Release) wire.Release {
 
 // receiptSoFar is the call's [api.Call.ReceiptSoFar]. Its record is committed already, so it needs no replica.
 func (x *exchange) receiptSoFar() []byte {
-	x.soFar.Release = x.session.sign(x.soFar.Release)
-	return x.soFar.Append(nil)
+	r := x.soFar // It may be needed again, and an index must be masked only once.
+	r.Release = x.session.sign(r.Release)
+	return r.Append(nil)
 }

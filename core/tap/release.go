@@ -64,11 +64,6 @@ func (s *session) handOver(m *commit, uncommitted error) {
 		})
 	}
 	s.delivered.Add(delivered)
-	for i, x := range m.exchanges { // No client waits for this.
-		if m.pieces[i].sent && m.frame.Pieces[i].Finish == wire.Open {
-			m.fillReceipt(&x.soFar, s, i)
-		}
-	}
 }
 
 // handOver gives the client piece i of m, which is committed. It returns what that adds to the lane's bytes delivered.
@@ -89,8 +84,7 @@ func (x *exchange) handOver(m *commit, i int, r *receipts) uint64 {
 	if x.wantsReceipt(p) {
 		receipt = r.of(x.session, m, i)
 	}
-	hashed.sent = x.call.Send(&hashed.part, p, receipt)
-	if hashed.sent {
+	if x.call.Send(&hashed.part, p, receipt, func() { m.fillReceipt(&x.soFar, x.session, i) }) {
 		x.uncounted += uint32(len(p.Text))
 		if !hashed.part.Empty() {
 			x.releases, x.owed = x.releases+1, x.behind && receipt == nil

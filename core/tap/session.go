@@ -90,16 +90,18 @@ type exchange struct {
 	resumed   bool       // it has begun again on another connection; see resume.go
 
 	// Owned by session.handOver.
-	releases   uint32       // how many pieces with text the client has got
-	uncounted  uint32       // bytes that it has got, and that session.delivered lacks
-	beganQuiet bool         // so it may be padded; set at its admission
-	behind     bool         // its client was behind in reading, when last asked
-	owed       bool         // so the latest text that it got had no interim receipt
-	vouched    bool         // the client has had a receipt with the vouchers
-	keptAlive  uint16       // how many keep-alives have been due
-	attended   uint32       // releases, at the last look for stalled streams
-	soFar      wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
+	releases   uint32 // how many pieces with text the client has got
+	uncounted  uint32 // bytes that it has got, and that session.delivered lacks
+	beganQuiet bool   // so it may be padded; set at its admission
+	behind     bool   // its client was behind in reading, when last asked
+	owed       bool   // so the latest text that it got had no interim receipt
+	vouched    bool   // the client has had a receipt with the vouchers
+	keptAlive  uint16 // how many keep-alives have been due
+	attended   uint32 // releases, at the last look for stalled streams
 	counts     counts
+
+	// Guarded by the call's lock, since the server can cut a call at any moment. The preamble never changes.
+	soFar wire.Receipt // for the text that a stream's client has got, in case it gets no more; unsigned
 
 	number   uint64 // unique in the lane, counting from 1
 	session  *session

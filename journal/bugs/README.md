@@ -456,6 +456,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
+- [Under a release schedule, a tap could sign a receipt for a record that its lane lacks](index-masked-twice.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)

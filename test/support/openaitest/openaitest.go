@@ -68,7 +68,7 @@ func (t *Tap) Encode(p *link.Piece) (*api.Part, *wire.Receipt) {
 func (t *Tap) Release(p *link.Piece) []byte {
 	part, r := t.Encode(p)
 	line := r.Append(nil)
-	t.call.Send(part, p, line)
+	t.call.Send(part, p, line, nil)
 	return line
 }
 
