@@ -67,6 +67,13 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	}
 	sampled := "Only " + sum.Cards[0].Figure
 	warning := func(i Item) bool { return i.Severity == Warning }
+	// warn is for a warning that the rest of the summary does not mention.
+	warn := func() {
+		advise("See the warning", warning)
+		if i := slices.IndexFunc(items, warning); i >= 0 {
+			sum.Advice = strings.TrimSuffix(items[i].Text, ".") + ". " + sum.Advice
+		}
+	}
 	switch s.Grade {
 	case standing.GradeViolation:
 		sum.Tone, sum.Headline = "bad", capital(operator)+" is not in compliance"
@@ -96,12 +103,12 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Known = "The sampled answers came from the declared models. Nobody is checking what else the accelerators do."
 		sum.Sure = sampled + " About training, nothing is known."
 		sum.Advice, sum.Page, sum.Link = "Ask the operator to declare its accelerators in the accord.", "/guide#training", "How to check for training"
-		advise("See the warning", warning)
+		warn()
 	case standing.Passed:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
 		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
-		advise("See the warning", warning)
+		warn()
 	}
 	if s.Closed > 0 && s.Open > 0 {
 		sum.Known = fmt.Sprintf("Not explained: %s, beyond the %s in closed cases. ",
@@ -118,7 +125,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 			}
 		}
 		sum.Advice, sum.Page, sum.Link = "Nothing. Any new failure raises the alarm again.", "/cases", "See the cases"
-		advise("See the warning", warning)
+		warn()
 	}
 	return sum
 }
