@@ -50,7 +50,8 @@ func (s Secrets) Node(a *wire.Accord) (wire.Node, error) {
 	if !ok && s.Public() == a.Latest().Operator {
 		return n, errors.New("the operator's own key only signs amendments: use the key of a node, such as a vault")
 	} else if !ok {
-		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)
+		return n, errors.New(`the accord names no node with this key; if it is new, copy accord.toml from a host ` +
+			`that still works, after "tapseal accord fetch" there`)
 	}
 	return n, nil
 }

@@ -271,7 +271,8 @@ func describeNodes(was, is []wire.Node, from uint64) (said []string) {
 			}
 			said = append(said, fmt.Sprintf("%s is added, with %s. %s", n.Name, differences(wire.Node{Name: n.Name}, n), effect))
 		} else if d := differences(was[i], n); was[i].Key != n.Key || was[i].Addr != n.Addr || was[i].Public != n.Public {
-			said = append(said, fmt.Sprintf("%s gets %s. It exits as soon as it hears of this. Until it is started again, %s.", n.Name, d, whileDown[n.Role]))
+			said = append(said, fmt.Sprintf("%s gets %s. It stops working at once. Until it is started again, %s.",
+				n.Name, d, whileDown[n.Role]))
 		} else if d != "" {
 			said = append(said, fmt.Sprintf("%s gets %s. Nothing stops.", n.Name, d))
 		}
