@@ -19,9 +19,12 @@ func TestTheProgramsTheChartAndTheChangelogGiveOneVersion(t *testing.T) {
 		}
 	}
 	for file, want := range map[string]string{
-		chart + "/Chart.yaml":         "\nversion: " + daemon.Release + "\nappVersion: " + daemon.Release + "\n",
-		"../../python/pyproject.toml": "\nversion = \"" + daemon.Release + "\"\n",
-		"../../CHANGELOG.md":          "\n## " + daemon.Release + " ",
+		chart + "/Chart.yaml":                  "\nversion: " + daemon.Release + "\nappVersion: " + daemon.Release + "\n",
+		"../../python/pyproject.toml":          "\nversion = \"" + daemon.Release + "\"\n",
+		"../../lab/engine/vllm/pyproject.toml": "\nversion = \"" + daemon.Release + "\"\n",
+		"../../package.json":                   `"version": "` + daemon.Release + `"`,
+		"../../js/package.json":                `"version": "` + daemon.Release + `"`,
+		"../../CHANGELOG.md":                   "\n## " + daemon.Release + " ",
 	} {
 		if !strings.Contains(string(must(os.ReadFile(file))), want) {
 			t.Errorf("%s lacks %q", file, want)
