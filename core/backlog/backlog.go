@@ -39,7 +39,10 @@ type Link struct {
 func (l *Link) Overloaded(now time.Time) bool { return now.Before(l.overloadEnd) }
 
 func (l *Link) advance(now time.Time, left float64, standing bool) {
-	elapsed := max(now.Sub(l.moved).Seconds(), 0)
+	if now.Before(l.moved) { // Another queue's news has overtaken this.
+		now = l.moved
+	}
+	elapsed := now.Sub(l.moved).Seconds()
 	short := l.usual*elapsed - left
 	l.moved, l.arrears = now, max(l.arrears+short, 0)
 	if standing {

@@ -189,3 +189,15 @@ func TestALinkKeepsItsExcuseThroughTroubleButNotThroughALull(t *testing.T) {
 	pass(15_000, 0.01, false)
 	want("a lull", 0, 20)
 }
+
+// A frame counts from when it came, so one gateway's small frame can overtake another's large one.
+func TestNewsThatComesOutOfOrderDoesNotLowerTheUsualRate(t *testing.T) {
+	var l Link
+	for ms := 0; ms < 20_000; ms += 4 {
+		l.advance(time.UnixMilli(int64(ms+3)), 2, false)
+		l.advance(time.UnixMilli(int64(ms)), 2, false)
+	}
+	if math.Abs(l.usual-1000) > 20 {
+		t.Errorf("1,000 requests a second were taken for %.0f", l.usual)
+	}
+}

@@ -449,6 +449,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### The tap's server: overload and drains
 
 - [A gateway that was slow for a second had requests refused](slow-second-refused.md)
+- [With several gateways, a tap took its link's usual rate to be lower than it was](usual-rate-counts-time-twice.md)
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
 - [With no balancer, a restart closed one of several links until its longest answer ended](drain-darkens-one-of-several-links.md)
