@@ -56,7 +56,8 @@ func TestTheServersOwnResponsesAreAsHTTPDemands(t *testing.T) {
 }
 
 func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *testing.T) {
-	for _, http2 := range []bool{false, true} {
+	for i := range 4 {
+		http2, balanced := i%2 == 1, i >= 2
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -67,7 +68,7 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 			ended <- api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
 				calls <- c
 				return func(wire.FinishReason) {}, nil
-			}), api.Options{Drain: time.Minute, Linger: time.Second, IsBalancer: func(string) bool { return true }})
+			}), api.Options{Drain: time.Minute, Linger: time.Second, IsBalancer: func(string) bool { return balanced }})
 		}()
 		var dials atomic.Int32
 		transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -91,21 +92,25 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 		call := await(t, calls)
 		statuses, before := []int{health()}, dials.Load()
 		stop()
-		for health() == 200 {
-			time.Sleep(time.Millisecond)
+		for ; len(statuses) == 1; time.Sleep(time.Millisecond) {
+			statuses = slices.Compact(append(statuses, health()))
 		}
 		forwarded, _ := http.NewRequest(http.MethodPost, s.url+"/v1/chat/completions", strings.NewReader(unstreamed))
 		forwarded.Host, forwarded.Close = "balancer", true
 		forwarded.Header.Set("Content-Type", "application/json")
 		go http.DefaultClient.Do(forwarded)
 		await(t, calls).Release(&link.Piece{Finish: wire.Stop}, nil)
-		for began := time.Now(); statuses[len(statuses)-1] != 0; time.Sleep(time.Millisecond) {
+		for began := time.Now(); dials.Load() == before; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 30*time.Second {
 				t.Fatalf("with HTTP/2 %t, the client was never sent away", http2)
 			}
 			statuses = slices.Compact(append(statuses, health()))
 		}
-		if !slices.Equal(statuses, []int{200, 503, 0}) || dials.Load() != before+1 {
+		want := []int{200, 503, 0}
+		if !balanced { // The client comes back, and may stay.
+			statuses, want = slices.Compact(append(statuses, health(), health())), want[:2]
+		}
+		if !slices.Equal(statuses, want) || dials.Load() != before+1 {
 			t.Errorf("/health gave %v, and the client dialled %d times", statuses, dials.Load()-before)
 		}
 		call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)

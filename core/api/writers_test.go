@@ -59,3 +59,23 @@ func TestWhatIsReleasedTogetherIsWrittenOnlyAtTheEnd(t *testing.T) {
 		want(4, "outside any release")
 	})
 }
+
+func TestAWriterThatIsAlreadyRunningTakesNothingOfAReleaseBeforeItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ws := Writers{running: 1} // the test is that writer
+		var flushes countedFlushes
+		ws.add(&flushes, true)
+		ws.Together(func() {
+			ws.add(&flushes, true)
+			ws.add(&flushes, false)
+			for _, want := range []int{1, 0} {
+				if n := ws.next(make([]flusher, writerBatch)); n != want {
+					t.Errorf("the writer took %d replies, want %d", n, want)
+				}
+			}
+		})
+		if synctest.Wait(); flushes.Load() != 2 {
+			t.Errorf("after that writer had gone, %d of the release's 2 replies were written", flushes.Load())
+		}
+	})
+}

@@ -18,6 +18,13 @@ import (
 
 func TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves(t *testing.T) {
 	t.Parallel()
+	for _, host := range []string{"balancer", "tap"} {
+		t.Run(host, func(t *testing.T) { drainUnderHTTPX(t, host) })
+	}
+}
+
+func drainUnderHTTPX(t *testing.T, host string) {
+	t.Parallel()
 	python(t) // which may skip the test
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, drain := context.WithCancel(t.Context())
@@ -39,8 +46,9 @@ func TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves(t *testing.T) {
 			time.AfterFunc(time.Second, func() { open.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, IsBalancer: func(string) bool { return true }})
-	if output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String()).CombinedOutput(); err != nil {
+	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, IsBalancer: func(h string) bool { return h != "tap" }})
+	output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String(), host).CombinedOutput()
+	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

@@ -5,7 +5,7 @@ import sys
 import httpx
 
 request = {"model": "nano", "stream": True, "messages": [{"role": "user", "content": "Hello"}]}
-client = httpx.Client(headers={"Host": "balancer"}, base_url=sys.argv[1], http1=False, http2=True, timeout=60)
+client = httpx.Client(headers={"Host": sys.argv[2]}, base_url=sys.argv[1], http1=False, http2=True, timeout=60)
 
 # The first stream only keeps the server from falling idle.
 with httpx.stream("POST", sys.argv[1] + "/v1/chat/completions", json=request, timeout=60):
@@ -15,7 +15,8 @@ with httpx.stream("POST", sys.argv[1] + "/v1/chat/completions", json=request, ti
         assert client.post("/v1/chat/completions", json=request).text.endswith("[DONE]\n\n")
         assert first.read().endswith(b"[DONE]\n\n")
     try:
-        client.get("/health")
-        sys.exit("the client was never sent away")
+        connection = client.get("/health").extensions["network_stream"]
     except httpx.ConnectError:
-        pass  # It has left its connection, and found the port closed.
+        connection = None
+    assert connection is not first.extensions["network_stream"], "the client was never sent away"
+    assert (connection is None) == (sys.argv[2] == "balancer"), "the port must close for a balancer, and only then"
