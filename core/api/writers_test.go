@@ -74,7 +74,8 @@ func TestAWriterThatIsAlreadyRunningTakesNothingOfAReleaseBeforeItsEnd(t *testin
 				}
 			}
 		})
-		if synctest.Wait(); flushes.Load() != 2 {
+		synctest.Wait()
+		if flushes.Load() != 2 {
 			t.Errorf("after that writer had gone, %d of the release's 2 replies were written", flushes.Load())
 		}
 	})
