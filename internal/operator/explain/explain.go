@@ -167,6 +167,7 @@ func (e *Explanation) describe(ctx context.Context, a *wire.Accord, k *drawn.Cas
 		e.Engine = m.Engine
 	}
 	if e.Verdict == evidence.Match.String() {
+		e.Note = "It matched."
 		return
 	}
 	var sound inference.Replayer
