@@ -53,7 +53,7 @@ func (w IdleWork) Store(results *link.IdleResults, unit int, output []byte) {
 		var result wire.Hash
 		copy(result[:], output[i*link.ResultSize:])
 		if [link.ResultSize]byte(result[:]) != [link.ResultSize]byte{} { // Zeros would mean that it was not done.
-			results.Set(unit*w.Shape.Results()+i, result)
+			SetResult(results, unit*w.Shape.Results()+i, result)
 		}
 	}
 }
@@ -81,4 +81,12 @@ func IdleAnswer(r link.IdleResults, exchange uint64) *link.Piece {
 		return &link.Piece{Exchange: exchange, Finish: wire.Cancelled}
 	}
 	return &link.Piece{Exchange: exchange, Metadata: r, Finish: wire.Worked}
+}
+
+// SetResult stores the result of a unit, given its hash.
+func SetResult(r *link.IdleResults, unit int, hash wire.Hash) {
+	if missing := (unit+1)*link.ResultSize - len(*r); missing > 0 {
+		*r = append(*r, make([]byte, missing)...)
+	}
+	copy((*r)[unit*link.ResultSize:], hash[:link.ResultSize])
 }

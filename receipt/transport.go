@@ -203,7 +203,7 @@ func (t *arrival) findSite(response []byte, receipt string) error {
 // end checks all that followed the last receipt, and hands the exchange to Verified.
 func (t *arrival) end(rest []byte) error {
 	switch {
-	case t.last.MayEndWith(rest):
+	case bodies.MayEndWith(t.last, rest):
 	case len(rest) == 0:
 		return fmt.Errorf("the stream stopped before its last event: %w", io.ErrUnexpectedEOF)
 	default:

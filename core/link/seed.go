@@ -46,14 +46,6 @@ func (r *Request) Idle() bool { return r.Model == IdleModel }
 // value has no results.
 type IdleResults []byte
 
-// Set stores the result of a unit, given its hash.
-func (r *IdleResults) Set(unit int, hash wire.Hash) {
-	if missing := (unit+1)*ResultSize - len(*r); missing > 0 {
-		*r = append(*r, make([]byte, missing)...)
-	}
-	copy((*r)[unit*ResultSize:], hash[:ResultSize])
-}
-
 // Result returns the result of a unit.
 func (r IdleResults) Result(unit int) [ResultSize]byte { return [ResultSize]byte(r[unit*ResultSize:]) }
 

@@ -52,7 +52,7 @@ func TestASeedIsAnsweredOnceAndWithNothingButResults(t *testing.T) {
 func FuzzEachClaimedUnitHasAnEqualPartOfTheCredit(f *testing.F) {
 	var results link.IdleResults
 	for _, unit := range []int{5, 0, 2} {
-		results.Set(unit, wire.Hash{1})
+		inference.SetResult(&results, unit, wire.Hash{1})
 	}
 	f.Add([]byte(results), uint16(1000), seedRequest.Prompt)
 	f.Add([]byte(results), uint16(9), link.SeedRequest(wire.IdleShape{Rows: 128, Width: 64, Steps: 1, Bands: 128}).Prompt)

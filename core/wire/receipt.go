@@ -220,11 +220,6 @@ func (v *Coverage) AppendTo(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(b, v.Length)
 }
 
-// MayEndWith reports whether rest can be all of the response that follows the receipt.
-func (r *Receipt) MayEndWith(rest []byte) bool {
-	return sha256.Sum256(rest) == r.Closing || !r.Finish.Complete() && slices.Contains(r.Failures, FailureOf(rest))
-}
-
 // ReceiptPrefix starts a receipt's text.
 const ReceiptPrefix = "ts2."
 

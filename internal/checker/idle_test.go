@@ -100,11 +100,11 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	o, work := seed(1)
 	_, old := seed(2)
 	var results link.IdleResults
-	results.Set(0, idle.Compute(work.Shape, work.Seed(0)))
-	results.Set(1, wire.Hash{1})                           // made up
-	results.Set(4, idle.Compute(work.Shape, work.Seed(0))) // claimed twice
-	results.Set(5, idle.Compute(work.Shape, old.Seed(5)))  // from an old seed
-	results.Set(900, idle.Compute(work.Shape, work.Seed(900)))
+	inference.SetResult(&results, 0, idle.Compute(work.Shape, work.Seed(0)))
+	inference.SetResult(&results, 1, wire.Hash{1})                           // made up
+	inference.SetResult(&results, 4, idle.Compute(work.Shape, work.Seed(0))) // claimed twice
+	inference.SetResult(&results, 5, idle.Compute(work.Shape, old.Seed(5)))  // from an old seed
+	inference.SetResult(&results, 900, idle.Compute(work.Shape, work.Seed(900)))
 	o.Answer = *inference.IdleAnswer(results, 0)
 
 	confirmed := 0

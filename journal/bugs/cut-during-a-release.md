@@ -8,5 +8,5 @@ widened that moment to a whole release.
 **Fix.** Sending the text and updating the receipt are one step, under the lock.
 
 **Test.** `TestAStreamThatIsCutDuringAReleaseGetsATrueReceiptForAllItsText` failed ten times of ten. On real processes
-at 50 tokens a second, a tap with 200 places cut 394 streams, and two receipts were `invalid`. None of 500 was
+at 50 tokens a second, a tap with 200 places cut 394 streams, and two receipts were `invalid`. None of 1,952 was
 afterwards.

@@ -150,7 +150,7 @@ func (f *forger) pad(work inference.IdleWork, done link.IdleResults) link.IdleRe
 		} else {
 			break
 		}
-		padded.Set(unit, result)
+		inference.SetResult(&padded, unit, result)
 		f.owed -= each
 	}
 	return padded

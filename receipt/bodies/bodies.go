@@ -4,7 +4,9 @@ package bodies
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -89,7 +91,7 @@ func check(request, response []byte, receipt string, checkOne func(*link.Sent, *
 	if err := checkOne(&sent, last); err != nil {
 		return nil, err
 	}
-	if len(rest) > 0 && !last.MayEndWith(rest) {
+	if len(rest) > 0 && !MayEndWith(last, rest) {
 		return nil, ErrEnding
 	}
 	return last, nil
@@ -166,4 +168,9 @@ func RestoreLineEnds(saved []byte) (body []byte) {
 		}
 	}
 	return body
+}
+
+// MayEndWith reports whether rest can be all of the response that follows the receipt.
+func MayEndWith(r *wire.Receipt, rest []byte) bool {
+	return sha256.Sum256(rest) == r.Closing || !r.Finish.Complete() && slices.Contains(r.Failures, wire.FailureOf(rest))
 }

@@ -39,7 +39,7 @@ func computeExample(t *testing.T) object {
 	work := must(inference.IdleWorkOf(&seed.Exchange))
 	var results link.IdleResults
 	for _, unit := range []int{0, 1, 3, 4, 5, 6, 7, 8} {
-		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
+		inference.SetResult(&results, unit, idle.Compute(work.Shape, work.Seed(unit)))
 	}
 	seed.Answer = *inference.IdleAnswer(results, 0)
 	frameNonce, endNonce := wire.Nonce{3}, wire.Nonce{4}

@@ -42,7 +42,7 @@ func (r *rig) seed() exchange {
 func (x exchange) worked(units int) link.Piece {
 	var results link.IdleResults
 	for unit := range units {
-		results.Set(unit, wire.Hash{1})
+		inference.SetResult(&results, unit, wire.Hash{1})
 	}
 	return *inference.IdleAnswer(results, x.Number)
 }
