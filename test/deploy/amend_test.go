@@ -211,6 +211,12 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
+	t.Run("the replica first", func(t *testing.T) { replaceEveryKindOfKey(t, true) })
+	t.Run("all together", func(t *testing.T) { replaceEveryKindOfKey(t, false) })
+}
+
+func replaceEveryKindOfKey(t *testing.T, replicaFirst bool) {
+	t.Parallel()
 	c := startAmendable(t)
 	answers := c.Chat(20)
 
@@ -239,8 +245,18 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		}
 		t.DrawKey, t.OpeningKey, t.CheckersDrawKey = publics["office-0"].Draw, openingKey.Key, openingKey.Draw
 	})
-	// The old processes are left alone until their keys are no longer good for the open epoch.
-	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })
+	first := filepath.Join(t.TempDir(), "first.toml")
+	copyFile(site.Dir(c.Dir).Accord(), first)
+	if replicaFirst { // The other old processes are left alone until their keys are no longer good for the open epoch.
+		copyFile(files["replica-0"], site.Dir(c.Dir).Key("replica-0"))
+		copyFile(c.desk.Accord(), site.Dir(c.Dir).Accord())
+		c.Restart("replica-0")
+		harness.Eventually(t, "the new keys' epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })
+	} else { // With no office and no checker, three replicas may not seal.
+		harness.Eventually(t, "the seal to wait", func() bool {
+			return strings.Contains(string(must(os.ReadFile(c.Node("replica-1").Log))), "the seal waits to hear from")
+		})
+	}
 	if result := c.Run("epochs", "--as=checker-0"); result.Exit != 2 {
 		t.Errorf("a retired key is still answered: %+v", result)
 	}
@@ -252,8 +268,6 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		check(os.Remove(file))
 		harness.Must(t, "keys", "replayer", "--key", files[name], "--out", file)
 	}
-	first := filepath.Join(t.TempDir(), "first.toml")
-	copyFile(site.Dir(c.Dir).Accord(), first)
 	c.Must("accord", "fetch")
 	c.Restart(append(names, "replayer-0", "replayer-1", "replayer-2")...)
 

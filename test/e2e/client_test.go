@@ -35,7 +35,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		"ambiguous JSON":    {"", `{"model":"nano","model":"small",` + messages + `}`, 400},
 		"no messages":       {"", `{"model":"nano"}`, 400},
 		"undeclared model":  {"", `{"model":"large",` + messages + `}`, 404},
-		"unsupported field": {"", `{"model":"nano","logit_bias":{"1":5},` + messages + `}`, 400},
+		"unsupported field": {"", `{"model":"nano","stop_token_ids":[1],` + messages + `}`, 400},
 		"too few tokens":    {"", `{"model":"nano","max_tokens":0,` + messages + `}`, 400},
 		"oversized body":    {"", harness.Request(strings.Repeat("a", 8<<20), 1, false), 413},
 		"unknown path":      {"/elsewhere", `{}`, 404},
