@@ -1,5 +1,7 @@
 # After an outage, a follow-up was confirmed and never opened
 
+Replaced in part: a replica now [notes which seal an order binds](confirmed-order-ceased-to-bind.md).
+
 **How it showed.** It was found by reading, while the soak was given a check that every confirmed order is taken. On the fake clock, two replicas were paused for an epoch. An order for the oldest held epoch was then confirmed, the next seal left it out, and no later seal could take it.
 
 **Cause.** A replica refused such an order only once the seal was due by ledger time. But that stands still in an outage, and a seal is made when either of two clocks says that it is due. So a majority could endorse the seal, and then accept the order.

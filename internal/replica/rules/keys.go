@@ -132,6 +132,9 @@ var (
 	// closed/TAP/LANE says where a seal closed the lane.
 	closedLanes = byLane(own+"closed/", record((*ClosedLane).code))
 
+	// binding/EPOCH/TAP holds the first epoch whose seal may not leave out the order for that reserve.
+	bindingFrom = byEpoch(own+"binding/", expiredKey.codec)
+
 	// opened/EPOCH/TAP is there if a seal has opened that reserve, while that epoch is held.
 	openedReserves = byEpoch(own+"opened/", text)
 
@@ -176,7 +179,6 @@ var (
 
 	proposedAt = times.under("proposed") // SLOT: when its first proposal came
 
-	orderTimes   = byEpoch(times.name+"order/", timestamp)   // TAP: when the order for its reserve came
 	drawTimes    = byEpoch(times.name+"drawn/", timestamp)   // when the draw came
 	openingTimes = byEpoch(times.name+"opening/", timestamp) // when an opening of this epoch or an earlier one last came
 	noRoomTimes  = byEpoch(times.name+"full/", timestamp)    // when there was last no room for the epoch's openings

@@ -72,17 +72,30 @@ func (s State) admitOrder(o *wire.Order) error {
 
 // mayMissSeal reports whether an order comes, or came, so late that this replica may endorse a seal without it.
 func (s State) mayMissSeal(o *wire.Order) bool {
-	note, _ := s.View.Get(endorsedKey.name)
-	endorsed := endorsedKey.get(s) > s.LastSealed()
-	if held, saved := s.View.Get(o.Key()); saved {
-		return !s.cameInTime(o) || endorsed && held.Revision > note.Revision
+	if s.HasSaved(o.Key()) {
+		return !s.cameInTime(o)
 	}
-	return s.Now()+TickEvery >= s.sealDue() || endorsed
+	return s.isSealing(TickEvery)
 }
 
-// cameInTime reports whether an order was saved before the open epoch was due.
+// isSealing reports whether this replica has endorsed a seal of the open epoch, or one is due within some time.
+func (s State) isSealing(within time.Duration) bool {
+	return s.Now()+within >= s.sealDue() || endorsedKey.get(s) > s.LastSealed()
+}
+
+// noteOrder returns the note of the first seal that must take a new order. That is fixed at once, since ledger time can
+// jump, and a seal can be brought forward, after the office has been told.
+func (s State) noteOrder(o *wire.Order) kv.Txn {
+	epoch := s.LastSealed() + 1
+	if s.isSealing(0) {
+		epoch++
+	}
+	return put(bindingFrom.below(o.Draw.Epoch).named(o.Link).entry(epoch))
+}
+
+// cameInTime reports whether a saved order binds the seal of the open epoch.
 func (s State) cameInTime(o *wire.Order) bool {
-	return s.timeOf(orderTimes.below(o.Draw.Epoch).named(o.Link)) < s.sealDue()
+	return bindingFrom.below(o.Draw.Epoch).named(o.Link).get(s) <= s.LastSealed()+1
 }
 
 // NoteEndorsing returns the change that must be synced before this replica endorses a seal that it has checked. It

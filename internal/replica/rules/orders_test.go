@@ -259,3 +259,43 @@ func TestAReplacedKeysOrdersDoNotCrowdOutTheOffices(t *testing.T) {
 		t.Errorf("the seal has %d orders, or not the new key's", len(seal.Orders))
 	}
 }
+
+// When a seal is due is not fixed, and a replica may learn only later what the time was.
+func TestAConfirmedOrderStaysBindingWhateverTheClockThenSays(t *testing.T) {
+	for name, test := range map[string]func(w *rulestest.World, o *wire.Order){
+		"ended lanes bring the seal forward": func(w *rulestest.World, o *wire.Order) {
+			w.Pass(wire.ShortestEpoch + time.Second)
+			must(w.T, w.Offer(o, "office-0", nil))
+			for i := range wire.CrowdedLanes {
+				w.Kill(w.Open(fmt.Sprint("tap-", i%2)))
+				if i > 190 && i%2 == 1 { // Beyond its share, a tap may claim one lane a second.
+					w.Skip(time.Second)
+				}
+			}
+			w.Skip(10 * time.Second)
+			w.Listen()
+			if due := w.State().DueAfter(); due != wire.ShortestEpoch {
+				w.T.Fatalf("the seal is due after %v", due)
+			}
+		},
+		"the replica's time was out of date": func(w *rulestest.World, o *wire.Order) {
+			for range 2 { // Each fact is sent twice.
+				state := w.State()
+				state.TimeIsOld = true
+				_, err := state.Admit("office-0", wire.Marshal(o))
+				must(w.T, err)
+				w.Commit(state.Save(o))
+			}
+			w.Skip(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := holdingWorld(t)
+			o := orderFor(w, 1, "tap-0")
+			test(w, o)
+			wantRefusal(t, checkSealWith(w), "leaves out the order")
+			must(t, checkSealWith(w, o))
+			must(t, w.Offer(o, "office-0", nil))
+		})
+	}
+}
