@@ -33,3 +33,18 @@ func TestAHiddenRecipeKeepsItsSourceUntilItsFileIsOutlived(t *testing.T) {
 		s.Close()
 	}
 }
+
+// Repair would otherwise write the mark again, and so list it to the peers again, without end.
+func TestASharedSegmentsEndMarkCountsInALaterFile(t *testing.T) {
+	dir, segment := t.TempDir(), shard.Segment{Stream: shard.Stream{Conn: stream.Conn, Kind: shard.Shared}}
+	for _, data := range [][]byte{[]byte("text"), nil} {
+		s, h := open(t, dir), shard.Shard{Segment: segment, Limit: 1, Born: 1, Shape: shard.ShapeFor(9), Data: data}
+		if err := s.Put(h.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if blocks, ended := s.Held(segment, 0); len(blocks) != 1 || ended != (data == nil) {
+			t.Errorf("with %d files, it holds the blocks %v, and the mark (%t)", s.Stats().Files, blocks, ended)
+		}
+		s.Close()
+	}
+}

@@ -23,13 +23,15 @@ type fileEntry struct {
 }
 
 // latestSegment returns the entries, from all files, of the last segment in a section that starts at or before block.
-// For a shared stream, it looks only in the files that have that very block.
+// For a shared stream, it looks only in the files that have that very block, or its end mark.
 // If there is an error, some file's index could not be read, and there may be more entries.
 func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry, failed error) {
 	s.mu.Lock()
 	files := slices.Clone(s.filesBySection[name])
 	if name.stream.Kind == shard.Shared { // A recipe names dozens of segments, each of which has one block.
-		files = slices.DeleteFunc(files, func(f fileSection) bool { return !f.section.blocks.has(block) })
+		files = slices.DeleteFunc(files, func(f fileSection) bool {
+			return !f.section.blocks.has(block) && !f.section.ended.has(block)
+		})
 	}
 	s.mu.Unlock()
 	for _, f := range files {
