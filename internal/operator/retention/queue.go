@@ -318,10 +318,15 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 		v.waited = v.ackedAt.Sub(v.sent[0].sentAt)
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
-	v.progress, v.heardAt, v.pinged = v.client.now.Load(), time.Now(), false
+	v.heardAt, v.pinged = time.Now(), false
 	now := hasSpace
 	if ack.NearlyFull {
 		now = nearlyFull
+	}
+	if n > 0 || len(v.sent) == 0 {
+		v.progress = v.client.now.Load()
+	} else if health(v.health.Load()) == unavailable { // A vault whose disk hangs still sends news.
+		now = unavailable
 	}
 	changed := health(v.health.Swap(int32(now))) != now
 	behind := v.behind || v.stream == nil
