@@ -50,6 +50,6 @@ The first `vault-calls-a-replica` was not caught, and rightly: the vault's own d
 
 - [A follow-up could be confirmed and never opened](bugs/confirmed-order-never-opened.md). Stating the promise as a check showed the hole before any soak had met it.
 - [The soak's own check of late votes was wrong](bugs/soak-saw-third-votes-go.md).
-- The specification does not say how a tap bounds the whole answer to a task. So the second verifier compares those requests without that one field.
+- The specification did not say how a tap bounds the whole answer to a task, so the second verifier at first left that field out. Now it is specified, and compared.
 
 **Two full sites did not fit on four cores.** With the same kinds of load on both, no epoch closed for 90 s before any fault. The second site now has three vaults and no long streams. Even so, one of three further runs on those cores missed a limit of 60 s for progress: taps refused for want of a seal, and the one whose log we read served again 10 s later.

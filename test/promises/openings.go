@@ -51,7 +51,7 @@ func (a *answers) add(x *exchange) {
 	if len(a.bySalt)%100 == 0 {
 		a.receipts = append(a.receipts, "")
 	}
-	a.bySalt[x.salt] = answer{verify.RequestHash(x.request), x.got.Bytes, x.ending, x.resumable, x.path}
+	a.bySalt[x.salt] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending, x.resumable, x.path}
 	a.receipts[len(a.receipts)-1] = x.receipt
 	a.noteFurthest(x)
 }
@@ -222,7 +222,7 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 // less than is recorded, but never more. A sample by byte is opened only as far as its frame.
 func (a answer) isIn(o verify.Opening, byByte bool) bool {
 	sameEnding := a.ending == o.Ending || a.ending == verify.Ending{} || byByte && o.Ending == verify.Ending{}
-	return sameEnding && a.request == verify.RequestHash(o.Request) &&
+	return sameEnding && a.request == sha256.Sum256(o.Request) &&
 		(bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
 }
 

@@ -23,6 +23,8 @@ import (
 type Accord struct {
 	ID Hash
 
+	dimensions map[string]int64 // of the embeddings of each model in the first terms
+
 	mu    sync.Mutex
 	terms []terms // in order, and only ever appended to
 
@@ -102,7 +104,13 @@ func ParseAccord(text []byte) (*Accord, error) {
 	}
 	terms = append(terms, encodeSchedule(number)...)
 	terms = append(terms, u32(uint32(len(file.Model)))...)
+	dimensions := map[string]int64{}
 	for _, m := range file.Model {
+		for _, feature := range m.Accepts {
+			if size, ok := strings.CutPrefix(feature, "embeddings."); ok {
+				dimensions[m.Name], _ = strconv.ParseInt(size, 10, 64)
+			}
+		}
 		model, bad := m.encode()
 		terms, err = append(terms, model...), errors.Join(err, bad)
 	}
@@ -117,7 +125,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		}
 		terms = append(terms, name(n.Party)...)
 	}
-	a, r := &Accord{ID: sum(tag("accord"), terms)}, &reader{data: terms}
+	a, r := &Accord{ID: sum(tag("accord"), terms), dimensions: dimensions}, &reader{data: terms}
 	a.terms = append(a.terms, r.terms())
 	return a, errors.Join(err, r.end(), a.Amend(text))
 }

@@ -33,7 +33,8 @@ func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 		return f32(x)
 	}
 	most := int64(a.at(0).maxTokens) // The stand-ins' context is larger than any policy's limit.
-	maxTokens := min(cmp.Or(integer("max_tokens"), integer("max_completion_tokens"), most), most)
+	asked := min(cmp.Or(integer("max_tokens"), integer("max_completion_tokens"), most), most)
+	each, maxTokens := a.tokenLimits(path, q, asked)
 	seed, bit := []byte{0}, map[bool]byte{true: 1}
 	if q.get("seed") != nil {
 		seed = append([]byte{1}, u64(uint64(integer("seed")))...)
@@ -46,7 +47,7 @@ func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 		number("temperature", "1"), number("top_p", "1"), number("frequency_penalty", "0"), number("presence_penalty", "0"),
 		u32(uint32(max(integer("top_k"), 0))), number("min_p", "0"), repetition,
 		seed, []byte{bit[as[bool](q.get("ignore_eos"))], bit[as[bool](q.get("stream"))]},
-		sized([]byte(taskPrompt(path, q, maxTokens)))), nil
+		sized([]byte(taskPrompt(path, q, each)))), nil
 }
 
 func prompt(q *value) string {

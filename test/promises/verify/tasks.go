@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
@@ -61,14 +60,21 @@ func taskPrompt(path string, q *value, maxTokens int64) string {
 	return `{"task":` + task + "," + rest[1:]
 }
 
-// RequestHash returns the hash by which two canonical requests are compared. It leaves out the bound on the whole
-// answer to a task, which the specification leaves to the tap.
-func RequestHash(request []byte) Hash {
-	r := &reader{data: request}
-	if model, prompt := r.request(); bytes.HasPrefix(prompt, []byte(`{"task":`)) {
-		return sum(name(model), request[len(name(model))+4:])
+// tokenLimits returns the max_tokens of each choice and of the whole request, given the lowered one of the client.
+func (a *Accord) tokenLimits(path string, q *value, asked int64) (each, whole int64) {
+	items, most := int64(max(len(inputs(q)), 1)), int64(a.at(0).maxTokens)
+	notes := func(floats int64) int64 { return (items*((4*floats+2)/3*4+2) + 255) / 256 }
+	switch path {
+	case CountPath:
+		return 0, 1
+	case RerankPath:
+		return 0, notes(1)
+	case EmbeddingsPath:
+		return 0, notes(cmp.Or(int64(count(q.get("dimensions"))), a.dimensions[q.text("model")]))
 	}
-	return sum(request)
+	choices := items * int64(max(count(q.get("n")), 1))
+	each = min(asked, most/choices) // No policy here allows so many that the room for text would count.
+	return each, each * choices
 }
 
 // floats adds the note of a vector or a score.
