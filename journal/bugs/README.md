@@ -358,6 +358,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Openings, votes and verdicts
 
 - [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
+- [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
@@ -392,6 +393,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A vault that kept crashing never freed text](crashes-kept-text.md)
 - [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
 - [An idle gateway admitted requests long after the vaults had hung](idle-gateway-misses-hung-vaults.md)
+- [A vault with a hung disk passed for well after each piece of news](hung-disk-passes-for-well.md)
+- [Repair did not see a shared segment's end mark in another file](shared-end-mark-unseen.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
 - [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
 - [An old source could be lost with no alarm](old-source-lost-in-silence.md)
