@@ -37,10 +37,10 @@ var (
 // apartSize is the size of the parts in compressApart.
 const apartSize = 24 << 10
 
-var apartEncoder = sync.OnceValue(func() *zstd.Encoder {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(32<<10),
+var apartEncoders = &sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(32<<10),
 		zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true)))
-})
+}}
 
 // compressApart writes b, which is not empty, to an encoder whose output is out. It compresses it on several threads,
 // in parts that need nothing before them. Nothing after them can refer to anything earlier either.
@@ -50,7 +50,11 @@ func compressApart(encoder compressor, out *bytes.Buffer, b []byte) {
 	parts := make([]bytes.Buffer, last/apartSize+1)
 	threads.InParts(last, apartSize, func(from, to int) {
 		if part := &parts[from/apartSize]; thorough {
-			*part = *bytes.NewBuffer(apartEncoder().EncodeAll(b[from:to], nil))
+			e := apartEncoders.Get().(*zstd.Encoder) // EncodeAll uses a channel, which two fake clocks cannot share.
+			defer apartEncoders.Put(e)
+			e.Reset(part)
+			_, _ = e.Write(b[from:to])
+			_ = e.Close()
 		} else {
 			_ = flate.StatelessDeflate(part, b[from:to], false, nil)
 		}

@@ -59,3 +59,37 @@ func TestSlowAnswersOpenWholeAcrossSegmentsCopiesRenewalsAndPauses(t *testing.T)
 		}
 	})
 }
+
+// So many transcripts are hashed and compressed in parts, by either kind of encoder. Later blocks follow those parts.
+func TestSegmentsThatBeginWithAThousandTranscriptsOpen(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 4)
+		client := ring.Client()
+		l, numbers := ring.Link(client, 1), make([]uint64, 1000)
+		for i := range numbers {
+			numbers[i], _ = l.Ask([]byte("question"))
+		}
+		var draws []vaulttest.Draw
+		for frame := range 6 {
+			if frame%2 == 0 {
+				time.Sleep(2 * time.Second) // The segment ends.
+			}
+			if frame == 4 {
+				client.CompressFast()
+				time.Sleep(time.Second / 2)
+			}
+			var pieces []link.Piece
+			for i, number := range numbers {
+				pieces = append(pieces, l.Piece(number, string(rune('a'+(i+frame)%26)), wire.Open))
+			}
+			if err := l.Send(pieces...).Wait(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			_, all := l.Cut()
+			draws = append(draws, all[0], all[len(all)-1])
+		}
+		if err := ring.Open(draws...); err != nil {
+			t.Error(err)
+		}
+	})
+}
