@@ -210,6 +210,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but ways to end honest processes, to lose a checker's counts, and to spoil an honest replica's seal |
 | [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
 | [attacking-the-engines](attacking-the-engines.md) | What does a fresh attack on the engines find? | A failed batch passed for a rejection, and a client could choose the grammar library |
+| [following-the-guides](following-the-guides.md) | Do the guides work as written, and the packages outside the checkout? | Most did. Deploying left out the idle worker, a replaced key led in a circle, and npm could not install from git |
 | [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
 

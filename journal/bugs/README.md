@@ -592,6 +592,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
+- [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
+- [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
 - [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)

@@ -128,7 +128,8 @@ func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
 	c.Stop("tap-0")
 	key, public := c.newKey("tap-0")
 	c.amend(func(t *wire.Terms) { nodeNamed(t, "tap-0").Key = public.Key })
-	wantFailure(t, 2, "accord fetch", "node", "--key", key, "--data", t.TempDir(), "--accord", site.Dir(c.Dir).Accord())
+	wantFailure(t, 2, `a host that still works, after "tapseal accord fetch"`,
+		"node", "--key", key, "--data", t.TempDir(), "--accord", site.Dir(c.Dir).Accord())
 	c.Restart("tap-0")
 	harness.Eventually(t, "the tap to log why it is refused", func() bool {
 		return strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), "an amendment seems to have replaced this key")
