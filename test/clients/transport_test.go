@@ -108,7 +108,7 @@ func TestAWebPageReadsAnswersReceiptsAndErrors(t *testing.T) {
 		{exchange{"/v1/models", ""}, 200, `"nano"`},
 		{exchange{paths["chat"], `{"model":"nano"`}, 400, "invalid_json"},
 		{exchange{paths["responses"], `{"model":"undeclared","input":"Hello"}`}, 404, "model_not_found"},
-		{exchange{"/v1/embeddings", `{}`}, 404, "unknown_url"},
+		{exchange{"/v1/moderations", `{}`}, 404, "unknown_url"},
 	}
 	all := append([]exchange{}, exchanges...)
 	for _, other := range others {
