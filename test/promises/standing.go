@@ -4,6 +4,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,16 +98,17 @@ func (r *run) checkDossier(ctx context.Context, dir, terms string) {
 
 // askStanding checks the standing over the cluster's whole life. It may be called at any time.
 func (r *run) askStanding(ctx context.Context) (standing, bool) {
-	return r.checkStanding(ctx, truth{caught: r.caught()})
+	s, err := r.checkStanding(ctx, truth{caught: r.caught()})
+	return s, err == nil
 }
 
-func (r *run) checkStanding(ctx context.Context, t truth, flags ...string) (standing, bool) {
-	rows, ok := ask[standing](ctx, r, nil, append([]string{"standing"}, flags...)...)
-	if !ok || len(rows) != 1 {
-		return standing{}, false
+func (r *run) checkStanding(ctx context.Context, t truth, flags ...string) (standing, error) {
+	rows, err := rowsOf[standing](ctx, r, r.Dir, nil, append([]string{"standing"}, flags...)...)
+	if err != nil || len(rows) != 1 {
+		return standing{}, cmp.Or(err, fmt.Errorf("tapseal standing printed %d lines", len(rows)))
 	}
 	r.judgeStanding(fmt.Sprint("tapseal standing ", flags), t, rows[0])
-	return rows[0], true
+	return rows[0], nil
 }
 
 // judgeStanding checks a standing against the truth, to which it adds what holds for the whole run.
@@ -148,8 +150,8 @@ func (r *run) checkWholeLife(ctx context.Context) bool {
 	t := truth{caught: r.caught(), outages: r.outages}
 	violated := r.convicted()
 	return r.await(ctx, "the standing shows what happened", func() error {
-		s, ok := r.checkStanding(ctx, t)
-		return unless(ok && (!violated || s.Standing == "not-compliant"), "it is %+v", s)
+		s, err := r.checkStanding(ctx, t)
+		return cmp.Or(err, unless(!violated || s.Standing == "not-compliant", "it is %+v", s))
 	})
 }
 
@@ -187,8 +189,8 @@ func (f *fault) measureOutage(least time.Duration, inject func()) {
 	// A clock that was ahead has dated findings in the future, and those fall in every recent period.
 	if f.total(clockChanges) == 0 && !f.Cheat && !f.Withhold {
 		f.await(f.ctx, "an honest operator is compliant", func() error {
-			s, _ := f.checkStanding(f.ctx, truth{}, "--last=6s")
-			return unless(s.Standing == "compliant", "it is %+v", s)
+			s, err := f.checkStanding(f.ctx, truth{}, "--last=6s")
+			return cmp.Or(err, unless(s.Standing == "compliant", "it is %+v", s))
 		})
 	}
 	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(0) })
@@ -204,9 +206,12 @@ func (f *fault) measureOutage(least time.Duration, inject func()) {
 		const slack = 5 * time.Second
 		asked := time.Now()
 		last := asked.Sub(began) + slack
-		s, ok := f.checkStanding(f.ctx, truth{}, fmt.Sprint("--last=", last))
-		if !ok || time.Since(asked) > slack {
-			return errors.New("tapseal standing fails, or is slow")
+		s, err := f.checkStanding(f.ctx, truth{}, fmt.Sprint("--last=", last))
+		if took := time.Since(asked); err != nil {
+			return fmt.Errorf("after %v, %w", took, err)
+		} else if took > slack {
+			f.note("tapseal standing took %v", took)
+			return fmt.Errorf("tapseal standing answered, but took %v, and may take %v", took, slack)
 		}
 		f.note("an outage of %v shows as %.1f s", f.hold, s.Claims.Coverage.Unrecorded)
 		f.judgeStanding(fmt.Sprint("the standing over the last ", last), truth{outages: []time.Duration{least}}, s)

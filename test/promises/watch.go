@@ -92,6 +92,12 @@ func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (ro
 
 // askFrom is like ask, for a reader whose accord, keys and cache are in dir.
 func askFrom[Row any](ctx context.Context, r *run, dir string, stdin []byte, args ...string) (rows []Row, ok bool) {
+	rows, err := rowsOf[Row](ctx, r, dir, stdin, args...)
+	return rows, err == nil
+}
+
+// rowsOf is like askFrom, and says why the command failed.
+func rowsOf[Row any](ctx context.Context, r *run, dir string, stdin []byte, args ...string) (rows []Row, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	stdout, stderr, exit := r.rig.Ask(ctx, stdin, append(args, "--json", "--dir", dir)...)
@@ -106,7 +112,8 @@ func askFrom[Row any](ctx context.Context, r *run, dir string, stdin []byte, arg
 	if exit == 1 && args[0] != "receipt" {
 		r.violate("commands", "tapseal %v found something unsound: %s", args, stderr)
 	}
-	return rows, exit == 0 || exit == 1 && args[0] == "receipt"
+	return rows, unless(exit == 0 || exit == 1 && args[0] == "receipt",
+		"tapseal %v ended with status %d: %s", args, exit, bytes.TrimSpace(stderr))
 }
 
 func (r *run) askEpochs(ctx context.Context, replica string, from uint64) bool {
