@@ -6,6 +6,7 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
+- [An old retention key could not be dropped after seven epochs](old-key-outlasts-seven-epochs.md)
 - [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
