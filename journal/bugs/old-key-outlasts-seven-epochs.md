@@ -4,4 +4,5 @@
 
 Each had epochs of 5 s, 12 vaults in 3 racks, one rack wiped, and agents' calls at a pace of 100 tokens a second. That load ended about when the last gateway restarted. In two runs with no pace, the key was dropped within eight epochs.
 
-Vaults still held files that were two minutes old, and a large request's file had been written a minute after the load ended. So probably a long answer was still open, and its renewals waited for their budget, which grows with the traffic. That is not confirmed, and neither run went on until the key could be dropped.
+Vaults still held files that were two minutes old, and a large request's file had been written a minute after the load ended. So a long answer was probably still open. Renewals should have let pruning go on all the same, and why it did not is unknown.
+Neither run went on until the key could be dropped.
