@@ -580,6 +580,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The soak did not report lost records as a breach of P1](soak-misses-lost-sealed-records.md)
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
 - [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
+- [The soak took an empty `input` for two bytes of an answer](soak-misread-an-empty-input.md)
 - [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)

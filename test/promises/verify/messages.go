@@ -80,7 +80,7 @@ func (r *Response) messages(v *value) error {
 		r.noteStop(v) // Collated, a note comes first.
 		for _, b := range v.get("content").list() {
 			r.block(b)
-			r.Arguments(cmp.Or(b.get("input").text("INVALID_JSON"), b.get("input").String()))
+			r.Arguments(r.argumentsOf(b))
 		}
 		return errors.Join(r.showID(v, "msg_", ""), r.messageEnd(v, v.get("usage")),
 			only(v, "id", "type", "role", "model", "content", "stop_reason", "stop_sequence", "usage"))
@@ -101,6 +101,19 @@ func (r *Response) messages(v *value) error {
 		return fmt.Errorf("the event %q is not a tap's", v.text("type"))
 	}
 	return nil
+}
+
+// argumentsOf returns the arguments of a whole block. Its input is an empty object both if the model wrote that, and if
+// it wrote nothing. Only the latter can be, if the tool's schema requires a member.
+func (r *Response) argumentsOf(b *value) string {
+	requires := func(tool *value) bool {
+		return tool.text("name") == b.text("name") && len(tool.get("input_schema").get("required").list()) > 0
+	}
+	input := b.get("input")
+	if input.String() == "{}" && slices.ContainsFunc(r.asked.get("tools").list(), requires) {
+		return ""
+	}
+	return cmp.Or(input.text("INVALID_JSON"), input.String())
 }
 
 func (r *Response) block(b *value) {
