@@ -30,7 +30,7 @@ type loadCmd struct {
 	Start    time.Time     `help:"When to begin (RFC 3339), so that several generators can be merged."`
 	Seed     *uint64       `help:"Fixes the schedule and the text. The default is random."`
 
-	Model        string  `default:"nano" help:"The stand-in model to ask for." group:"Traffic"`
+	Model        string  `default:"nano" help:"The model to ask for." group:"Traffic"`
 	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
 	Features     float64 `help:"Share of requests with tools, structured output, reasoning, sampling options or images. The model must accept them all." group:"Traffic"`
 	PromptScale  float64 `default:"1" help:"Make prompts this many times as long as the reference load's." group:"Traffic"`

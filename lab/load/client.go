@@ -296,7 +296,7 @@ func (c *client) judge(h head) error {
 		return nil
 	}
 	tokens := int(c.answer.Usage.Completion)
-	full := c.answer.Finish == wire.Length && tokens == s.tokens && len(c.answer.Text) >= tokens
+	full := c.answer.Finish == wire.Length && (tokens == s.tokens || c.filledContext()) && len(c.answer.Text) >= tokens
 	switch {
 	case !c.answer.HasUsage || tokens > s.tokens || c.request.IgnoreEOS && !full:
 		return fault("an answer of the wrong length")
@@ -312,6 +312,21 @@ func (c *client) judge(h head) error {
 		}
 	}
 	return nil
+}
+
+// filledContext reports whether the answer ended where a declared profile of its model has room for no more.
+func (c *client) filledContext() bool {
+	if c.Accord == nil {
+		return false
+	}
+	for _, a := range append([]*wire.Accord{c.Accord}, c.Others...) {
+		for _, m := range a.ProfilesOf(c.Model) {
+			if u := c.answer.Usage; uint64(u.Prompt)+uint64(u.Completion) == uint64(m.Context) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // unreceipted reports whether a receipt was asked for with every part of the stream, and the latest text has

@@ -228,6 +228,21 @@ func noSpoiledAnswerCounts(t *testing.T, streams int) {
 	}
 }
 
+func TestAShortAnswerIsRightOnlyIfItFillsTheContext(t *testing.T) {
+	context := nodetest.Model("nano").Context
+	for total, right := range map[uint32]bool{context - 1: false, context: true, context + 1: false} {
+		n := run(t, serve(t, func(r *release) {
+			if r.Finish != wire.Open {
+				r.Usage.Completion--
+				r.Usage.Prompt = total - r.Usage.Completion
+			}
+		})).Counts()
+		if right && n.Answered != n.Sent || !right && n.Wrong != n.Sent {
+			t.Errorf("with %d tokens in a context of %d: %+v", total, context, n)
+		}
+	}
+}
+
 func TestWaitingForAConnectionIsLatency(t *testing.T) {
 	c := serve(t, func(r *release) { r.delay = 10 * time.Millisecond })
 	c.Connections, c.Unstreamed = 1, 0
