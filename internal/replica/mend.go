@@ -181,18 +181,30 @@ func (h *history) copyRemains(ctx context.Context, id rules.ChapterID) error {
 
 // agreedChapter returns the note of some epochs that two other replicas have alike. Nothing else can now show their
 // dates, and which of them had a failed verdict.
+//
+// The hash of the reports names the file that a backup must replace, so two should agree on that as well. But honest
+// replicas differ in it if only some had filed a late report, and that must not keep a new one out.
 func (h *history) agreedChapter(ctx context.Context, id rules.ChapterID) (rules.Chapter, error) {
-	return twoAlike(h.others(), rules.Chapter.Agrees, func(name string) (rules.Chapter, error) {
+	var notes []rules.Chapter
+	same := func(x, y rules.Chapter) bool { return x.Agrees(y) && x.Reports == y.Reports }
+	agreed, err := twoAlike(h.others(), same, func(name string) (rules.Chapter, error) {
 		var list rules.ChapterList
 		reply, err := h.dial(name).Saved(ctx, new(pb.Cursor))
 		_ = canon.Decode(reply.GetChapters(), list.Code)
 		for _, ch := range list.New {
 			if ch.First == id.First && ch.Last == id.Last {
+				notes = append(notes, ch)
 				return ch, nil
 			}
 		}
 		return rules.Chapter{}, cmp.Or(err, errNoTwoAlike)
 	})
+	for i, ch := range notes {
+		if err != nil && slices.ContainsFunc(notes[:i], ch.Agrees) {
+			return ch, nil
+		}
+	}
+	return agreed, err
 }
 
 var errNoTwoAlike = errors.New("no two other replicas have the same")

@@ -275,6 +275,43 @@ func TestReplicasWhoseLostChaptersDifferStillCopyFromEachOther(t *testing.T) {
 	})
 }
 
+// A lost chapter's note gives the name under which a backup is read. The liar is the second to be asked for it.
+func TestALiarCannotNameALostChaptersFile(t *testing.T) {
+	for name, differ := range map[string]bool{"the others agree": false, "the others differ": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c, _ := agedCluster(t, 16)
+				path := c.chapterFiles("replica-0", 1)[0]
+				backup := c.file("replica-0", path)
+				for name := range c.replicas {
+					must(t, c.drive(name).Remove(path))
+				}
+				c.listAnotherChapter("replica-1")
+				if differ {
+					c.listAnotherChapter("replica-1")
+					c.listAnotherChapter("replica-2") // as if it alone had filed a late report
+				}
+				c.stops["replica-3"]()
+				c.Wipe("replica-3")
+				c.start("replica-3")
+				c.awaitReady("replica-3")
+				lie, _ := c.replicas["replica-1"].local().Chapter(1)
+				var err error
+				if ch, _ := c.replicas["replica-3"].local().Chapter(1); ch.ChapterID == lie.ChapterID {
+					err = errors.New("it took the liar's name")
+				}
+				if differ {
+					knownbug.Shows(t, err, "the liar's name")
+					return
+				}
+				must(t, err)
+				must(t, disk.Replace(c.drive("replica-3"), path, backup))
+				c.eventually("the backup is read", func() bool { return c.hasEpoch("replica-3", 1) })
+			})
+		})
+	}
+}
+
 func TestAFalseClaimToHaveLostAChapterIsCheckedOnceASecond(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, _ := agedCluster(t, 16)
