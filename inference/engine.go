@@ -24,5 +24,8 @@ type Engine interface {
 // PieceOverhead is the most that a piece's encoding takes beyond its text and metadata.
 const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + wire.UsageSize
 
+// AskIdleWorkFails is what "tapseal status" asks a gateway: whether it needs an idle worker that is absent or failing.
+const AskIdleWorkFails = "idle-work-fails"
+
 // AskEngine returns the question whether a gateway has an engine in service for a profile. See [node.Details].
 func AskEngine(profile wire.Hash) string { return "engine " + profile.String() }

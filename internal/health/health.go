@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -44,6 +45,7 @@ const (
 	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Damaged    State = "damaged"        // one of its state files is damaged, and it has not replaced that yet
 	Slow       State = "slow"           // an inference server takes much longer than the others of its model
+	NoIdleWork State = "no-idle-work"   // the accord accounts for compute, and a gateway lacks a working idle worker
 	Lost       State = "lost"           // some confirmed data is gone
 
 	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does, or works under another accord
@@ -107,6 +109,8 @@ func incompatibleAdvice(refusal error) string {
 	}
 	return versionAdvice
 }
+
+const idleAdvice = "give it --idle-worker, or see its log and restart the worker; meanwhile compute is unexplained"
 
 const witnessAdvice = "save the console's /checkpoint, and compare roots with the witness's keeper; do not have it reset"
 
@@ -175,6 +179,10 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			line.Advice = advice[n.Role][line.State]
 			if line.State == OK && hasDamage(ctx, outside, inside, n) {
 				line = Line{n.Name, Damaged, "it works without a state file that is damaged", damageAdvice}
+			}
+			if line.State == OK && n.Role == wire.Gateway &&
+				askNode(ctx, outside, inside, n, inference.AskIdleWorkFails) == OK {
+				line = Line{n.Name, NoIdleWork, "it serves, but has no idle worker, or one that fails", idleAdvice}
 			}
 			if line.State != Down && lacksAmendments(ctx, outside, inside, n) {
 				line = Line{n.Name, Behind, fmt.Sprintf("it lacks amendment %d", self.Accord().AmendmentCount()), amendmentAdvice}

@@ -139,8 +139,9 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
-	engines.Fleet = engine.Service()
+	idler := gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))
+	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: idler}
+	engines.SeedsFail, engines.Fleet = idler.Fails, engine.Service()
 	if len(f.Engine) > 0 {
 		go engine.HearOthers(watching, self)
 	}

@@ -209,6 +209,51 @@ func TestOutsideWorkersDoAndReplayIdleWork(t *testing.T) {
 	})
 }
 
+// withoutIdleWork counts the gateways of which "tapseal status" says that they can do none.
+func withoutIdleWork(c *bubble.Cluster) (gateways int) {
+	for _, l := range c.Status() {
+		if l.State == "no-idle-work" && strings.Contains(l.Advice, "--idle-worker") {
+			gateways++
+		}
+	}
+	return gateways
+}
+
+func TestStatusNamesGatewaysThatHaveNoIdleWorker(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--samples=4")
+		if withoutIdleWork(c) > 0 {
+			t.Error("it asks for a worker, although no capacity is declared")
+		}
+		c.Amend(func(terms *wire.Terms) {
+			terms.Policy.Compute = hardware.Declare(1)
+			terms.Policy.Compute.Imitated = false
+		})
+		all := func() bool { return withoutIdleWork(c) == len(c.Names("gateway")) }
+		bubble.Eventually(t, "status to name the gateways", all)
+		c.Restart("gateway")
+		c.WaitReady(c.Names("gateway")...)
+		if !all() {
+			t.Error("it does not name them after their restart")
+		}
+	})
+}
+
+func TestStatusNamesGatewaysWhileTheirIdleWorkerIsDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const addr = "127.0.0.2:80"
+		c := start(t, "--samples=4", "--accelerators=1", "--node-flag=gateway=--idle-worker=http://"+addr)
+		all := func() bool { return withoutIdleWork(c) == len(c.Names("gateway")) }
+		bubble.Eventually(t, "status to name the gateways", all)
+		listener, err := c.Machine("workers").Listen(addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go http.Serve(listener, idle.Handler(hardware.New(hardware.Rate)))
+		bubble.Eventually(t, "status to name none", func() bool { return withoutIdleWork(c) == 0 })
+	})
+}
+
 func TestGatewaysBeginIdleWorkWhenAnAmendmentDeclaresACapacity(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--samples=4")

@@ -47,6 +47,9 @@ type Engines struct {
 	// Starting, if set, reports whether Requests has yet to find out what it can serve. The gateway is not ready meanwhile.
 	Starting func() bool
 
+	// SeedsFail, if set, reports whether Seeds cannot do all the idle work that it should. Only people are told.
+	SeedsFail func() bool
+
 	// Fleet, if set, tells the operator's other nodes about the servers behind Requests.
 	Fleet fleetpb.FleetServer
 
@@ -123,6 +126,9 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 
 // answer answers the questions of "tapseal status" and "tapseal keys retention".
 func (g *gateway) answer(question string) bool {
+	if question == inference.AskIdleWorkFails {
+		return g.engines.SeedsFail != nil && g.engines.SeedsFail()
+	}
 	for profile := range g.self.Accord().Profiles() {
 		if question == inference.AskEngine(profile) {
 			return !bytes.Contains(g.engines.lacks(), profile[:])

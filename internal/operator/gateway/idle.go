@@ -32,6 +32,7 @@ const (
 type Idler struct {
 	self    *node.Self
 	arrived chan struct{} // has a value if a seed may be waiting
+	workers int
 
 	done    atomic.Uint64 // units whose results were returned
 	failing atomic.Int64  // workers whose last unit failed
@@ -57,7 +58,7 @@ type seed struct {
 // NewIdler returns an idler that keeps one unit in progress on each of the workers, until ctx ends. List a worker several
 // times to give it several. With no workers, the idler answers every seed with nothing, and reports that as a failure.
 func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idler {
-	d := &Idler{self: self, arrived: make(chan struct{}, 1)}
+	d := &Idler{self: self, arrived: make(chan struct{}, 1), workers: len(workers)}
 	self.Counter("gateway_idle_units_total", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
 	self.Gauge("gateway_idle_workers_failing", "Workers whose last unit of idle work failed.", func() float64 { return float64(d.failing.Load()) })
 	for _, w := range workers {
@@ -67,6 +68,11 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 		go d.keepBusy(ctx, noWorker{})
 	}
 	return d
+}
+
+// Fails reports whether the accord accounts for compute, and a worker is failing or there is none.
+func (d *Idler) Fails() bool {
+	return d.self.Accord().Latest().Policy.Compute.Declared() && (d.workers == 0 || d.failing.Load() > 0)
 }
 
 type noWorker struct{}
@@ -109,6 +115,7 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 
 // keepBusy gives a worker one unit after another, until ctx ends.
 func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
+	var failing bool
 	for ctx.Err() == nil {
 		s, unit := d.take()
 		if s == nil {
@@ -121,11 +128,16 @@ func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
 		result, err := w.Work(s.ctx, idle.Task{IdleShape: s.Shape, Seed: s.Seed(unit)})
 		failed := err != nil && s.ctx.Err() == nil
 		d.finish(s, unit, result, err)
+		if failed && !failing {
+			failing = true
+			d.failing.Add(1)
+		} else if err == nil && failing {
+			failing = false
+			d.failing.Add(-1)
+		}
 		if failed {
 			d.self.Log.Warn("idle work failed, so that capacity is unexplained; check the idle worker", "error", err)
-			d.failing.Add(1)
 			sleep.For(ctx, sleep.AfterFailure)
-			d.failing.Add(-1)
 		}
 	}
 }
