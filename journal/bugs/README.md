@@ -7,12 +7,14 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 These are among [the known issues](../../docs/known-issues.md).
 
 - [An old retention key could not be dropped after seven epochs](old-key-outlasts-seven-epochs.md)
-- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
+- [A lying replica could name a lost chapter's file](liar-names-a-lost-chapter.md)
+- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
 
 ## Not bugs, but limits
 
+- [A restarted vault was ready, and then briefly catching up again](ready-vault-catches-up-again.md)
 - [A client can crash an engine after every restart](client-keeps-an-engine-down.md)
 - [A few requests from anybody make the answers claim hold](few-requests-pass-for-customers.md)
 - [An accord with more samples than its machines can open stops the service](overloaded-audit-stops-service.md)
@@ -24,6 +26,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
 
+- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [One checker that was down at an update took the model out of service](absent-checker-stops-a-model.md)
 - [An office that was cut off served an old `/accord.toml`](accord-file-served-stale.md)
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
@@ -295,6 +298,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Accounting for compute
 
+- [`status` called a gateway well that could do no idle work](status-silent-on-idle-work.md)
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
@@ -463,7 +467,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
 - [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [Under a release schedule, a tap could sign a receipt for a record that its lane lacks](index-masked-twice.md)
-- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
 - [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
@@ -569,6 +572,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Tests and the lab
 
+- [`load` called an answer wrong that had filled the context](load-wrong-at-the-contexts-end.md)
 - [The test of a backlog could hang a replay that nothing ended](backlog-test-hung-its-own-replay.md)
 - [`bench-engine` gave the audited side no prefix cache](bench-engine-sent-no-key.md)
 - [The benchmark could flatter the audit in three ways](benchmark-can-flatter.md)

@@ -185,7 +185,8 @@ func TestAConversationOutlastsAKeyAndItsVaults(t *testing.T) {
 		restartInTurn(c, "gateway")
 		bubble.Eventually(t, "the old key's packs to go", func() bool { return c.RotateRetentionKey("drop") == nil })
 		restartInTurn(c, "vault")
-		// A vault that has only just become ready may compare its shards again. "tapseal accord" then says to wait.
+		// A restarted vault gets the newest recipes late. If its floor then falls, it compares its shards again, and
+		// "tapseal accord" says to wait.
 		bubble.Eventually(t, "the stored data to be well", func() bool { _, well := storedData(c); return well })
 		for i := range 3 {
 			c.Amend(c.Retire(vault(i)), c.Add(vault(i+3)))
