@@ -6,3 +6,6 @@ Each had epochs of 5 s, 12 vaults in 3 racks, one rack wiped, and agents' calls 
 
 Vaults still held files that were two minutes old, and a large request's file had been written a minute after the load ended. So a long answer was probably still open. Renewals should have let pruning go on all the same, and why it did not is unknown.
 Neither run went on until the key could be dropped.
+
+Ten runs on the fake clock did not show it: each dropped the key within seven epochs. They had epochs of 2 or 5 s, and
+variously a long answer, load that went on, a torn file, a wiped vault, or four wiped of twelve in racks.

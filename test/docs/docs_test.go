@@ -163,8 +163,9 @@ func TestEveryEntryOfTheJournalIsIndexedOnce(t *testing.T) {
 
 const knownIssues = root + "/docs/known-issues.md"
 
-func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	listed := read(t, knownIssues)
+	untested := strings.Split(listed, "\n- ")[1:]
 	function := regexp.MustCompile(`(?ms)^func (\w+)\(.*?^}`)
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
@@ -175,7 +176,12 @@ func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
 			return nil
 		}
 		for _, match := range function.FindAllStringSubmatch(source, -1) {
-			if strings.Contains(match[0], "knownbug.") && !strings.Contains(listed, "`"+match[1]+"`") {
+			if !strings.Contains(match[0], "knownbug.") {
+				continue
+			}
+			namesIt := func(text string) bool { return strings.Contains(text, "`"+match[1]+"`") }
+			untested = slices.DeleteFunc(untested, namesIt)
+			if !namesIt(listed) {
 				t.Errorf("%s in %s is expected to fail, and the known issues do not name it", match[1], path)
 			}
 		}
@@ -183,6 +189,11 @@ func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, issue := range untested {
+		if !strings.Contains(issue, "No test shows it yet") {
+			t.Errorf("this known issue names no test that is expected to fail, and does not say so: %s", issue)
+		}
 	}
 }
 
