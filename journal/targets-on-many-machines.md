@@ -1,5 +1,7 @@
 # The targets on many machines
 
+**Its figures were replaced by [longer runs](last-runs.md).**
+
 [Earlier runs](runs-on-many-machines.md) had their generators on the taps' machines, another ledger, and a generator whose collector made half of the gaps.
 
 ## The questions

@@ -124,3 +124,24 @@ Splitting them is the next step. But the gate uses 263 core-minutes, so no sched
 The kernel may also share time between login sessions before it looks at `nice`, so a low priority gives way only within one.
 
 `.ci/long` is now cut into jobs, which note the commit at which they passed. Their sizes are estimates. Only `golden` and one fuzzer have run in that form, so **it has still not run whole.**
+
+## The long tier, in part
+
+By its jobs' cores and estimated times, it needs about 100 core-hours, or three hours of a quiet machine with 32 cores. We had a crowded one, with a load average of 130 to 570. **So it has still not run whole.**
+
+At `a619136d`, 94 of the 95 `simulated` jobs ended, and five of them failed. About 240 long tests then passed one by one, at several later commits.
+
+| Found | What it was |
+|---|---|
+| `test/outages` | A fault: an idle gateway never noticed hung vaults |
+| `test/restarts` | A fault: a draw waited for minutes while its taps on duty were down |
+| Planted bugs in `test/followups`, `internal/replica` and `test/promises` | They no longer applied, or were no longer caught. They are again |
+| Five other tests | They expected what later features had changed |
+| `simulated/test/explorer` | Several core-hours in one job. It is now cut up |
+
+| No pass yet | Why |
+|---|---|
+| `internal/engine/soak` on vLLM | The engine did not start within five minutes |
+| `TestManyModelsAndAmendmentsCostNoRequest` | It failed on crowded cores. A rerun that we stopped had slowed from 35 s to 86 s for each hundred amendments, which may be a fault |
+| The rolling restart behind HAProxy, and the draw that comes days late | They failed on crowded cores, and we stopped their reruns |
+| The jobs `engines`, `race`, `fuzz` and `timed`, most seeds of the explorer, most of the amendments' matrix, and the floods and large counts | Not run |
