@@ -66,7 +66,7 @@ func TestTheVaultsFaultsExposeAVaultThatGivesUpTooSoon(t *testing.T) {
 func TestTheAgentExposesAVaultThatIgnoresRecipes(t *testing.T) {
 	for _, p := range []struct{ rule, file, right, wrong, run string }{
 		{"1", "local.go", "!l.store.Holds(segments)", "len(segments) < 0", "-run=NoLossOf/lost0"},
-		{"2", "store/floor.go", "if span.needs > 0 &&", "if false &&", "-run=NoMixOf"},
+		{"2", "store/floor.go", "if len(span.needs) == 0", "if true", "-run=NoMixOf"},
 		{"3", "repair/planner.go", " && c.Falls == other.Falls", "", "-run=NoLossOf/old0"},
 	} {
 		t.Run(p.rule, func(t *testing.T) {

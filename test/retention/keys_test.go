@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func wantRefusal(t *testing.T, err error, why string) {
@@ -82,6 +84,54 @@ func TestAVaultThatLacksAKeyInUseIsNeverReady(t *testing.T) {
 					t.Errorf("it says: %s", readyz(c, vault(0)))
 				}
 				awaitStoredData(t, c, "degraded: ")
+			})
+		})
+	}
+}
+
+// Small recipes keep arriving in one file. Those that have expired must not keep the old key's packs.
+func TestAnOldKeyCanBeDroppedInTimeWhileRecipesTrickleIn(t *testing.T) {
+	longtest.Only(t)
+	const epoch, renewals = 5 * time.Second, 20 * time.Second
+	var prompt string
+	for i := range 70 { // It takes little space, and all its chunks differ.
+		prompt += strings.Repeat(fmt.Sprintf("line %d. ", i), 120)
+	}
+	for name, test := range map[string]struct {
+		rate   float64
+		tokens int
+		within time.Duration
+	}{
+		"short calls":     {rate: 0.5, tokens: 1, within: 7 * epoch},
+		"one long answer": {rate: 0.01, tokens: 70, within: 7*epoch + renewals},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=1", "--gateways=1", "--vaults=3", "--epoch=5s", "--samples=2", "--pace=1",
+					"--policy=probe=1000h")
+				call := func(rate float64, tokens int) func() bubble.History {
+					body := func(int) string { return bubble.Request(prompt, tokens, true) }
+					return c.StartLoad(bubble.Load{Rate: rate, Key: bubble.AgentsKey, Body: body, Timeout: time.Hour})
+				}
+				check(t, c.RotateRetentionKey("add"))
+				restartInTurn(c, "vault")
+				check(t, c.RotateRetentionKey("use"))
+				pruned := total(c, "vault", "vault_pruned_epoch") // Both keys' packs are to be born in one epoch.
+				bubble.Eventually(t, "an epoch", func() bool { return total(c, "vault", "vault_pruned_epoch") > pruned })
+				stop := call(2, 1)
+				time.Sleep(time.Second)
+				stop()
+				restartInTurn(c, "gateway")
+				restarted, stop := time.Now(), call(test.rate, test.tokens)
+				stopChats := c.StartLoad(bubble.Load{Rate: 0.5, Body: func(int) string { return longRequest(1, true) }})
+				wantRefusal(t, c.RotateRetentionKey("drop"), "the vaults still hold data")
+				time.Sleep(test.within - time.Since(restarted))
+				check(t, c.RotateRetentionKey("drop"))
+				stopChats()
+				if answers := stop(); len(answers) == 0 || len(answers.Failed()) > 0 {
+					t.Errorf("%d of %d calls failed", len(answers.Failed()), len(answers))
+				}
+				c.WantClean()
 			})
 		})
 	}

@@ -305,7 +305,7 @@ func TestOnlyALargeRequestsOwnAnswerWaitsForItsRetention(t *testing.T) {
 func TestWithoutAnyRuleOfSharedTextRevealsAreMissed(t *testing.T) {
 	for i, p := range []struct{ file, right, wrong string }{
 		{"local.go", "!l.store.Holds(segments)", "len(segments) < 0"},
-		{"store/floor.go", "if span.needs > 0 &&", "if false &&"},
+		{"store/floor.go", "if len(span.needs) == 0", "if true"},
 		{"repair/planner.go", " && c.Falls == other.Falls", ""},
 	} {
 		t.Run(fmt.Sprint(i+1), func(t *testing.T) {

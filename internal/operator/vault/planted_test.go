@@ -45,7 +45,7 @@ func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"1 accept a recipe without its sources", "local.go", "!l.store.Holds(segments)", "len(segments) < 0"},
-		{"2 raise the floor above a recipe", "store/floor.go", "if span.needs > 0 &&", "if false &&"},
+		{"2 raise the floor above a recipe", "store/floor.go", "if len(span.needs) == 0", "if true"},
 		{"2 ignore a recipe below the floor", "store/floor.go", "if h.Needs < l.born {", "if false {"},
 		{"3 overlook a fall of the floor", "repair/planner.go", " && c.Falls == other.Falls", ""},
 		{"3 rebuild no expired source", "repair/planner.go", "|| h.Born < p.floor)", "|| true)"},

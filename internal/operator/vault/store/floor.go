@@ -61,8 +61,14 @@ func (s *Store) needsOf(f *file, oldest func(wire.LaneID) uint64, born *uint64) 
 	}
 	for stream, span := range f.spans {
 		*born = max(*born, span.born)
-		if span.needs > 0 && span.limit > oldest(stream.Conn.Lane) {
-			lowest = min(lowest, span.needs)
+		if len(span.needs) == 0 {
+			continue
+		}
+		watermark := oldest(stream.Conn.Lane)
+		for _, n := range span.needs {
+			if n.limit > watermark {
+				lowest = min(lowest, n.born)
+			}
 		}
 	}
 	return lowest

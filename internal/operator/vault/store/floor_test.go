@@ -34,6 +34,30 @@ func TestAHiddenRecipeKeepsItsSourceUntilItsFileIsOutlived(t *testing.T) {
 	}
 }
 
+// Repair may bring recipes in any order.
+func TestTheFloorFollowsEachRecipeOfAFile(t *testing.T) {
+	dir, packs := t.TempDir(), shard.Stream{Conn: stream.Conn, Kind: shard.Shared}
+	s, needs := open(t, dir), []uint64{2, 4, 2, 3, 6, 0}
+	for _, block := range []uint64{2, 5, 0, 4, 1, 3} {
+		h := shard.Shard{Segment: shard.Segment{Stream: packs, Start: block}, Block: block, Limit: block + 1}
+		h.Born, h.Needs, h.Shape, h.Data = 6, needs[block], shard.ShapeFor(9), []byte("text")
+		if err := s.Put(h.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantFloors := func(s *Store) {
+		defer s.Close()
+		for oldest, want := range []uint64{2, 2, 2, 3, 6, 9} {
+			s.RaiseFloor(9, func(wire.LaneID) uint64 { return uint64(oldest) })
+			if floor := s.Stats().Floor; floor != want {
+				t.Errorf("from exchange %d on, the floor is %d, and not %d", oldest, floor, want)
+			}
+		}
+	}
+	wantFloors(s)
+	wantFloors(open(t, dir))
+}
+
 // Repair would otherwise write the mark again, and so list it to the peers again, without end.
 func TestASharedSegmentsEndMarkCountsInALaterFile(t *testing.T) {
 	dir, segment := t.TempDir(), shard.Segment{Stream: shard.Stream{Conn: stream.Conn, Kind: shard.Shared}}

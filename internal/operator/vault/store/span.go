@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -17,8 +20,23 @@ type span struct {
 	// limit, while the limit in an ordinary shard is a generous guess. The first mark often belongs to a segment that
 	// began in earlier files, and lets those files be pruned sooner.
 	firstEnd, lastEnd endMark
-	// Of shared segments: the highest Born, and the lowest Needs that is not 0.
-	born, needs uint64
+	// Of shared segments: the highest Born, and each Needs that is not 0, in rising order. With only the lowest, a
+	// recipe that had expired would keep its sources for as long as later ones came to its file.
+	born  uint64
+	needs []need
+}
+
+// A need is a value of Needs, and the highest limit of the recipes that have it.
+type need struct{ born, limit uint64 }
+
+// withNeed returns needs with one more. It leaves them unchanged, since copies of a span share them.
+func withNeed(needs []need, n need) []need {
+	i, found := slices.BinarySearchFunc(needs, n, func(a, b need) int { return cmp.Compare(a.born, b.born) })
+	rest := needs[i:]
+	if found {
+		n.limit, rest = max(n.limit, rest[0].limit), rest[1:]
+	}
+	return slices.Concat(needs[:i], []need{n}, rest)
 }
 
 // An endMark is what a span keeps of an end mark: every segment whose first block is less than e.below holds only
@@ -62,8 +80,8 @@ func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
 		}
 	}
 	s.first, s.born = min(s.first, h.Start), max(s.born, h.Born)
-	if h.Needs > 0 && (s.needs == 0 || h.Needs < s.needs) {
-		s.needs = h.Needs
+	if h.Needs > 0 {
+		s.needs = withNeed(s.needs, need{h.Needs, h.Limit})
 	}
 	m[stream] = s
 }

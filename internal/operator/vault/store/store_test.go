@@ -3,10 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -508,7 +508,7 @@ func FuzzFiles(f *testing.F) {
 			}
 		}
 		x := scan(b)
-		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !maps.Equal(again.addTo(spans{}), x.addTo(spans{})) {
+		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !reflect.DeepEqual(again.addTo(spans{}), x.addTo(spans{})) {
 			t.Fatalf("the index changed on its way through a file: %v", err)
 		}
 	})
