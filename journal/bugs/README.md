@@ -6,7 +6,6 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [An old retention key could not be dropped after seven epochs](old-key-outlasts-seven-epochs.md)
 - [A lying replica could name a lost chapter's file](liar-names-a-lost-chapter.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
@@ -404,6 +403,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
 - [An old source could be lost with no alarm](old-source-lost-in-silence.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
+- [An old retention key could not be dropped after seven epochs](old-key-outlasts-seven-epochs.md)
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
 - [An upgrade would have erased old failed samples within seconds](upgrade-erases-failed-samples.md)

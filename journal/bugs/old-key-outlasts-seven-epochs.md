@@ -1,11 +1,30 @@
 # An old retention key could not be dropped after seven epochs
 
-**Open,** and it has no test. In two runs of real processes, `keys retention drop` still refused about 16 epochs after the last gateway's restart. Nothing was lost.
+**Found by** runs of real processes with epochs of 5 s, 12 vaults in 3 racks, one rack wiped, and agents' calls at a
+pace of 100 tokens a second. That load ended about when the last gateway restarted.
 
-Each had epochs of 5 s, 12 vaults in 3 racks, one rack wiped, and agents' calls at a pace of 100 tokens a second. That load ended about when the last gateway restarted. In two runs with no pace, the key was dropped within eight epochs.
+**How it showed.** In three runs, `keys retention drop` still refused 16 or 17 epochs after that restart. Nothing was
+lost. In two runs with no pace, the key was dropped within eight epochs.
 
-Vaults still held files that were two minutes old, and a large request's file had been written a minute after the load ended. So a long answer was probably still open. Renewals should have let pruning go on all the same, and why it did not is unknown.
-Neither run went on until the key could be dropped.
+**Cause.** One fault, and one delay that the documents left out.
 
-Ten runs on the fake clock did not show it: each dropped the key within seven epochs. They had epochs of 2 or 5 s, and
-variously a long answer, load that went on, a torn file, a wiped vault, or four wiped of twelve in racks.
+1. For each stream in a file, a vault knew only the lowest `Needs` and the last limit. So an expired recipe held the
+   floor down until the file's last recipe expired. A long answer's renewals are small, and kept arriving in one file.
+   In the third run, one file had recipes that needed epochs 26 to 36, and the old key's last pack was of epoch 32.
+2. While a tap [pads](../padding.md) an answer that has ended, the lane's watermark stands still, since the repeats
+   rest on the last frame. That can take twice as long as the answer did. In the third run, the files show that the
+   watermark stopped for a minute from about when the last long answers ended. That fits, but the tap was not traced.
+
+**Fix.** A file's span keeps the highest limit for each `Needs`, so the floor follows the unexpired recipes exactly.
+Finishing the file sooner would still have kept the packs for another `hold`.
+
+The second stays, and is now in the manual. Removing it would have a gateway renew answers that have ended, which
+changes the protocol. Paddings that overlap keep the watermark of the first.
+
+**Wrong guesses.** The allowance for renewals never ran out in a traced run on the fake clock. The audit was not behind:
+every vault had pruned for the latest epoch.
+
+**Cost.** 16 bytes of memory for each `Needs` of a stream in a file. Nothing stored or sent changes.
+
+**Test.** `TestTheFloorFollowsEachRecipeOfAFile` and `TestAnOldKeyCanBeDroppedInTimeWhileRecipesTrickleIn` fail without
+the fix. `TestPaddingHoldsUpPruningForAtMostTwiceItsAnswersTime` pins the delay.

@@ -59,6 +59,24 @@ func TestAStreamThatSendsNothingMoreDoesNotHoldUpPruning(t *testing.T) {
 	})
 }
 
+// The tap pads 33 tokens to 64 by repeating their last frame, which no gateway can renew any more.
+func TestPaddingHoldsUpPruningForAtMostTwiceItsAnswersTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const epoch = 2 * time.Second
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=2s", "--samples=1", "--pace=3", "--policy=probe=1000h")
+		long := c.Post("tap-0", longRequest(33, true))
+		c.Post("tap-0", longRequest(1, false))
+		freed := func() bool { return total(c, "vault", "vault_bytes") == 0 }
+		if bubble.Within(3*epoch, freed) {
+			t.Error("the frame was pruned while it was being repeated")
+		}
+		if !bubble.Within(2*long.Ended.Sub(long.Sent)-time.Since(long.Ended), freed) {
+			t.Error("the vaults still hold text")
+		}
+		c.WantClean()
+	})
+}
+
 // The record of an answer whose connection ends names its last frame. The one with its last text has been pruned by then.
 func TestAStreamThatStallsIsStillOpenedAfterItsConnectionEnds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
