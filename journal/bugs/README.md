@@ -585,6 +585,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The soak called two correct behaviours violations](soak-outdated-by-two-fixes.md)
 - [A soak saw third votes go, and its check was wrong](soak-saw-third-votes-go.md)
 - [The soak took an empty `input` for two bytes of an answer](soak-misread-an-empty-input.md)
+- [A soak found `standing` slow, on cores that it had saturated](standing-slow-on-saturated-cores.md)
 - [A test changed a node's key while the node was reading it](test-raced-with-its-node.md)
 - [Two tests could give their engines the same port](tests-shared-an-engines-port.md)
 - [No soak on vLLM had passed, and the full one still has not](vllm-soak-never-passed.md)
