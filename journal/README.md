@@ -202,6 +202,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [last-promise-check](last-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |
 | [long-runs](long-runs.md) | Do an hour of the soak and the long tier pass? | The hour does. The long tier has run only in part. It found one bug and several outdated tests, and two tests overloaded the machine |
+| [old-bugs-scripts](old-bugs-scripts.md) | Do the old bugs' scripts still hold? | All 122 do, 27 of them only on a later run. One variant does not, by design |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side. **Replaced by [fake-clock](fake-clock.md)** |

@@ -12,4 +12,4 @@
 
 **Test.** `TestOneCutLinkBetweenReplicasFailsNoRequest`, in `test/replicas`.
 
-Since [ballots](../ballots.md) there is no leader for this bug's script to find. It cuts the tap's first replica off from replica-0, which seals first. Its load, its minute and its limit on refusals are the same.
+Since [ballots](../ballots.md) there is no leader for this bug's script to find. It cuts the tap's first replica off from each of the others in turn. Each cut has the same load, minute and limit on refusals.

@@ -1,6 +1,6 @@
 # Replicas on old copies lost confirmed answers and published second roots
 
-Partly replaced: [a tap's word no longer stops the replicas](taps-word-ends-the-accord.md). For copies from within the open epoch, this bug's script therefore asks for less than it did: a finding, and not a stop.
+Partly replaced: [a tap's word no longer stops the replicas](taps-word-ends-the-accord.md). For copies from within the open epoch, this bug's script therefore [does not hold](../old-bugs-scripts.md#what-does-not-hold): it gets a finding, and not a stop.
 
 **Found by** an independent test of the known limits.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only what a majority has signed stops them: see [reminders](../reminders.md). The bare word gives the finding `records-lost` about that link, which leaves coverage unconfirmed. The tap goes on in a lane with a higher number than any that it remembers.
 
-**Cost.** Replicas that really are on copies from within the open epoch now go on, and the lost receipts read `missing`. Stopping never brought those records back. The script for [old copies](replicas-on-old-copies.md) wants a stop in that case, with `DISK=recent`, and no longer gets one. Its changed copy lets only answers from after the copies be missing, and wants the finding for each link, an unconfirmed standing, and no accusation after a complaint.
+**Cost.** Replicas that really are on copies from within the open epoch now go on, and the lost receipts read `missing`. Stopping never brought those records back. The script for [old copies](replicas-on-old-copies.md) wants a stop in that case, with `DISK=recent`, and no longer gets one. Its copy has [a further variant](../old-bugs-scripts.md#what-does-not-hold), which lets only answers from after the copies be missing, and wants the finding for each link, an unconfirmed standing, and no accusation after a complaint.
 
 **Test.** `TestATapsWordAloneEndsNoAccord` and `TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane`, in `test/replicas`.
