@@ -93,6 +93,22 @@ vLLM's mean is 96%, against a target of 90%, but one run missed that, and the no
 An earlier run on llama.cpp gave no figure: the audit had not caught up two minutes after the last answer. The checkers' one core was probably too slow for a sample every 5 s. The script now draws one every 20 s.
 From the table above, llama.cpp alone gives about 85% of stock with log-probabilities, where the old recipe gave 49%.
 
+### On a quiet processor without AVX-512
+
+At `88e93c03`, `lab/engine/speed.sh DIR llama --turns 2` had six cores of a quiet AMD EPYC VM. Each run had 12 verdicts,
+all matches.
+
+| Stock, tokens/s | Audited | Share | By turn |
+|---|---|---|---|
+| 62 | 65 | **105%** | 102, 108 |
+| 57 | 62 | **107%** | 108, 106 |
+| 60 | 63 | **104%** | 107, 101 |
+
+The 83% above was on a busy processor with AVX-512, which stock uses and our build does not. So both figures stand.
+
+vLLM gave no figure on such VMs. Its runs did not end within 350 s. At `0f0b5302`, three side by side on four cores each
+printed no turn within 820 s. Unaudited vLLMs were also [over three times slower](placement.md#four-vllms) there.
+
 ## SGLang
 
 SGLang 1.0.1 ran on a processor in batches of one, unchanged but for its hash kernel, which we supplied in NumPy. `engine check` replayed 17 of 17 answers of the test model on that same server.

@@ -43,4 +43,7 @@ So we had the job rest and train in turns, with `--rate 0.5 --training 0.1 --tur
 **Training showed against the turn beside it, every time, but no fixed budget would have told the two apart.** The honest share drifted by 33 points. A tenth of the time cost only five, since the core ran at about half its peak. Answers explained 2.0 points, and the samples' margin was 1.9.
 A cheat with a steady core and perfect kernels could train with all the rest of the honest share, about 59 points.
 
+Two tries with a core of its own on a quiet VM, at `88e93c03` and `0f0b5302`, gave no figure. Those processors had no
+AVX-512 VNNI, so the drill refused to start.
+
 **Not measured:** a whole hour, a core of its own, and the same traffic with no tick.

@@ -30,6 +30,13 @@ At 300 a second, 13 of the 14 cases passed, and a killed gateway's rise was 109 
 The slow seconds came about an epoch apart, and the calm period was shorter than one. With two epochs on each side,
 that case's worst second was 130, 100 and 24 ms better after the loss than before it.
 
+## On a starved VM
+
+At `f682bcf5`, on 32 cores at 20,000 a second, **all 14 cases failed**, since requests on the surviving links went
+unanswered. Ten cases answered about 5% or less, and the best 78%. No answer was wrong. The host withheld 17 cores on
+average, and [the bare server collapsed too](last-figures.md) just before and after. No case got as far as its p99s or
+its verdicts. So this shows nothing about losing a node, and **the test has yet to pass at its full rate.**
+
 ## What the work on failures cost
 
 `755e502c` ran in turn with that build, for 4 s with no `--kill`. Cores are all the nodes', with the stand-in.

@@ -49,6 +49,15 @@ The servers computed **0.989 times** the pinned prompt tokens. The tool's total 
 A round lasts as long as its slowest server, and no new conversations come to fill the others. We guess that two gateways placed their last conversations at the same instant, on the same server; that was not traced.
 In a profile of a server, products took 32%, attention 21%, and sorting for `top_p` 14%. Both sides pay for those.
 
+At `0f0b5302`, two runs with `--rounds 2` shared a quiet VM without AVX-512. Each had a core for each server and two for
+the cluster. **Neither counts:** both were stopped after 820 s, in their second round and before their verdicts. An
+earlier try had been stopped after 350 s. Their first rounds fall on both sides of the target:
+
+| Pinned, tokens a second | Audited | Share | Prompt tokens computed, pinned | Audited |
+|---|---|---|---|---|
+| 54.7 | 48.1 | 0.88 | 17,469 | 16,450, or 0.94 times |
+| 56.9 | 58.4 | 1.03 | 16,898 | 15,568, or 0.92 times |
+
 ## Knowing what is behind a URL
 
 A run that names itself is checked once. Each request names the run, and each response must. That needs no timers.
