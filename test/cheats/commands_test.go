@@ -28,7 +28,8 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	c := harness.Start(t, slices.Concat(quiet, []string{"--samples=200"})...)
 	assurance := func(flags ...string) []row {
 		rows := harness.Lines[row](t, c.Must(append([]string{"assurance", "--json"}, flags...)...))
-		if len(rows) != 4 {
+		withWork := len(rows) == 6 && rows[4].By == "work" && rows[5].By == "work" // if the load had a long prompt
+		if len(rows) != 4 && !withWork {
 			t.Fatalf("want requests and bytes at 95%% and 99%%, got %+v", rows)
 		}
 		return rows
@@ -70,7 +71,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 		return slices.ContainsFunc(epochs[from-1:], func(e harness.Epoch) bool { return e.Challenges > 0 && e.State == "drawn" })
 	})
 	for _, r := range assurance(fmt.Sprint("--from=", from), fmt.Sprint("--to=", to)) {
-		if r.Failures != r.Samples || r.Share < 0.999999 {
+		if r.Failures != r.Samples || r.Amount < r.Population || r.By != "work" && r.Share < 0.999999 {
 			t.Errorf("pending challenges give %+v", r)
 		}
 	}
