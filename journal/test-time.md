@@ -145,3 +145,7 @@ At `a619136d`, 94 of the 95 `simulated` jobs ended, and five of them failed. Abo
 | `TestManyModelsAndAmendmentsCostNoRequest` | It failed on crowded cores. A rerun that we stopped had slowed from 35 s to 86 s for each hundred amendments, which may be a fault |
 | The rolling restart behind HAProxy, and the draw that comes days late | They failed on crowded cores, and we stopped their reruns |
 | The jobs `engines`, `race`, `fuzz` and `timed`, most seeds of the explorer, most of the amendments' matrix, and the floods and large counts | Not run |
+
+An hour of the soak was begun on four cores, and failed a limit on progress in its first round, probably from overload. It was not run again. Five soaks of a few minutes then passed.
+
+The gate now takes about 13 minutes on 32 cores, of which the README's command takes 578 s beside the other stages. That command has not been timed on two cores since it grew, so the README no longer gives a figure for them.
