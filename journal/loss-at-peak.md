@@ -51,3 +51,16 @@ its verdicts. So this shows nothing about losing a node, and **the test has yet 
 | | New | 60, 45, 40 | 16.5, 15.3, 15.7 | 1.1, 0.02, 0.08 |
 
 The unpaced loads show no loss. The paced one is undecided: the new build's two slow runs each lost over two cores.
+
+## The whole test, on a quieter host
+
+One run of `6df8e093`, at 20,000 requests a second on 32 cores, of which the host took 0.84 on average. **Two of fourteen cases missed 100 ms.** Every answer, receipt and verdict was right.
+Each cell has the worst calm second's p99, and its rise, in ms.
+
+| | Replica | Vault | Gateway | Office | Checker | Replayer | Tap |
+|---|---|---|---|---|---|---|---|
+| Killed | 47, −15 | 18, 8 | **757, 1,325** | 18, −3 | 21, 28 | 21, −2 | 22, −4 |
+| Frozen | 36, −10 | 18, 12 | 19, 11 | 25, −10 | 32, −15 | 21, 3 | **20, 849** |
+
+The gateway's case was slow before its fault, so the host may be to blame. The tap's rise began in the second of the freeze, and lasted for seven. We have not traced it.
+Its clients share the machine, and may have opened many connections.

@@ -148,4 +148,4 @@ At `a619136d`, 94 of the 95 `simulated` jobs ended, and five of them failed. Abo
 
 An hour of the soak was begun on four cores, and failed a limit on progress in its first round, probably from overload. It was not run again. Five soaks of a few minutes then passed.
 
-The gate now takes about 13 minutes on 32 cores, of which the README's command takes 578 s beside the other stages. That command has not been timed on two cores since it grew, so the README no longer gives a figure for them.
+The gate took 13 minutes on 32 cores, of which the README's command took 578 s beside the other stages. A second run, with a warm build cache and nothing else running, took 302 s. That command has not been timed on two cores since it grew, so the README no longer gives a figure for them.
