@@ -149,3 +149,7 @@ At `a619136d`, 94 of the 95 `simulated` jobs ended, and five of them failed. Abo
 An hour of the soak was begun on four cores, and failed a limit on progress in its first round, probably from overload. It was not run again. Five soaks of a few minutes then passed.
 
 The gate took 13 minutes on 32 cores, of which the README's command took 578 s beside the other stages. A second run, with a warm build cache and nothing else running, took 302 s. That command has not been timed on two cores since it grew, so the README no longer gives a figure for them.
+
+A third run, of the same code, failed two tests that had passed twice. Neither is mended.
+`TestTheAuditMovesAndLinksServeOnSlowDisks` had one request refused with 503, after 60 s.
+`TestStatusNamesGatewaysWhileTheirIdleWorkerIsDown` still saw a gateway named after its worker was back. Only a finished unit clears that state, so it probably stays on a gateway that gets no more seeds.
