@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -71,8 +72,8 @@ const StoredHold = 4 * PollHold
 
 const (
 	// A slow call looks the same as a replica that is paused or partitioned. To tell them apart, the
-	// client asks the replica for its status every CheckEvery during a call, and allows it that long to
-	// answer.
+	// client asks every CheckEvery during a call whether the replica is in touch with a majority, and allows
+	// it that long to answer.
 	CheckEvery = 400 * time.Millisecond
 	// After StuckAfter the client also asks the next replica, even if this one passes its checks.
 	StuckAfter = 5 * time.Second
@@ -268,6 +269,14 @@ func LongPoll(ctx context.Context) context.Context {
 	return context.WithValue(ctx, longPollKey{}, true)
 }
 
+// checkKey is the gRPC metadata that marks monitor's calls.
+const checkKey = "tapseal-check"
+
+// IsCheck reports whether the call of Status being served asks only if the server can answer others. Its reply is not read.
+func IsCheck(call context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(call, checkKey)) > 0
+}
+
 // monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
 // passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
 // for timeout.
@@ -280,7 +289,7 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 		select {
 		case <-time.After(wait):
 			check, cancel := context.WithTimeout(ctx, CheckEvery)
-			_, err := r.Status(check, &replicapb.StatusRequest{})
+			_, err := r.Status(metadata.AppendToOutgoingContext(check, checkKey, "yes"), &replicapb.StatusRequest{})
 			cancel()
 			if ctx.Err() != nil {
 				return

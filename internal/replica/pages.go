@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/chapter"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -73,7 +73,11 @@ func (c *copier) copyPages(ctx context.Context, name string, take uint64) (*pb.F
 		if err := c.savePage(ctx, name, reply.Facts); err != nil {
 			return nil, err
 		}
-		from.cursor.Store(reply.Cursor)
+		cursor = from.cursor.Load() // Another call may have got further meanwhile.
+		if !reaches(cursor, reply.Cursor) {
+			cursor = reply.Cursor
+			from.cursor.Store(cursor)
+		}
 		if from.rewinds.Load() != rewinds {
 			from.cursor.Store(0)
 		}
@@ -81,9 +85,11 @@ func (c *copier) copyPages(ctx context.Context, name string, take uint64) (*pb.F
 			from.chapters.Clear()
 			return reply, nil
 		}
-		cursor = reply.Cursor
 	}
 }
+
+// reaches reports whether a cursor is from the same run as another, and not behind it.
+func reaches(cursor, other uint64) bool { return cursor-other <= math.MaxUint32 }
 
 // revisionPause is how long a replica's next page waits, for each of its own facts that the last one revised. An honest replica revises
 // about one a second. A liar that did so as fast as they can be verified would keep the others' listings from ever ending.
@@ -92,7 +98,7 @@ const revisionPause = 5 * time.Millisecond
 // savePage saves those of a page of another replica's facts that are new and valid.
 //
 // A liar's pages may be costly to verify, and must not hold up the others'. So each replica's pages wait only for each other, and for
-// c.adding, which is held just for the votes. Those come by the thousand and from several sides at once, and are thus verified once.
+// c.adding, which is held just for new votes. Those come by the thousand and from several sides at once, and are thus verified once.
 func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) error {
 	if len(encoded) > quorum.MaxBatch {
 		return errors.New("the page has too many facts")
@@ -111,30 +117,30 @@ func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) er
 		verifyEach(len(encoded), func(i int) { state.Wanted(encoded[i]) })
 	}
 	valid := make([]wire.Fact, len(encoded))
-	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(evidence.Vote).Kind() }
+	var newVotes []int
 	for i, data := range encoded {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if !isVote(i) {
+		if !isVote(data) {
 			valid[i] = c.local().Wanted(data)
 			if valid[i] != nil && !c.vouching.Offer(from, c.local().NeedsVouching(valid[i])) {
 				valid[i] = nil
 			}
 			c.adopt(valid[i]) // An amendment may change the keys of the facts that follow it.
+		} else if !c.local().HasVote(data) {
+			newVotes = append(newVotes, i)
 		}
 		if c.local().Revises(valid[i], from) {
 			sender.notBefore = sender.notBefore.Add(revisionPause)
 		}
 	}
-	c.adding.Lock()
-	defer c.adding.Unlock()
-	state := c.local()
-	verifyEach(len(encoded), func(i int) {
-		if isVote(i) {
-			valid[i] = state.Wanted(encoded[i])
-		}
-	})
+	if len(newVotes) > 0 {
+		c.adding.Lock()
+		defer c.adding.Unlock()
+		state := c.local()
+		verifyEach(len(newVotes), func(i int) { valid[newVotes[i]] = state.Wanted(encoded[newVotes[i]]) })
+	}
 	c.save(valid...)
 	return nil
 }

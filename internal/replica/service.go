@@ -153,6 +153,9 @@ func (s *service) longPoll(ctx context.Context, state rules.State, done func(rul
 }
 
 func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	if quorum.IsCheck(ctx) {
+		return new(pb.Progress), toStatus(s.copier.checkInTouch(ctx))
+	}
 	read := s.copier.polling(req.Known == nil && !rpc.IsRepeated(ctx))
 	return answerNow(ctx, read, func(state rules.State) (reply *pb.Progress, _ error) {
 		state = s.longPoll(ctx, state, func(state rules.State) bool {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -138,6 +139,16 @@ func (s State) Challenges(epoch uint64) []evidence.Challenge {
 
 // HasVotes reports whether the store has any vote of an epoch. Those of an archived epoch are votes that its bundle lacks.
 func (s State) HasVotes(epoch uint64) bool { return votes(epoch).any(s) }
+
+// HasVote reports whether the store has exactly this encoded vote.
+func (s State) HasVote(data []byte) bool {
+	v := new(evidence.Vote)
+	if wire.Unmarshal(data, v) != nil {
+		return false
+	}
+	held, _ := s.View.Get(s.keyFor(v))
+	return bytes.Equal(held.Value, data)
+}
 
 // AddVotes adds the saved votes of an epoch to its challenges.
 func (s State) AddVotes(epoch uint64, challenges []evidence.Challenge) {

@@ -1,0 +1,45 @@
+package replicas
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// Work takes no time on the fake clock, so each vote is made to take some. The checkers then vote faster than the replicas can save.
+func TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--vaults=3", "--epoch=2s", "--samples=200", "--deadline=1m", "--policy=probe=1000h")
+		slow := replica.Options{Forget: func(f wire.Fact) bool {
+			if _, isVote := f.(*evidence.Vote); isVote {
+				time.Sleep(5 * time.Millisecond)
+			}
+			return false
+		}}
+		for _, name := range c.Names("replica") {
+			c.Wrap(name, func(daemon.Role) daemon.Role { return slow.Run })
+		}
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		stop := c.StartLoad(bubble.Load{Rate: 2})
+		var slowest time.Duration
+		for client, end := c.Ledger(), time.Now().Add(12*time.Second); time.Now().Before(end); time.Sleep(time.Second / 2) {
+			began := time.Now()
+			if _, err := client.Status(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			slowest = max(slowest, time.Since(began))
+		}
+		stop()
+		if slowest > 3*time.Second {
+			t.Errorf("an answer took %v", slowest)
+		}
+		c.WantClean()
+	})
+}
