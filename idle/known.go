@@ -86,8 +86,25 @@ func (c *checked) Work(ctx context.Context, t Task) (result []byte, err error) {
 		result, err = c.worker.Work(ctx, t)
 	}
 	if err != nil && ctx.Err() == nil {
-		c.passed.Store(false)
-		c.passedWithBands.Store(false)
+		c.forget()
 	}
 	return result, err
+}
+
+// Ping implements [Pinger].
+func (c *checked) Ping(ctx context.Context) error {
+	server, ok := c.worker.(Pinger)
+	if !ok {
+		return nil
+	}
+	err := server.Ping(ctx)
+	if err != nil {
+		c.forget()
+	}
+	return err
+}
+
+func (c *checked) forget() {
+	c.passed.Store(false)
+	c.passedWithBands.Store(false)
 }

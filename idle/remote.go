@@ -56,6 +56,25 @@ func (r Remote) Work(ctx context.Context, t Task) ([]byte, error) {
 	return readResult(reply.Body, t)
 }
 
+// A Pinger is a [Worker] in another process.
+type Pinger interface {
+	// Ping returns nil if that process answers, which it does even while its accelerators are busy.
+	Ping(ctx context.Context) error
+}
+
+// Ping implements [Pinger]. Any status will do, so a server needs no code for it.
+func (r Remote) Ping(ctx context.Context) error {
+	get, err := http.NewRequestWithContext(ctx, http.MethodGet, r.URL+"/idle", nil)
+	if err != nil {
+		return err
+	}
+	reply, err := r.Client.Do(get)
+	if err != nil {
+		return err
+	}
+	return reply.Body.Close()
+}
+
 func readResult(r io.Reader, t Task) ([]byte, error) {
 	size := len(wire.Hash{})
 	if t.wantsBits() {

@@ -32,10 +32,9 @@ const (
 type Idler struct {
 	self    *node.Self
 	arrived chan struct{} // has a value if a seed may be waiting
-	workers int
+	workers []*watchedWorker
 
-	done    atomic.Uint64 // units whose results were returned
-	failing atomic.Int64  // workers whose last unit failed
+	done atomic.Uint64 // units whose results were returned
 
 	// mu guards the fields below, and those of every seed.
 	mu      sync.Mutex
@@ -56,14 +55,20 @@ type seed struct {
 }
 
 // NewIdler returns an idler that keeps one unit in progress on each of the workers, until ctx ends. List a worker several
-// times to give it several. With no workers, the idler answers every seed with nothing, and reports that as a failure.
+// times in a row to give it several. With no workers, the idler answers every seed with nothing, and reports that as a failure.
 func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idler {
-	d := &Idler{self: self, arrived: make(chan struct{}, 1), workers: len(workers)}
+	d := &Idler{self: self, arrived: make(chan struct{}, 1)}
 	self.Counter("gateway_idle_units_total", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
-	self.Gauge("gateway_idle_workers_failing", "Workers whose last unit of idle work failed.", func() float64 { return float64(d.failing.Load()) })
-	for _, w := range workers {
-		go d.keepBusy(ctx, w)
+	var watched *watchedWorker
+	for i, w := range workers {
+		if _, served := w.(idle.Pinger); i == 0 || !served || w != workers[i-1] { // A server is watched only once.
+			watched = &watchedWorker{Worker: w}
+			d.workers = append(d.workers, watched)
+			go d.watch(ctx, watched)
+		}
+		go d.keepBusy(ctx, watched)
 	}
+	self.Gauge("gateway_idle_workers_failing", "Idle workers that fail, or do not answer.", func() float64 { return float64(d.failing()) })
 	if len(workers) == 0 { // An amendment may declare a capacity at any time.
 		go d.keepBusy(ctx, noWorker{})
 	}
@@ -72,7 +77,18 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 
 // Fails reports whether the accord accounts for compute, and a worker is failing or there is none.
 func (d *Idler) Fails() bool {
-	return d.self.Accord().Latest().Policy.Compute.Declared() && (d.workers == 0 || d.failing.Load() > 0)
+	return d.needed() && (len(d.workers) == 0 || d.failing() > 0)
+}
+
+func (d *Idler) needed() bool { return d.self.Accord().Latest().Policy.Compute.Declared() }
+
+func (d *Idler) failing() (n int) {
+	for _, w := range d.workers {
+		if w.failing.Load() {
+			n++
+		}
+	}
+	return n
 }
 
 type noWorker struct{}
@@ -115,7 +131,6 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 
 // keepBusy gives a worker one unit after another, until ctx ends.
 func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
-	var failing bool
 	for ctx.Err() == nil {
 		s, unit := d.take()
 		if s == nil {
@@ -128,13 +143,6 @@ func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
 		result, err := w.Work(s.ctx, idle.Task{IdleShape: s.Shape, Seed: s.Seed(unit)})
 		failed := err != nil && s.ctx.Err() == nil
 		d.finish(s, unit, result, err)
-		if failed && !failing {
-			failing = true
-			d.failing.Add(1)
-		} else if err == nil && failing {
-			failing = false
-			d.failing.Add(-1)
-		}
 		if failed {
 			d.self.Log.Warn("idle work failed, so that capacity is unexplained; check the idle worker", "error", err)
 			sleep.For(ctx, sleep.AfterFailure)
