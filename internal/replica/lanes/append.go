@@ -16,7 +16,7 @@ import (
 
 // This file is a replica's part of a request's path. One goroutine (see package intake) checks every batch that has
 // arrived and applies it in memory, syncs once, and sends the acknowledgements. So every batch that arrives during
-// one sync is in the next.
+// one sync is in the next. On a slow disk another goroutine waits for the syncs: see acks.go.
 
 // batchOverhead is what a batch weighs besides its records. One that is out of order can cost a signature's check and
 // a tile's read, so a tap gets no more of those in a turn than an honest one has in flight.
@@ -35,7 +35,7 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 		if err != nil {
 			return queuedAck{}, 0, err
 		}
-		a := queuedAck{inc: s.store.current.Load(), count: count, stream: stream, since: time.Now()}
+		a := queuedAck{inc: s.store.current.Load(), count: count, bytes: len(batch.Records), stream: stream, since: time.Now()}
 		if a.inc == nil {
 			a.ack = &pb.Ack{Status: pb.Ack_LATER}
 		} else if a.ack, err = a.inc.appendBatch(tap, batch); err != nil {
@@ -82,26 +82,36 @@ type queuedAck struct {
 	inc    *incarnation // nil if there was none, and the answer is LATER
 	ack    *pb.Ack
 	count  int // how many batches it answers; it is sent that many times
+	bytes  int // of their records
 	stream *rpc.Stream
 	since  time.Time
+	change uint64 // the log store's last that must be durable first
+}
+
+// commitBatches adds the incarnation numbers to some acknowledgements, as syncBeforeReply would, and has them sent.
+func (s *Store) commitBatches(acks []queuedAck) {
+	var inc *incarnation
+	var numbers []uint64
+	var change uint64
+	for i, a := range acks {
+		if a.inc == nil {
+			continue
+		}
+		if a.inc != inc { // One sync covers all of an incarnation's, since their work has been done.
+			inc = a.inc
+			numbers, change = inc.logStore.Metadata().Incarnations, inc.logStore.Changes()
+		}
+		a.ack.Incarnations, acks[i].change = numbers, change
+	}
+	s.acks.commit(acks)
 }
 
 // acknowledge syncs, and sends acknowledgements in their order. A tap relies on that order, since it counts a replica's
 // highest size together with the incarnation numbers that came last. It never waits for a tap.
 func (s *Store) acknowledge(acks []queuedAck) {
-	var synced *incarnation
-	var numbers []uint64
-	var err error
 	for _, a := range acks {
-		if a.inc != nil {
-			if a.inc != synced { // One sync covers all of an incarnation's, since their work has been done.
-				synced = a.inc
-				numbers, err = synced.syncBeforeReply()
-			}
-			a.ack.Incarnations = numbers
-			if err != nil {
-				*a.ack = pb.Ack{Status: pb.Ack_LATER}
-			}
+		if a.inc != nil && a.inc.logStore.SyncTo(a.change) != nil {
+			*a.ack = pb.Ack{Status: pb.Ack_LATER}
 		}
 		a.stream.Post(slices.Repeat([]proto.Message{a.ack}, a.count)...)
 		s.observeSynced(a.since)

@@ -54,6 +54,7 @@ type environment struct {
 	disk     disk.Disk
 	net      network
 	batches  *intake.Loop[queuedAck] // reads the taps' streams; nil in the simulation
+	acks     acker
 	log      *slog.Logger
 	behind   chan struct{} // signalled when there is something to copy from the others, which wakes anti-entropy
 	counters counters
@@ -211,7 +212,7 @@ func (inc *incarnation) silence(id wire.LaneID) (_ time.Duration, unheard bool) 
 	}
 	silence := inc.uptime - inc.lastHeard[id].at
 	if inc.batches != nil { // Behind a hung disk, it is this replica that does not listen.
-		silence = max(0, silence-inc.batches.Behind())
+		silence = max(0, silence-max(inc.batches.Behind(), inc.acks.behind()))
 	}
 	return silence, !inc.lastHeard[id].heard
 }

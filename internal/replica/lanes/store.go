@@ -135,7 +135,8 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
 		accord: self.Accord, disk: nodedisk.Of(self, folder), log: self.Log, behind: make(chan struct{}, 1),
 	}}
-	s.batches = intake.New(s.acknowledge)
+	s.acks.acknowledge = s.acknowledge
+	s.batches = intake.New(s.commitBatches)
 	s.batches.Wary = true
 	s.notReady.Store(&errCheckingDisk)
 	s.registerMetrics()

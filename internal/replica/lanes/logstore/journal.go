@@ -89,10 +89,20 @@ func (j *journal) add(e *entry) {
 }
 
 // sync returns once every entry added so far is durable.
-func (j *journal) sync() error {
+func (j *journal) sync() error { return j.syncTo(j.count()) }
+
+// count returns how many entries have been added.
+func (j *journal) count() uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for want := j.added; j.err == nil && j.synced < want; {
+	return j.added
+}
+
+// syncTo returns once so many entries are durable.
+func (j *journal) syncTo(want uint64) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for j.err == nil && j.synced < want {
 		if j.writing {
 			j.idle.Wait()
 			continue

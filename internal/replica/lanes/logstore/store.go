@@ -304,3 +304,9 @@ func (s *Store) setTree(l *lane, tree tile.Tree, head *wire.Head) error {
 	l.unsynced = append(l.unsynced, saved...)
 	return nil
 }
+
+// Changes returns how many changes have been made, for [Store.SyncTo].
+func (s *Store) Changes() uint64 { return s.journal.count() }
+
+// SyncTo is like [Store.Sync], but waits for no later change than the given one.
+func (s *Store) SyncTo(change uint64) error { return s.journal.syncTo(change) }

@@ -1,0 +1,58 @@
+package lanes
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+func TestOnASlowDiskABatchWaitsForTwoSyncsWhoeverElseSyncs(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		const each, count, apart = 300 * time.Millisecond, 100, 70 * time.Millisecond
+		r := newRigOn(t, false, 3, Hooks{})
+		stream, inc := r.dial("tap-0"), r.stores[0].current.Load()
+		acks, batches := acksOf(stream), r.batches(count, 1)
+		r.Machine("replica-0").(*sim.Process).SetSyncTime(each)
+		began := time.Now()
+		for i, batch := range batches {
+			time.AfterFunc(time.Duration(i)*apart, func() {
+				stream.Post(batch)
+				time.Sleep(apart / 2)
+				inc.logStore.Touch()
+				_ = inc.logStore.Sync()
+			})
+		}
+		for i := range count {
+			ack := <-acks
+			waited, settled := time.Since(began)-time.Duration(i)*apart, time.Duration(i)*apart > 2*each
+			if ack.Status != pb.Ack_HELD || settled && waited > 2*each+apart {
+				t.Fatalf("batch %d got %v after %v", i, ack, waited)
+			}
+		}
+		time.Sleep(3 * each)
+	})
+}
+
+func TestNoTapIsSilentWhileASlowDiskHangs(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRigOn(t, false, 3, Hooks{})
+		stream, machine, b := r.dial("tap-0"), r.Machine("replica-0").(*sim.Process), r.batches(2, 1)
+		acks, inc := acksOf(stream), r.stores[0].current.Load()
+		inc.silence(firstLane)
+		machine.SetSyncTime(2 * slowSync)
+		stream.Post(b[0])
+		<-acks
+		machine.SetHung(true)
+		stream.Post(b[1])
+		time.Sleep(time.Minute)
+		if silence, _ := inc.silence(firstLane); silence > tick || len(acks) > 0 {
+			t.Errorf("it finds the tap silent for %v, and has sent %d acknowledgements", silence, len(acks))
+		}
+		machine.SetHung(false)
+		if ack := <-acks; ack.Status != pb.Ack_HELD {
+			t.Errorf("the batch got %v", ack)
+		}
+	})
+}
