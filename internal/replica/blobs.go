@@ -37,7 +37,10 @@ type blobCheck struct {
 	waiting wait
 }
 
-func (c *blobCheck) start(t *tasks) { t.repeat("looking for lost blobs", time.Second, c.checkBlobs) }
+func (c *blobCheck) start(t *tasks) {
+	t.repeat("looking for lost blobs", time.Second, c.checkBlobs)
+	t.repeat("deleting rival bundles", time.Second, c.freeRivals())
+}
 
 // checkBlobs is the task that keeps c.losses up to date.
 func (c *blobCheck) checkBlobs(ctx context.Context, state rules.State) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,21 @@ func newChapterFiles(d disk.Disk, a *wire.Accord) *chapterFiles {
 // facts returns the file of a chapter's facts. Its name depends on them, so that no older version passes for it.
 func (f *chapterFiles) facts(id rules.ChapterID) chapter.File {
 	return chapter.Of(f.disk, f.domain, fmt.Sprintf("%x.facts", id.Reports[:8]), id.Last-id.First+1, id.First)
+}
+
+// otherVersions returns the files that hold the facts of the same epochs under other names. A backup has another name
+// if a report has come since it was made.
+func (f *chapterFiles) otherVersions(id rules.ChapterID) (files []chapter.File) {
+	own := f.facts(id)
+	first, _, _ := strings.Cut(own.Name, ".")
+	names, _ := f.disk.List() // Mending tries again.
+	for _, name := range names {
+		if other := own; name != own.Name && strings.HasPrefix(name, first+".") && strings.HasSuffix(name, ".facts") {
+			other.Name = name
+			files = append(files, other)
+		}
+	}
+	return files
 }
 
 func (f *chapterFiles) bundles(id rules.ChapterID) chapter.File {
@@ -92,6 +108,10 @@ type history struct {
 	filing  sleep.Mutex   // held while a file of facts is written
 	filling sleep.Mutex   // held while a file of bundles is written
 	rescued atomic.Uint64 // how far fillScarceChapters has come
+
+	// synced says, by a chapter's first epoch, whether all that can be read of its bundles is durable. Without an entry
+	// that is so if the chapter is filled. It is guarded by filling.
+	synced map[uint64]bool
 }
 
 func (h *history) start(t *tasks) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,12 +34,14 @@ type salvage struct {
 	copies   map[uint64][]wire.Fact // what the others have given of those, verified
 	lost     []uint64               // those of them that are still not whole
 	silent   bool                   // a replica has not answered, and may have them
+	backup   string                 // another version of the file that had some of them, if any
 }
 
-// salvage reads a chapter, and asks the other replicas for the epochs that it cannot read.
+// salvage reads a chapter, and looks in backups and at the other replicas for the epochs that it cannot read.
 //
 // A certificate proves itself, but a liar could leave a report out. So it returns an error too, unless it has the
 // answers of as many replicas as a lost disk needs, or fewer have given it the very reports that the chapter had.
+// If no more will answer, and no epoch is lost, so many will do that every majority includes one.
 func (h *history) salvage(ctx context.Context, id rules.ChapterID) (*salvage, error) {
 	s := &salvage{copies: map[uint64][]wire.Fact{}}
 	for epoch := id.First; epoch <= id.Last; epoch++ {
@@ -68,6 +69,7 @@ func (h *history) salvage(ctx context.Context, id rules.ChapterID) (*salvage, er
 			answers <- answer{facts, h.fetchClosings(ctx, name, s.damaged, facts)}
 		}()
 	}
+	h.readBackups(id, s)
 	s.lost = slices.Clone(s.damaged)
 	for range others {
 		got := <-answers
@@ -77,20 +79,39 @@ func (h *history) salvage(ctx context.Context, id rules.ChapterID) (*salvage, er
 			s.silent = true
 		}
 		for i, epoch := range s.damaged {
-			for _, f := range got.facts[i] {
-				s.closings[epoch-id.First].Add(epoch, f)
-				s.copies[epoch] = append(s.copies[epoch], f)
-			}
+			s.add(id, epoch, got.facts[i])
 		}
 		s.lost = slices.DeleteFunc(s.lost, func(epoch uint64) bool { return s.closings[epoch-id.First].IsWhole() })
 		if len(s.lost) == 0 && (answered >= enough || rules.NewChapter(id.First, s.closings).ChapterID == id) {
 			return s, nil
 		}
 	}
-	if answered < enough {
+	unheard := len(others) + 1 - answered
+	if answered < enough && (len(s.lost) > 0 || unheard >= h.self.Accord().Majority()) {
 		return s, fmt.Errorf("too few other replicas have given the damaged epochs from %d to %d", id.First, id.Last)
 	}
 	return s, nil
+}
+
+// add takes verified facts of one of the chapter's epochs.
+func (s *salvage) add(id rules.ChapterID, epoch uint64, facts []wire.Fact) {
+	for _, f := range facts {
+		s.closings[epoch-id.First].Add(epoch, f)
+		s.copies[epoch] = append(s.copies[epoch], f)
+	}
+}
+
+// readBackups adds what other versions of a chapter's file have of its damaged epochs.
+func (h *history) readBackups(id rules.ChapterID, s *salvage) {
+	for _, file := range h.chapters.otherVersions(id) {
+		for _, epoch := range s.damaged {
+			var c rules.Closing
+			if data, err := file.Get(epoch); err == nil && canon.Decode(data, c.Code) == nil {
+				s.add(id, epoch, c.Verified(h.self.Accord()))
+				s.backup = file.Name
+			}
+		}
+	}
 }
 
 // mendFacts reads all of a chapter's facts, and replaces those that are damaged.
@@ -110,6 +131,9 @@ func (h *history) mendFacts(ctx context.Context, id rules.ChapterID) error {
 		}
 	}
 	if len(s.lost) == 0 {
+		if s.backup != "" && rules.NewChapter(id.First, s.closings).ChapterID != id {
+			h.self.Log.Warn("old epochs are restored, but may lack reports that came after the backup", "file", s.backup)
+		}
 		return h.fileChapter(id, s.copies)
 	}
 	return cmp.Or(h.keepSalvage(id, s), fmt.Errorf("%w, from epoch %d on", errLostFacts, s.lost[0]))
@@ -160,10 +184,6 @@ func (h *history) copyRemains(ctx context.Context, id rules.ChapterID) error {
 	if err != nil || len(s.lost) == 0 {
 		return cmp.Or(err, errors.New("it has yet to mend some of them"))
 	}
-	if id.Last <= h.local().LastFiled() { // The two chapters differ only by late reports.
-		h.save(slices.Concat(slices.Collect(maps.Values(s.copies))...)...)
-		return nil
-	}
 	ch, err := h.agreedChapter(ctx, id)
 	for first := h.local().LastFiled() + 1; first < id.First && err == nil; first += h.chapterEpochs() {
 		err = h.fileChapter(rules.ChapterID{First: first, Last: first + h.chapterEpochs() - 1}, nil)
@@ -179,11 +199,33 @@ func (h *history) copyRemains(ctx context.Context, id rules.ChapterID) error {
 	return nil
 }
 
+// copyLateReports stands in for copyChapter if a source has lost some of a chapter that this replica has too. The two
+// differ only by late reports, so it takes those that the source still has. That needs no third replica, or one old
+// chapter could hold up all of the source's new facts.
+func (h *history) copyLateReports(ctx context.Context, name string, id rules.ChapterID) error {
+	var epochs []uint64
+	for epoch := max(id.First, 1); epoch <= id.Last; epoch++ {
+		epochs = append(epochs, epoch)
+	}
+	if len(epochs) == 0 {
+		return nil
+	}
+	found := make([][]wire.Fact, len(epochs))
+	if err := h.fetchClosings(ctx, name, epochs, found); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(found, func(facts []wire.Fact) bool { return len(facts) == 0 }) {
+		return errors.New("it has lost none of them after all")
+	}
+	h.save(slices.Concat(found...)...)
+	return nil
+}
+
 // agreedChapter returns the note of some epochs that two other replicas have alike. Nothing else can now show their
 // dates, and which of them had a failed verdict.
 //
-// The hash of the reports names the file that a backup must replace, so two should agree on that as well. But honest
-// replicas differ in it if only some had filed a late report, and that must not keep a new one out.
+// Two should agree on the hash of the reports as well. But honest replicas differ in it if only some had filed a late
+// report, and that must not keep a new one out. A false hash hides no backup, which is read under any name.
 func (h *history) agreedChapter(ctx context.Context, id rules.ChapterID) (rules.Chapter, error) {
 	var notes []rules.Chapter
 	same := func(x, y rules.Chapter) bool { return x.Agrees(y) && x.Reports == y.Reports }

@@ -184,7 +184,8 @@ func (s *service) sendFiledBundle(epoch uint64, out grpc.ServerStreamingServer[p
 // fill gives a chapter each bundle that it lacks, and deletes the blobs that those came from. It passes over a bundle
 // that none of the named replicas can give.
 //
-// A blob goes only after this very call has written and synced its bundle, since an earlier sync may have failed.
+// A blob goes only after this very call has written and synced its bundle, since an earlier sync may have failed. For
+// the same reason, a record that can be read is written again unless it is known to be durable.
 func (h *history) fill(ctx context.Context, id rules.ChapterID, from []string) error {
 	h.filling.Lock()
 	defer h.filling.Unlock()
@@ -192,6 +193,9 @@ func (h *history) fill(ctx context.Context, id rules.ChapterID, from []string) e
 	var moved []wire.Hash
 	var unsynced int
 	var failure error
+	durable, known := h.synced[id.First]
+	durable = durable || !known && id.Last <= state.LastFilled()
+	h.synced[id.First] = false
 	flush := func() error {
 		if err := cmp.Or(file.Sync(), h.store.Sync()); err != nil { // Only the chapter's note leads to its file.
 			return err
@@ -201,14 +205,23 @@ func (h *history) fill(ctx context.Context, id rules.ChapterID, from []string) e
 		return h.lanes.FreeBlobs(lanes.Permanent, hashes)
 	}
 	for epoch := id.First; epoch <= id.Last && ctx.Err() == nil; epoch++ {
+		held, damage := file.Get(epoch)
+		if damage == nil && !durable {
+			if err := file.Put(epoch, held); err != nil {
+				return err
+			}
+			unsynced += len(held)
+		}
 		a := state.Archive(epoch)
 		if a == nil && h.hasLostFacts(state, epoch) {
-			failure = cmp.Or(failure, h.fillUncertified(ctx, file, epoch, from))
+			if damage != nil {
+				written, err := h.fillUncertified(ctx, file, epoch, from)
+				unsynced, failure = unsynced+written, cmp.Or(failure, err)
+			}
 			continue
 		} else if a == nil {
 			return errChapter
 		}
-		_, damage := file.Get(epoch)
 		if damage == nil && !h.hasBlobOf(a) {
 			h.losses.found(epoch)
 			continue
@@ -239,25 +252,25 @@ func (h *history) fill(ctx context.Context, id rules.ChapterID, from []string) e
 		}
 	}
 	if unsynced > 0 {
-		failure = cmp.Or(flush(), failure)
+		if err := flush(); err != nil {
+			return err
+		}
 	}
+	h.synced[id.First] = durable || ctx.Err() == nil
 	return cmp.Or(failure, ctx.Err())
 }
 
-// fillUncertified is like fill, for one epoch whose facts are lost.
-func (h *history) fillUncertified(ctx context.Context, file chapter.File, epoch uint64, from []string) error {
-	if _, err := file.Get(epoch); err == nil {
-		return nil
-	}
+// fillUncertified puts the bundle of an epoch whose facts are lost, and returns its size. The caller syncs.
+func (h *history) fillUncertified(ctx context.Context, file chapter.File, epoch uint64, from []string) (int, error) {
 	record, err := twoAlike(from, bytes.Equal, func(name string) ([]byte, error) {
 		return h.askOneFiledBundle(ctx, name, epoch)
 	})
 	if err == errNoTwoAlike {
-		return nil
+		return 0, nil
 	} else if err != nil {
-		return err
+		return 0, err
 	}
-	return cmp.Or(h.putBundle(file, epoch, record), file.Sync())
+	return len(record), h.putBundle(file, epoch, record)
 }
 
 // putBundle leaves the last of the disk to the audit.

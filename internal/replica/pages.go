@@ -26,6 +26,7 @@ import (
 
 // A source is another replica, and how far its facts have been copied.
 type source struct {
+	name     string
 	cursor   atomic.Uint64 // of its last reply
 	rewinds  atomic.Uint64 // how often copyAgain has set that back
 	chapters sync.Map      // from a chapter's last epoch to a chapterCopy, until its listing has been copied to the end
@@ -36,7 +37,7 @@ type source struct {
 }
 
 func (c *copier) source(name string) *source {
-	stored, _ := c.sources.LoadOrStore(name, new(source))
+	stored, _ := c.sources.LoadOrStore(name, &source{name: name})
 	return stored.(*source)
 }
 
@@ -212,7 +213,13 @@ func (c *copier) passLoss(ctx context.Context, from *source, id rules.ChapterID)
 		return errors.New("it has lost some of them")
 	}
 	filed := c.local().LastFiled()
-	if err := c.history.copyRemains(ctx, id); err != nil || c.local().LastFiled() == filed {
+	var err error
+	if id.Last <= filed {
+		err = c.history.copyLateReports(ctx, from.name, id)
+	} else {
+		err = c.history.copyRemains(ctx, id)
+	}
+	if err != nil || c.local().LastFiled() == filed {
 		time.AfterFunc(sleep.AfterFailure, func() { from.checking.Store(false) })
 		return err
 	}

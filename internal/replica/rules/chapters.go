@@ -75,6 +75,16 @@ func (c *Closing) Code(coder *canon.Coder) {
 // IsWhole reports whether c has both certificates.
 func (c *Closing) IsWhole() bool { return len(c.timesheet) > 0 && len(c.archive) > 0 }
 
+// Verified returns those of c's facts that are valid.
+func (c *Closing) Verified(a *wire.Accord) (facts []wire.Fact) {
+	for _, data := range append([][]byte{c.timesheet, c.archive}, c.reports...) {
+		if f, err := evidence.ParseFact(data); err == nil && f.Verify(a) == nil {
+			facts = append(facts, f)
+		}
+	}
+	return facts
+}
+
 func certificateIn(data []byte) *evidence.Certificate { return archives.parse(kv.Entry{Value: data}) }
 func reportIn(data []byte) *evidence.ProbeReport      { return probeReports.parse(kv.Entry{Value: data}) }
 
