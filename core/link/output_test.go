@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"testing"
@@ -14,31 +15,69 @@ import (
 type naiveAnswer []naiveRun
 
 type naiveRun struct {
-	kind       Kind // Content, Reasoning or ToolCall
+	kind       Kind // Content, Reasoning, ToolCall or a note's
 	name, text string
+	resumed    bool // it is more of the run before some notes
+}
+
+// open returns the kind that more text would continue.
+func (a naiveAnswer) open() Kind {
+	for _, r := range slices.Backward(a) {
+		if r.kind == ChoiceEnd {
+			break
+		} else if r.kind < Floats {
+			return r.kind
+		}
+	}
+	return Content
+}
+
+func naiveNoteIsValid(e Event) bool {
+	switch e.Kind {
+	case Floats:
+		data, _ := base64.StdEncoding.DecodeString(string(e.Text))
+		for i := 0; i+4 <= len(data); i += 4 {
+			if data[i+3]&0x7f == 0x7f && data[i+2] >= 0x80 { // infinite, or not a number
+				return false
+			}
+		}
+		return len(data) > 0 && len(data)%4 == 0 && base64.StdEncoding.EncodeToString(data) == string(e.Text)
+	case Logprobs:
+		return len(e.Logprobs()) > 0
+	case ChoiceEnd:
+		return bytes.Equal(e.Text, []byte{byte(wire.Stop)}) || bytes.Equal(e.Text, []byte{byte(wire.Length)})
+	}
+	return false
 }
 
 // add returns the answer with one more event, and whether that is allowed.
 func (a naiveAnswer) add(e Event) (naiveAnswer, bool) {
 	text, last := string(e.Text), len(a)-1
-	continues := last >= 0 && e.Kind != ToolCall && e.Kind <= Arguments && a[last].kind == min(e.Kind, ToolCall)
+	continues := e.Kind != ToolCall && a.open() == min(e.Kind, ToolCall)
 	switch {
+	case e.Kind >= Floats:
+		return append(a, naiveRun{kind: e.Kind, text: text}), naiveNoteIsValid(e)
 	case !utf8.ValidString(text):
 		return a, false
 	case e.Kind == ToolCall:
-		return append(a, naiveRun{ToolCall, text, ""}), text != "" && len(text) <= MaxToolName
+		return append(a, naiveRun{kind: ToolCall, name: text}), text != "" && len(text) <= MaxToolName
 	case text == "":
 		return a, true
+	case continues && (last < 0 || a[last].kind >= Floats):
+		return append(a, naiveRun{kind: a.open(), text: text, resumed: last >= 0}), true
 	case continues:
 		a[last].text += text
 		return a, true
 	}
-	return append(a, naiveRun{e.Kind, "", text}), e.Kind < ToolCall
+	return append(a, naiveRun{kind: e.Kind, text: text}), e.Kind < ToolCall
 }
 
 func (a naiveAnswer) encode() (text []byte) {
 	for i, r := range a {
 		switch {
+		case r.kind >= Floats:
+			text, r.text = append(text, 0xf8+byte(r.kind)), r.text+"\n"
+		case r.resumed:
 		case r.kind == ToolCall:
 			text = append(text, "\xfa"+r.name+"\xfb"...)
 		case r.kind == Reasoning:
@@ -77,7 +116,7 @@ func naiveParse(text []byte) (a naiveAnswer, valid bool) {
 	}
 	for _, e := range events {
 		a, valid = a.add(e)
-		if !valid {
+		if !valid || e.Kind >= Floats { // Only a task's answer has notes.
 			return nil, false
 		}
 	}
@@ -120,18 +159,20 @@ func FuzzTextsAgreeWithTheNaiveTwin(f *testing.F) {
 func FuzzPiecesAgreeWithTheNaiveTwin(f *testing.F) {
 	f.Add([]byte("1think\n9 more\n0say\n2f\n;{\n3}\n2g\n8end"))
 	f.Add([]byte("3orphan\n2\n0\n4what\n0\xc3\n2" + strings.Repeat("n", MaxToolName+1)))
+	f.Add([]byte("7\n1a\n4AACAPw==\n1b\n2f\n<AACAPw==\n3{}\n6\x01\n0c\n4AACAfw=="))
 	a := exampleAccord(f)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		var (
 			x             = &Exchange{Request: Request{MaxTokens: 1000, Stream: true}}
 			encoder       Encoder
-			decoder       Decoder
+			decoder       = Decoder{WithNotes: true}
 			validator     = NewValidator(&x.Request, 0)
 			transcript    = NewTranscript(a, x)
 			want, decoded naiveAnswer
 			whole         Piece
 			p             = Piece{Profile: wire.Hash{1}}
 		)
+		validator.output.noNotes = false // as for a task
 		send := func() {
 			if err := validator.Check(&p); err != nil {
 				t.Fatalf("%q after %q: %v", p.Text, whole.Text, err)

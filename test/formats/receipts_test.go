@@ -3,6 +3,7 @@ package formats
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -88,11 +89,23 @@ func FuzzAResponseAgainstItsReceipt(f *testing.F) {
 	e := workedExample()
 	receipt, want, end := string(e.receipts[exchange].Append(nil)), e.responses[exchange], closing(&e.served[exchange])
 	comment := openai.ReceiptComment + receipt + "\n\n"
+	request := []byte(exampleExchanges[exchange].body)
+	anyReceipt := regexp.MustCompile("^" + openai.ReceiptComment + `ts2\.[\w-]+\n\n$`)
 	f.Add(openai.KeepAlive + want + comment + end)
 	f.Fuzz(func(t *testing.T, response string) {
 		bare := strings.NewReplacer(openai.KeepAlive, "", comment, "").Replace(response)
-		if bodies.Covers(e.accord, []byte(exampleExchanges[exchange].body), []byte(response), receipt) && bare != want &&
-			bare != want+end {
+		_, err := bodies.NewVerifier(e.accord).CheckBodies(request, []byte(response), receipt)
+		if err == nil && bare != want && bare != want+end {
+			t.Fatalf("the receipt verifies with %q", response)
+		}
+		// Covers does not care who signed, so a receipt's comment may differ. Nothing else may.
+		bare = ""
+		for event := range strings.SplitAfterSeq(response, "\n\n") {
+			if event != openai.KeepAlive && !anyReceipt.MatchString(event) {
+				bare += event
+			}
+		}
+		if bodies.Covers(e.accord, request, []byte(response), receipt) && bare != want && bare != want+end {
 			t.Fatalf("the receipt covers %q", response)
 		}
 	})
