@@ -12,7 +12,6 @@ import (
 
 // TestPlantedBugsAreCaught makes the stores take failed reads for lost data, and requires their tests to notice.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	longtest.Only(t)
 	const (
 		lanes  = "../replica/lanes/"
 		vault  = "../operator/vault/store"
@@ -34,7 +33,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+				overlay := longtest.Plant(t, path, p.right, p.wrong)
 				out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestAFailureAtEveryReadLosesNothing$", p.store).CombinedOutput()
 				caught := regexp.MustCompile(`read \d+ failed with "` + errno + `".*(data was lost|reported as damaged).*`).Find(out)
 				if caught == nil {

@@ -53,7 +53,6 @@ func TestCleanStops(t *testing.T) {
 }
 
 func TestCleanStopsCatchPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	const shared = "../handover/handover.go"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"redeem any token", shared, "latest && token != 0 && token == h.token", "latest && h != nil"},

@@ -10,7 +10,6 @@ import (
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that random schedules alone notice.
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"commit at a minority", "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
 		{"keep an ack from an old incarnation", "../../../core/tap/lanewriter/sender.go", "ack.Incarnations...)", "make([]uint64, len(s.replicas))...)\ns.incarnations[i][i] = ack.Incarnations[i]"},
@@ -54,13 +53,11 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 }
 
 func TestTheSimulationCatchesACommitByHalfOfTheReplicas(t *testing.T) {
-	longtest.Only(t)
 	longtest.WantCaught(t, "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)", "-run=^TestSimulationOfEvenClusters$")
 }
 
 // TestTheLiarExploitsPlantedFaults breaks one defence at a time, and requires that the lying replica gets through.
 func TestTheLiarExploitsPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"believe that a lane is closed", "proved.go", "flags.End = nil", "_ = end"},
 		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
@@ -76,7 +73,6 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 }
 
 func TestTheLiarInEveryMessageExploitsPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"commit on half of the replicas", "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
 		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
@@ -92,7 +88,6 @@ func TestTheLiarInEveryMessageExploitsPlantedFaults(t *testing.T) {
 
 // TestTheLiarFencesThroughPlantedFaults takes away one defence at a time, and requires that a healthy lane is then fenced.
 func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"fence whatever is asked", "cut.go", "item.Fence && !refused[id]", "item.Fence || refused[id]"},
 		{"believe one word of a fence", "fence.go", "fenced >= inc.accord().Overlap()", "fenced >= 1"},
@@ -109,7 +104,6 @@ func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 
 // TestFalseNumbersGetThroughPlantedFaults believes one replica about the others, in one place at a time.
 func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"catch up with one source's numbers", "numbers.go",
 			"wire.Seconded(numbers)", "wire.Seconded(append(numbers, numbers...))"},

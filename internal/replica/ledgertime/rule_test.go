@@ -222,7 +222,6 @@ func TestSimulationOfTimeThroughOutages(t *testing.T) {
 }
 
 func TestTheSimulationsCatchPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, right, wrong string }{
 		{"catch up with one replica", "reachedBy(2*majority-c.replicas)", "reachedBy(1)"},
 		{"catch up only with a majority", "reachedBy(2*majority-c.replicas)", "reachedBy(majority)"},

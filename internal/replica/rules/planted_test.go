@@ -13,7 +13,6 @@ import (
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that the simulation's random schedules notice.
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"close a lane that is not fenced", "seal.go", "Closed: closed,",
 			"Closed: closed || from.Lane.Number < s.LatestLane(from.Lane.Tap),"},
@@ -31,7 +30,6 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 
 // TestTheLiarExploitsPlantedFaults breaks one defence at a time, in a copy of the source, and requires that the lying replica gets through.
 func TestTheLiarExploitsPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	const reasons = "../../../core/wire/reasons.go"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"cut below the highest report", reasons, "e.Head.Size != highest && !forked", "e.Head.Size > highest && !forked"},
@@ -40,7 +38,7 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 		{"take reports from half", reasons, "n < a.Majority() || n != len(s.Reports)", "n < a.Majority()-1 || n != len(s.Reports)"},
 		{"take an old epoch's reports", reasons, "r.Epoch != s.Epoch || r.Previous != s.Previous", "false"},
 		{"seal a closed lane again", "../../../evidence/follows.go", "id.Number != last[id.Tap]", "false"},
-		{"convict on a bare majority of three", reasons, "a.Majority() + 2", "a.Majority() + 1"},
+		{"convict on a bare majority of three", "../../../evidence/noninclusion.go", "a.Majority() + 2", "a.Majority() + 1"},
 		{"cosign twice", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
 		{"endorse unchecked", "slots.go", "err = s.checkSeal(d.Seal)", "err = evidence.CheckFollows(d.Seal, s.Seal(s.LastSealed()))"},
 		{"cosign what nobody endorsed", "slots.go", " || chosen.Verify(s.Accord) != nil", ""},
@@ -54,7 +52,6 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 
 // TestTheLiarExploitsPlantedFaultsAfterTheSeal does the same for the defences of draws, reveals, misses and votes.
 func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
-	longtest.Only(t)
 	const wire = "../../../core/wire/"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"take another root's draw", wire + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
@@ -75,7 +72,6 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 // A liar gains nothing by this fault alone, because an honest replica signs no lapse that a majority
 // does not bear out. So a test of the verifier must catch it.
 func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
-	longtest.Only(t)
 	const wire = "../../../core/wire/"
 	for _, p := range []struct{ name, file, right, wrong, folder, test, message string }{
 		{"miss on half of the lapses", "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1",
@@ -85,7 +81,7 @@ func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(wire + p.file)
 			must(t, err)
-			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			overlay := longtest.Plant(t, path, p.right, p.wrong)
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+p.test+"$", p.folder).CombinedOutput()
 			if !bytes.Contains(out, []byte(p.message)) || !bytes.Contains(out, []byte("--- FAIL")) {
 				t.Errorf("not caught:\n%s", out)
@@ -96,7 +92,6 @@ func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 
 // TestTheLiarExploitsPlantedFaultsInTiming does the same for the defences of an operator that is slow or late.
 func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, operator, file, right, wrong string }{
 		{"never restart a window", "Slow", "reveals.go", "\tif opened {", "if opened && false {"},
 		{"cosign twice", "Late", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
@@ -112,7 +107,6 @@ func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
 // TestTheScenariosCatchPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that the scenario file which documents that rule gives a different output.
 func TestTheScenariosCatchPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, scenario, file, right, wrong string }{
 		{"miss at the deadline itself", "deadline_silence", "lapse.go", "s.Now() <= s.Deadline(epoch)", "s.Now() < s.Deadline(epoch)"},
 		{"take openings after the miss", "deadline_silence", "reveals.go", "case held != nil && held.Blob != r.Blob:", "case held != nil && false:"},
@@ -142,7 +136,7 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(p.file)
 			must(t, err)
-			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			overlay := longtest.Plant(t, path, p.right, p.wrong)
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestScenarios$/^"+p.scenario+"$", ".").CombinedOutput()
 			if !bytes.Contains(out, []byte("testdata/"+p.scenario+".txt:")) || !bytes.Contains(out, []byte("--- FAIL")) {
 				t.Errorf("not caught:\n%s", out)

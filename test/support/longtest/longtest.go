@@ -43,14 +43,14 @@ func Race() bool {
 
 // WantCaught plants a bug in the package under test, by replacing the passage right with wrong in one file,
 // and runs the package's TestSimulation with the given flags. It fails the test unless the simulation fails
-// and names the seed that exposed the bug.
+// and names the seed that exposed the bug. It is a long test, as for [Plant].
 func WantCaught(t *testing.T, file, right, wrong string, flags ...string) {
 	t.Helper()
 	path, err := filepath.Abs(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	overlay := Overlay(t, map[string]string{path: Changed(t, path, right, wrong)})
+	overlay := Plant(t, path, right, wrong)
 	args := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=1h", "-run", "^TestSimulation$", "."}
 	out, _ := exec.Command("go", append(args, flags...)...).CombinedOutput()
 	caught := regexp.MustCompile(`seed \d+, at .*`).Find(out)
@@ -58,6 +58,15 @@ func WantCaught(t *testing.T, file, right, wrong string, flags ...string) {
 		t.Fatalf("not caught:\n%s", out)
 	}
 	t.Logf("%s", caught)
+}
+
+// Plant returns an [Overlay] in which one file is [Changed]. The rest of the test is a long one, so an ordinary run
+// checks only that the bug can still be planted.
+func Plant(t testing.TB, path, right, wrong string) (overlay string) {
+	t.Helper()
+	changed := Changed(t, path, right, wrong)
+	Only(t)
+	return Overlay(t, map[string]string{path: changed})
 }
 
 // Changed returns the text of a file with one passage replaced. The passage must be there exactly once.
