@@ -82,8 +82,8 @@ func TestALongPastOfFormat3IsSoonJudged(t *testing.T) {
 	began := time.Now()
 	from, to := past.End(past.Epochs-3).Format(time.RFC3339), past.End(past.Epochs-1).Format(time.RFC3339)
 	for !strings.Contains(c.Run("standing", "--from", from, "--to", to).Stdout, "coverage  HOLDS") {
-		if time.Since(began).Seconds() > float64(past.Epochs)/50 {
-			t.Fatal("the replicas certify fewer than 50 timesheets a second")
+		if time.Since(began).Seconds() > float64(past.Epochs)/100 {
+			t.Fatal("the replicas certify fewer than 100 timesheets a second")
 		}
 		time.Sleep(time.Second)
 	}

@@ -10,9 +10,6 @@ import (
 func TestNoFaultAmongManyLinksBreaksAPromise(t *testing.T) {
 	longtest.Only(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if *seeds == "" && seed > 8 {
-			t.Skip("name further seeds with -seeds")
-		}
 		explore(t, seed, "--taps=11")
 	})
 }

@@ -12,9 +12,6 @@ import (
 func TestNoLossOfAnOfficeAmongOtherFaultsBreaksAPromise(t *testing.T) {
 	longtest.Only(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if *seeds == "" && seed > 20 {
-			t.Skip("name further seeds with -seeds")
-		}
 		flags := []string{fmt.Sprint("--offices=", 2+seed%5/4)}
 		if seed%3 == 0 {
 			flags = append(flags, holding(seed)...)

@@ -14,9 +14,6 @@ import (
 func TestNoLossOfARackAmongOtherFaultsBreaksAPromise(t *testing.T) {
 	longtest.Only(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if *seeds == "" && seed > 20 {
-			t.Skip("name further seeds with -seeds")
-		}
 		explore(t, seed, fmt.Sprint("--racks=", 3+seed%5/4), fmt.Sprint("--vaults=", 9+seed%3))
 	})
 }

@@ -74,9 +74,6 @@ func TestNoDeadEngineOrLongDrainCutsAnOpenStream(t *testing.T) {
 func eachPatientRun(t *testing.T, explore func(_ *run, _ *rand.Rand, seed uint64, engines []*imitation)) {
 	longtest.Only(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if *seeds == "" && seed > 6 {
-			t.Skip("name further seeds with -seeds")
-		}
 		rng, drain := rand.New(rand.NewPCG(seed, 6)), "=--drain="+wire.LongestDrain.String()
 		r := startRun(t, rng, append(engineFlags(),
 			"--policy=max_age=40s", "--node-flag=tap"+drain, "--node-flag=gateway"+drain)...)

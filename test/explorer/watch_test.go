@@ -63,10 +63,8 @@ func (r *run) startLoad(rng *rand.Rand) (stop func()) {
 		}
 	})
 	stopOthers := r.repeat(rand.New(rand.NewPCG(1, 1)), 500*time.Millisecond, func(_ context.Context, rng *rand.Rand) {
-		if slices.Contains(r.flags, engineFlags()[0]) {
-			return // Half of these calls are for the model steady, whose imitations can only chat.
-		}
-		send, link := r.checker.OtherCall(rng), r.Node(oneOf(rng, r.Names("tap")...)).Public
+		imitated := slices.Contains(r.flags, engineFlags()[0]) // The imitations of the model steady can only chat.
+		send, link := r.checker.OtherCall(rng, !imitated), r.Node(oneOf(rng, r.Names("tap")...)).Public
 		open.Go(func() { send(r.healthy, client, link) })
 	})
 	return func() {

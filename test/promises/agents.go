@@ -71,7 +71,9 @@ func (r *run) agentLoad(ctx context.Context, open *sync.WaitGroup) {
 // conversation, and the epoch in which its text was born.
 func (f *fault) loneCall() (c conversation, born uint64) {
 	f.quiet.Store(true)
-	sleep(f.ctx, 10*time.Second) // for the longest calls
+	sleep(f.ctx, 10*time.Second)                               // for the ordinary calls
+	for f.exchanging.Load() > 0 && sleep(f.ctx, time.Second) { // Heavy ones last for minutes, and each has a timeout.
+	}
 	f.awaitAudit(f.ctx)
 	born = f.awaitPruned(f.awaitPruned(0)+1) + 1
 	c = longConversation(f.rng)

@@ -86,8 +86,13 @@ func (c *Checker) SteadyCall(rng *rand.Rand) func(ctx context.Context, client *h
 }
 
 // OtherCall is like Request, for the APIs that it leaves out.
-func (c *Checker) OtherCall(rng *rand.Rand) func(ctx context.Context, client *http.Client, link string) (whole bool) {
+func (c *Checker) OtherCall(
+	rng *rand.Rand, mayBeSteady bool,
+) func(ctx context.Context, client *http.Client, link string) (whole bool) {
 	x := otherCall(rng, anyLink)
+	for x.resumable && !mayBeSteady {
+		x = otherCall(rng, anyLink)
+	}
 	x.mayBeUndeclared = x.resumable
 	return func(ctx context.Context, client *http.Client, link string) bool {
 		return c.r.sendTo(ctx, client, link, x)

@@ -74,6 +74,7 @@ type exchange struct {
 	receipt   string // the last
 	receipted int    // how much of the text it covers
 	release   verify.Release
+	signed    verify.Signed
 	salt      verify.Hash
 	ending    verify.Ending
 	response  []byte // without comments; a stream's is kept only until it ends
@@ -132,6 +133,8 @@ func (r *run) send(ctx context.Context, x *exchange) {
 
 // sendTo sends a request, checks what comes back, and reports whether that was a whole answer.
 func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *exchange) bool {
+	r.exchanging.Add(1)
+	defer r.exchanging.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, x.timeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, "POST", link+x.path, bytes.NewReader(x.body))
@@ -274,6 +277,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	}
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending
+	x.signed = receipt.Signed
 	if r.accord.Scheduled() {
 		r.history.releasedAtTick(receipt, fresh)
 	} else {

@@ -99,6 +99,7 @@ type run struct {
 	roster       *roster         // nil without Sites
 	served       [taps]latest    // when the last request that each link answered whole was sent
 	failed       latest          // when the last request was sent that failed through no fault of its client
+	exchanging   atomic.Int64    // how many exchanges are open
 	quiet        atomic.Bool     // a scenario has suspended the ordinary load
 	majorityLost atomic.Bool     // a majority of the replicas' disks has been wiped, so the office must raise its alarm
 	outages      []time.Duration // that the standing must show

@@ -347,6 +347,7 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 		case row.Status == "sealed" && (epochs[i] == 0 || row.Epoch == epochs[i]):
 		case row.Status == "committed" && epochs[i] == 0:
 		case row.Status == "expired" && age > receiptWindow:
+		case row.Status == "unproven" && age > receiptWindow && r.accord.KeyIsReplaced(kept[i].signed): // A thief may have it.
 		default:
 			r.violate("P1", "the receipt for %v, %v old and of epoch %d, is %+v", kept[i], age, epochs[i], row)
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,15 @@ type Receipt struct {
 	Release
 	Salt Hash
 	Ending
+	Signed Signed
+}
+
+// Signed is a release as its tap signed it.
+type Signed struct{ tap, message, signature string }
+
+// KeyIsReplaced reports whether a release is signed with another key than its tap has in the latest terms.
+func (a *Accord) KeyIsReplaced(s Signed) bool {
+	return !a.signs(math.MaxUint64, "tap", s.tap, []byte(s.message), []byte(s.signature))
 }
 
 // Receipt checks that a receipt covers a request, and all of the response before it but its comments.
@@ -106,7 +116,7 @@ func (a *Accord) Receipt(receipt, endpoint string, request, response []byte) (Re
 		r.since(atCoverage))
 	r.require(includes(release.Root, uint64(release.Pieces), uint64(leaf), committed, path) &&
 		length == uint64(len(response)) && named == endpoint, "the receipt is not for this request and response")
-	return Receipt{release, salt, ending}, r.err
+	return Receipt{release, salt, ending, Signed{lane.Tap, string(message), string(signature)}}, r.err
 }
 
 type voucher struct {
