@@ -24,7 +24,10 @@ import (
 // Migrate turns the small files of data formats 1 to 3, each of which had a frame of its own or none, into state files.
 // Call it before the role starts. It may be interrupted and repeated. A tap converts its two files itself.
 func Migrate(self *node.Self) error {
-	names, _ := nodedisk.Of(self).List() // A role that needs its folder fails when it reads from it.
+	names, err := nodedisk.Of(self).List()
+	if err != nil && disk.Classify(err) != disk.Absent { // The role would take its old files for absent.
+		return fmt.Errorf("cannot look for files of earlier releases in %s: %w", self.Dir, err)
+	}
 	for _, name := range names {
 		if unwrap := oldFrame(self, name); unwrap != nil {
 			if err := self.Migrate(name, unwrap); err != nil {

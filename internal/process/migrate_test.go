@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -113,5 +114,13 @@ func TestTheAuditsProgressOutlastsTheUpgrade(t *testing.T) {
 	migrating := Migrate(self)
 	if got, err := self.Load("progress.toml"); !strings.EqualFold(string(got), body) {
 		t.Errorf("it holds %q: %v, %v", got, migrating, err)
+	}
+}
+
+func TestAFolderThatCannotBeListedIsNotTakenForConverted(t *testing.T) {
+	self := nodetest.New(t, nil).Self("vault-0")
+	withFiles(t, self, map[string]string{"committed": "c"}).FailReads("", syscall.EIO)
+	if Migrate(self) == nil {
+		t.Error("the vault would start without its old files")
 	}
 }

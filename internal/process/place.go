@@ -69,8 +69,8 @@ func (n placeNote) write(path string, accord wire.Hash) error {
 }
 
 // checkPlace fails if the node would run on a data folder, or on the folder store in it, where the note says that a
-// disk belongs and none is mounted. Otherwise it brings the note up to date. A node that cannot use the note still
-// runs, since its host may see to the mounts.
+// disk belongs and none is mounted. Otherwise it brings the note up to date, and fails if it cannot, since nothing
+// would then guard the next start.
 func checkPlace(self *node.Self, store string, table mountTable, note string) error {
 	was, err := readNote(note)
 	if errors.Is(err, node.ErrDamaged) {
@@ -79,7 +79,7 @@ func checkPlace(self *node.Self, store string, table mountTable, note string) er
 			return fmt.Errorf("%s is damaged, and no disk is mounted for the data: mount it, or delete that file", note)
 		}
 		self.Log.Error("the note of where its disk is mounted is damaged, and is written again", "file", note)
-		err = nil
+		was, err = placeNote{}, nil
 	}
 	origins, notesDevice := maps.Clone(was), table.diskOf(resolve(note)).device
 	for _, folder := range []string{self.Dir, filepath.Join(self.Dir, store)} {
@@ -104,9 +104,29 @@ func checkPlace(self *node.Self, store string, table mountTable, note string) er
 	}
 	if err == nil && len(origins) > 0 {
 		err = origins.write(note, self.Accord().ID())
+		if maps.Equal(origins, was) { // The old note will do, so a full disk stops no start.
+			err = nil
+		}
 	}
 	if err != nil {
-		self.Log.Warn("cannot note where its disk is mounted, so see to it that this node never starts before that disk", "err", err)
+		return fmt.Errorf("cannot note where its disk is mounted: %w; set CACHE_DIRECTORY to a writable folder on the host's own disk", err)
+	}
+	return nil
+}
+
+// checkFstab fails if the host's table of file systems has a disk for a folder, and none is mounted there. Only that can
+// guard a node's first start.
+func checkFstab(folder, fstab string, table mountTable) error {
+	for line := range strings.Lines(fstab) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
+			continue
+		}
+		point := resolve(unescape(fields[1]))
+		mounted := func(m mount) bool { return inside(m.point, point) && inside(folder, m.point) }
+		if point != "/" && inside(folder, point) && !slices.ContainsFunc(table, mounted) {
+			return fmt.Errorf("no disk is mounted at %s, where /etc/fstab has one for this node's data: mount it", point)
+		}
 	}
 	return nil
 }
@@ -149,12 +169,14 @@ type mount struct{ device, root, point string }
 // A mountTable has the mounts that a process sees, those nearest to "/" first.
 type mountTable []mount
 
+// unescape returns a path from a table of mounts, in which spaces and the like are in octal.
+func unescape(s string) string {
+	plain, _ := strconv.Unquote(`"` + strings.ReplaceAll(s, `"`, `\"`) + `"`)
+	return cmp.Or(plain, s)
+}
+
 // parseMounts reads the format of /proc/self/mountinfo.
 func parseMounts(text string) (table mountTable) {
-	unescape := func(s string) string { // Spaces and the like are in octal.
-		plain, _ := strconv.Unquote(`"` + strings.ReplaceAll(s, `"`, `\"`) + `"`)
-		return cmp.Or(plain, s)
-	}
 	for line := range strings.Lines(text) {
 		if fields := strings.Split(line, " "); len(fields) > 4 {
 			table = append(table, mount{fields[2], unescape(fields[3]), unescape(fields[4])})

@@ -155,10 +155,25 @@ func TestNeitherAnOldNoteNorADamagedOneLetsANodeRunOnItsMountPoint(t *testing.T)
 	}
 }
 
-func TestANodeRunsThoughItCannotWriteItsNote(t *testing.T) {
+func TestANodeWithADiskDoesNotRunWithoutItsNote(t *testing.T) {
 	h := newHost(t)
 	h.note = filepath.Join(h.note, "no such folder", "note")
-	if err := errors.Join(h.start("8:1 / ~"), os.RemoveAll(h.self.Dir), h.start("8:2 / ~")); err != nil {
+	if h.start("8:1 / ~") == nil {
+		t.Error("it ran, and nothing would notice a missing disk at its next start")
+	}
+	if err := h.start(); err != nil {
+		t.Errorf("with no disk to note: %v", err)
+	}
+}
+
+func TestAFirstStartWaitsForTheDiskThatTheHostDeclares(t *testing.T) {
+	const fstab = "# /dev/c /srv ext4\nUUID=a / ext4 defaults\n/dev/s none swap sw\nUUID=b /srv/my\\040disk xfs nofail\n"
+	const root, disk = "2 1 8:0 / / rw\n", "2 1 8:1 / /srv/my\\040disk rw\n"
+	if checkFstab("/srv/my disk/vault", fstab, parseMounts(root)) == nil {
+		t.Error("it ran on the bare mount point")
+	}
+	mounted := checkFstab("/srv/my disk/vault", fstab, parseMounts(root+disk))
+	if err := errors.Join(mounted, checkFstab("/srv/vault", fstab, parseMounts(root))); err != nil {
 		t.Error(err)
 	}
 }

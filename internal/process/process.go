@@ -64,7 +64,12 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 		nodedisk.Pin(self, store)
 		if table, err := os.ReadFile("/proc/self/mountinfo"); err == nil { // Only Linux has it.
 			note := filepath.Join(noteFolder(f.Key), self.Name+mountsSuffix)
-			if err := checkPlace(self, store, parseMounts(string(table)), note); err != nil {
+			fstab, _ := os.ReadFile("/etc/fstab") // A container has none.
+			mounts := parseMounts(string(table))
+			if err := checkFstab(resolve(filepath.Join(self.Dir, store)), string(fstab), mounts); err != nil {
+				return err
+			}
+			if err := checkPlace(self, store, mounts, note); err != nil {
 				return err
 			}
 		}

@@ -112,7 +112,8 @@ func setAside(folder, suffix string) error {
 	if err := os.Mkdir(folder, old.Mode().Perm()); err != nil {
 		return err
 	}
-	return giveTo(folder, old)
+	// The commit point may be on another disk, and must not outlast this in a power cut.
+	return errors.Join(giveTo(folder, old), disk.Folder(filepath.Dir(folder)).SyncNames())
 }
 
 // giveTo gives a folder that root has made to the owner of another.

@@ -79,6 +79,10 @@ spec:
             {{- end }}
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            {{- if has $name (list "replica" "vault") }}
+            # Kubernetes starts no pod without its volume, so the node needs no note of its mounts elsewhere.
+            - {name: CACHE_DIRECTORY, value: /var/lib/tapseal}
+            {{- end }}
             {{- if and (eq $name "office") (include "tapseal.lacksToken" $role) }}
             - name: TAPSEAL_CONSOLE_TOKEN
               valueFrom: {secretKeyRef: {name: {{ $.Release.Name }}-console-token, key: token}}
