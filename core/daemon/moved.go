@@ -59,10 +59,14 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 func namesOneHost(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
 
 // isLocal reports whether a name or an address is one of this machine's.
+//
+// That it can be bound shows nothing, since hosts with a load balancer often allow that of any address. But the kernel
+// routes only from its own IPv4 addresses, and chooses only its own IPv6 addresses as a source. Nothing is sent. Listing
+// the interfaces would need netlink, which the service's sandbox forbids.
 func isLocal(host string) (bool, error) {
-	addresses, err := net.LookupHost(host)
-	return slices.ContainsFunc(addresses, func(address string) bool {
-		l, err := net.Listen("tcp", net.JoinHostPort(address, "0"))
-		return err == nil && l.Close() == nil
+	addresses, err := net.LookupIP(host)
+	return slices.ContainsFunc(addresses, func(ip net.IP) bool {
+		c, err := net.DialUDP("udp", &net.UDPAddr{IP: ip.To4()}, &net.UDPAddr{IP: ip, Port: 9})
+		return err == nil && c.Close() == nil && c.LocalAddr().(*net.UDPAddr).IP.Equal(ip)
 	}), err
 }
