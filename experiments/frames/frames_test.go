@@ -33,7 +33,7 @@ var designs = map[string][]change{
 	},
 
 	// Each block goes whole to three vaults, and two confirm it. That is a third of the messages, and twice the bytes.
-	"copies": {{"internal/operator/retention/client.go", "self, shard.ShapeFor)",
+	"copies": {{"internal/operator/retention/client.go", "self, nil)",
 		"self, func(int) shard.Shape { return shard.Shape{Data: 1, Parity: 2} })"}},
 
 	// The tap gets a frame before the vaults do, and commits it meanwhile. It releases the frame when it has the replicas'

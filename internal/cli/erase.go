@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -24,28 +29,61 @@ func (c eraseCmd) Run(ctx context.Context) error {
 		return err
 	}
 	asking, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
-	_, _ = ledger.New(self).Status(asking) // It fetches amendments that add vaults. Those hear of an erasure anyway.
+	unlearnt := retention.LearnNodes(asking, self)
 	cancel()
-	var erased, waiting []uint32
-	var errs []error
-	for _, vault := range self.Admitted(wire.Vault) {
+
+	// A vault may have an exchange only under another epoch, so the second pass names what the first has erased.
+	request := &vaultpb.EraseRequest{Epoch: c.Epoch, Index: c.Index}
+	reply, answered, errs := eraseOn(ctx, self, self.Admitted(wire.Vault), request)
+	if len(reply.Exchanges) > 0 {
+		slices.SortFunc(reply.Exchanges, bytes.Compare)
+		request.Exchanges = slices.CompactFunc(reply.Exchanges, bytes.Equal)
+		again, _, more := eraseOn(ctx, self, answered, request)
+		reply, errs = again, append(errs, more...)
+	}
+	if unlearnt != nil {
+		errs = append(errs, fmt.Errorf("a new or retiring vault may still have a copy, since no tap says which there are: %w", unlearnt))
+	}
+	for _, challenges := range challengesByEpoch(reply.Waiting) {
+		errs = append(errs, fmt.Errorf("%s stay until their exchanges have every verdict", challenges))
+	}
+	for _, challenges := range challengesByEpoch(reply.Erased) {
+		fmt.Printf("Erased the text of %s. Their verdicts stand.\n", challenges)
+	}
+	if len(reply.Erased) == 0 && len(errs) == 0 {
+		fmt.Println("No vault has any such text.")
+	}
+	return errors.Join(errs...)
+}
+
+// eraseOn sends a request to some vaults. It returns their replies as one, and which of them answered.
+func eraseOn(
+	ctx context.Context, self *node.Self, vaults []string, request *vaultpb.EraseRequest,
+) (all *vaultpb.EraseReply, answered []string, errs []error) {
+	all = new(vaultpb.EraseReply)
+	for _, vault := range vaults {
 		asking, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
-		request := &vaultpb.EraseRequest{Epoch: c.Epoch, Index: c.Index}
 		reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Erase(asking, request)
 		cancel()
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s may still have a copy, so run this again once it works: %w", vault, err))
+			continue
 		}
-		erased, waiting = append(erased, reply.GetErased()...), append(waiting, reply.GetWaiting()...)
+		proto.Merge(all, reply)
+		answered = append(answered, vault)
 	}
-	distinct := func(indexes []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(indexes))) }
-	if len(waiting) > 0 {
-		errs = append(errs, fmt.Errorf("challenges %v stay until their exchanges have every verdict", distinct(waiting)))
+	return all, answered, errs
+}
+
+// challengesByEpoch returns a phrase for each epoch among some challenges.
+func challengesByEpoch(challenges []*vaultpb.DrawnRequest) (phrases []string) {
+	indexes := map[uint64][]uint32{}
+	for _, ch := range challenges {
+		indexes[ch.Epoch] = append(indexes[ch.Epoch], ch.Index)
 	}
-	if len(erased) > 0 {
-		fmt.Printf("Erased the text of challenges %v of epoch %d. Their verdicts stand.\n", distinct(erased), c.Epoch)
-	} else if len(errs) == 0 {
-		fmt.Println("No vault has any such text.")
+	for _, epoch := range slices.Sorted(maps.Keys(indexes)) {
+		slices.Sort(indexes[epoch])
+		phrases = append(phrases, fmt.Sprintf("challenges %v of epoch %d", slices.Compact(indexes[epoch]), epoch))
 	}
-	return errors.Join(errs...)
+	return phrases
 }

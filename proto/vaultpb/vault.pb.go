@@ -7,11 +7,12 @@
 package vaultpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -442,9 +443,9 @@ func (*FailedRequest) Descriptor() ([]byte, []int) {
 
 type FailedReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cases         []*DrawnRequest        `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
-	Waiting       []*DrawnRequest        `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`
-	Erased        []*DrawnRequest        `protobuf:"bytes,3,rep,name=erased,proto3" json:"erased,omitempty"` // the caller must erase these too
+	Cases         []*KeptCase            `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
+	Waiting       []*KeptCase            `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Erased        []*KeptCase            `protobuf:"bytes,3,rep,name=erased,proto3" json:"erased,omitempty"` // the caller must erase these too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,38 +480,189 @@ func (*FailedReply) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *FailedReply) GetCases() []*DrawnRequest {
+func (x *FailedReply) GetCases() []*KeptCase {
 	if x != nil {
 		return x.Cases
 	}
 	return nil
 }
 
-func (x *FailedReply) GetWaiting() []*DrawnRequest {
+func (x *FailedReply) GetWaiting() []*KeptCase {
 	if x != nil {
 		return x.Waiting
 	}
 	return nil
 }
 
-func (x *FailedReply) GetErased() []*DrawnRequest {
+func (x *FailedReply) GetErased() []*KeptCase {
 	if x != nil {
 		return x.Erased
 	}
 	return nil
 }
 
+// KeptCase is a drawn.Listed.
+type KeptCase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Exchange      []byte                 `protobuf:"bytes,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptCase) Reset() {
+	*x = KeptCase{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptCase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptCase) ProtoMessage() {}
+
+func (x *KeptCase) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptCase.ProtoReflect.Descriptor instead.
+func (*KeptCase) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeptCase) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeptCase) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *KeptCase) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *KeptCase) GetExchange() []byte {
+	if x != nil {
+		return x.Exchange
+	}
+	return nil
+}
+
+type KeepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encrypted drawn.Case.
+	File          []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRequest) Reset() {
+	*x = KeepRequest{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRequest) ProtoMessage() {}
+
+func (x *KeepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
+func (*KeepRequest) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeepRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+type KeepReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepReply) Reset() {
+	*x = KeepReply{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepReply) ProtoMessage() {}
+
+func (x *KeepReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepReply.ProtoReflect.Descriptor instead.
+func (*KeepReply) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
+}
+
 type EraseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Index         *uint32                `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"` // or else all of the epoch's
+	Index         *uint32                `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`  // or else all of the epoch's
+	Exchanges     [][]byte               `protobuf:"bytes,3,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // these go too, whichever epochs drew them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +674,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +687,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EraseRequest) GetEpoch() uint64 {
@@ -552,17 +704,25 @@ func (x *EraseRequest) GetIndex() uint32 {
 	return 0
 }
 
+func (x *EraseRequest) GetExchanges() [][]byte {
+	if x != nil {
+		return x.Exchanges
+	}
+	return nil
+}
+
 type EraseReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Erased        []uint32               `protobuf:"varint,1,rep,packed,name=erased,proto3" json:"erased,omitempty"`   // the challenges whose text is gone, by this call or an earlier one
-	Waiting       []uint32               `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"` // those whose text stays, because its exchange still awaits a verdict
+	Erased        []*DrawnRequest        `protobuf:"bytes,1,rep,name=erased,proto3" json:"erased,omitempty"`       // the challenges whose text is gone, by this call or an earlier one
+	Waiting       []*DrawnRequest        `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`     // those whose text stays, because its exchange still awaits a verdict
+	Exchanges     [][]byte               `protobuf:"bytes,3,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // each drawn.ExchangeID that is erased
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraseReply) Reset() {
 	*x = EraseReply{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +734,7 @@ func (x *EraseReply) String() string {
 func (*EraseReply) ProtoMessage() {}
 
 func (x *EraseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,19 +747,26 @@ func (x *EraseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReply.ProtoReflect.Descriptor instead.
 func (*EraseReply) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *EraseReply) GetErased() []uint32 {
+func (x *EraseReply) GetErased() []*DrawnRequest {
 	if x != nil {
 		return x.Erased
 	}
 	return nil
 }
 
-func (x *EraseReply) GetWaiting() []uint32 {
+func (x *EraseReply) GetWaiting() []*DrawnRequest {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *EraseReply) GetExchanges() [][]byte {
+	if x != nil {
+		return x.Exchanges
 	}
 	return nil
 }
@@ -614,7 +781,7 @@ type DrawnReply struct {
 
 func (x *DrawnReply) Reset() {
 	*x = DrawnReply{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +793,7 @@ func (x *DrawnReply) String() string {
 func (*DrawnReply) ProtoMessage() {}
 
 func (x *DrawnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +806,7 @@ func (x *DrawnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawnReply.ProtoReflect.Descriptor instead.
 func (*DrawnReply) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrawnReply) GetFile() []byte {
@@ -670,7 +837,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +849,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +862,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shards) GetShards() [][]byte {
@@ -776,7 +943,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +955,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +968,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{12}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ack) GetSynced() uint64 {
@@ -885,7 +1052,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1064,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1077,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{13}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetStream() []byte {
@@ -944,7 +1111,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1123,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[14]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1136,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{14}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cursor) GetRunId() uint64 {
@@ -1022,7 +1189,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1201,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[15]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1214,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{15}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InventoryRequest) GetFrom() *Cursor {
@@ -1090,7 +1257,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1269,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1282,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{16}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Watermark) GetTap() string {
@@ -1166,7 +1333,7 @@ type InventoryPage struct {
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1345,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1358,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{17}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InventoryPage) GetListing() []byte {
@@ -1283,7 +1450,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1462,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1475,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{18}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -1371,7 +1538,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1550,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1563,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{19}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Section) GetStream() []byte {
@@ -1446,7 +1613,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1625,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1638,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{20}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexEntry) GetStart() uint64 {
@@ -1611,19 +1778,29 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x0f\n" +
-	"\rFailedRequest\"\x94\x01\n" +
-	"\vFailedReply\x12)\n" +
-	"\x05cases\x18\x01 \x03(\v2\x13.vault.DrawnRequestR\x05cases\x12-\n" +
-	"\awaiting\x18\x02 \x03(\v2\x13.vault.DrawnRequestR\awaiting\x12+\n" +
-	"\x06erased\x18\x03 \x03(\v2\x13.vault.DrawnRequestR\x06erased\"I\n" +
+	"\rFailedRequest\"\x88\x01\n" +
+	"\vFailedReply\x12%\n" +
+	"\x05cases\x18\x01 \x03(\v2\x0f.vault.KeptCaseR\x05cases\x12)\n" +
+	"\awaiting\x18\x02 \x03(\v2\x0f.vault.KeptCaseR\awaiting\x12'\n" +
+	"\x06erased\x18\x03 \x03(\v2\x0f.vault.KeptCaseR\x06erased\"f\n" +
+	"\bKeptCase\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
+	"\bexchange\x18\x04 \x01(\fR\bexchange\"!\n" +
+	"\vKeepRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\v\n" +
+	"\tKeepReply\"g\n" +
 	"\fEraseRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x88\x01\x01B\b\n" +
-	"\x06_index\">\n" +
+	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x88\x01\x01\x12\x1c\n" +
+	"\texchanges\x18\x03 \x03(\fR\texchangesB\b\n" +
+	"\x06_index\"\x86\x01\n" +
 	"\n" +
-	"EraseReply\x12\x16\n" +
-	"\x06erased\x18\x01 \x03(\rR\x06erased\x12\x18\n" +
-	"\awaiting\x18\x02 \x03(\rR\awaiting\" \n" +
+	"EraseReply\x12+\n" +
+	"\x06erased\x18\x01 \x03(\v2\x13.vault.DrawnRequestR\x06erased\x12-\n" +
+	"\awaiting\x18\x02 \x03(\v2\x13.vault.DrawnRequestR\awaiting\x12\x1c\n" +
+	"\texchanges\x18\x03 \x03(\fR\texchanges\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"\xa0\x02\n" +
@@ -1718,13 +1895,14 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
 	"\x05first\x18\x0e \x01(\rR\x05first\x12\x12\n" +
 	"\x04born\x18\x0f \x01(\x04R\x04born\x12\x14\n" +
-	"\x05needs\x18\x10 \x01(\x04R\x05needsJ\x04\b\x01\x10\x022\xe2\x02\n" +
+	"\x05needs\x18\x10 \x01(\x04R\x05needsJ\x04\b\x01\x10\x022\x90\x03\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
 	"\x04Read\x12\x12.vault.ReadRequest\x1a\r.vault.Shards0\x01\x12:\n" +
 	"\tInventory\x12\x17.vault.InventoryRequest\x1a\x14.vault.InventoryPage\x12/\n" +
-	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReply\x122\n" +
+	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReply\x12,\n" +
+	"\x04Keep\x12\x12.vault.KeepRequest\x1a\x10.vault.KeepReply\x122\n" +
 	"\x06Failed\x12\x14.vault.FailedRequest\x1a\x12.vault.FailedReply\x12/\n" +
 	"\x05Erase\x12\x13.vault.EraseRequest\x1a\x11.vault.EraseReply\x122\n" +
 	"\x06Status\x12\x14.vault.StatusRequest\x1a\x12.vault.StatusReply2<\n" +
@@ -1743,7 +1921,7 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*PacksRequest)(nil),     // 0: vault.PacksRequest
 	(*PackList)(nil),         // 1: vault.PackList
@@ -1753,53 +1931,60 @@ var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*DrawnRequest)(nil),     // 5: vault.DrawnRequest
 	(*FailedRequest)(nil),    // 6: vault.FailedRequest
 	(*FailedReply)(nil),      // 7: vault.FailedReply
-	(*EraseRequest)(nil),     // 8: vault.EraseRequest
-	(*EraseReply)(nil),       // 9: vault.EraseReply
-	(*DrawnReply)(nil),       // 10: vault.DrawnReply
-	(*Shards)(nil),           // 11: vault.Shards
-	(*Ack)(nil),              // 12: vault.Ack
-	(*ReadRequest)(nil),      // 13: vault.ReadRequest
-	(*Cursor)(nil),           // 14: vault.Cursor
-	(*InventoryRequest)(nil), // 15: vault.InventoryRequest
-	(*Watermark)(nil),        // 16: vault.Watermark
-	(*InventoryPage)(nil),    // 17: vault.InventoryPage
-	(*IndexHead)(nil),        // 18: vault.IndexHead
-	(*Section)(nil),          // 19: vault.Section
-	(*IndexEntry)(nil),       // 20: vault.IndexEntry
-	nil,                      // 21: vault.Shards.SourcesEntry
+	(*KeptCase)(nil),         // 8: vault.KeptCase
+	(*KeepRequest)(nil),      // 9: vault.KeepRequest
+	(*KeepReply)(nil),        // 10: vault.KeepReply
+	(*EraseRequest)(nil),     // 11: vault.EraseRequest
+	(*EraseReply)(nil),       // 12: vault.EraseReply
+	(*DrawnReply)(nil),       // 13: vault.DrawnReply
+	(*Shards)(nil),           // 14: vault.Shards
+	(*Ack)(nil),              // 15: vault.Ack
+	(*ReadRequest)(nil),      // 16: vault.ReadRequest
+	(*Cursor)(nil),           // 17: vault.Cursor
+	(*InventoryRequest)(nil), // 18: vault.InventoryRequest
+	(*Watermark)(nil),        // 19: vault.Watermark
+	(*InventoryPage)(nil),    // 20: vault.InventoryPage
+	(*IndexHead)(nil),        // 21: vault.IndexHead
+	(*Section)(nil),          // 22: vault.Section
+	(*IndexEntry)(nil),       // 23: vault.IndexEntry
+	nil,                      // 24: vault.Shards.SourcesEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	2,  // 0: vault.PackList.packs:type_name -> vault.Pack
-	5,  // 1: vault.FailedReply.cases:type_name -> vault.DrawnRequest
-	5,  // 2: vault.FailedReply.waiting:type_name -> vault.DrawnRequest
-	5,  // 3: vault.FailedReply.erased:type_name -> vault.DrawnRequest
-	21, // 4: vault.Shards.sources:type_name -> vault.Shards.SourcesEntry
-	14, // 5: vault.InventoryRequest.from:type_name -> vault.Cursor
-	16, // 6: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	14, // 7: vault.InventoryPage.next:type_name -> vault.Cursor
-	16, // 8: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	20, // 9: vault.Section.entries:type_name -> vault.IndexEntry
-	11, // 10: vault.Vault.Write:input_type -> vault.Shards
-	13, // 11: vault.Vault.Read:input_type -> vault.ReadRequest
-	15, // 12: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	5,  // 13: vault.Vault.Drawn:input_type -> vault.DrawnRequest
-	6,  // 14: vault.Vault.Failed:input_type -> vault.FailedRequest
-	8,  // 15: vault.Vault.Erase:input_type -> vault.EraseRequest
-	3,  // 16: vault.Vault.Status:input_type -> vault.StatusRequest
-	0,  // 17: vault.Gateway.Packs:input_type -> vault.PacksRequest
-	12, // 18: vault.Vault.Write:output_type -> vault.Ack
-	11, // 19: vault.Vault.Read:output_type -> vault.Shards
-	17, // 20: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	10, // 21: vault.Vault.Drawn:output_type -> vault.DrawnReply
-	7,  // 22: vault.Vault.Failed:output_type -> vault.FailedReply
-	9,  // 23: vault.Vault.Erase:output_type -> vault.EraseReply
-	4,  // 24: vault.Vault.Status:output_type -> vault.StatusReply
-	1,  // 25: vault.Gateway.Packs:output_type -> vault.PackList
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 1: vault.FailedReply.cases:type_name -> vault.KeptCase
+	8,  // 2: vault.FailedReply.waiting:type_name -> vault.KeptCase
+	8,  // 3: vault.FailedReply.erased:type_name -> vault.KeptCase
+	5,  // 4: vault.EraseReply.erased:type_name -> vault.DrawnRequest
+	5,  // 5: vault.EraseReply.waiting:type_name -> vault.DrawnRequest
+	24, // 6: vault.Shards.sources:type_name -> vault.Shards.SourcesEntry
+	17, // 7: vault.InventoryRequest.from:type_name -> vault.Cursor
+	19, // 8: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	17, // 9: vault.InventoryPage.next:type_name -> vault.Cursor
+	19, // 10: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	23, // 11: vault.Section.entries:type_name -> vault.IndexEntry
+	14, // 12: vault.Vault.Write:input_type -> vault.Shards
+	16, // 13: vault.Vault.Read:input_type -> vault.ReadRequest
+	18, // 14: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	5,  // 15: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	9,  // 16: vault.Vault.Keep:input_type -> vault.KeepRequest
+	6,  // 17: vault.Vault.Failed:input_type -> vault.FailedRequest
+	11, // 18: vault.Vault.Erase:input_type -> vault.EraseRequest
+	3,  // 19: vault.Vault.Status:input_type -> vault.StatusRequest
+	0,  // 20: vault.Gateway.Packs:input_type -> vault.PacksRequest
+	15, // 21: vault.Vault.Write:output_type -> vault.Ack
+	14, // 22: vault.Vault.Read:output_type -> vault.Shards
+	20, // 23: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	13, // 24: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	10, // 25: vault.Vault.Keep:output_type -> vault.KeepReply
+	7,  // 26: vault.Vault.Failed:output_type -> vault.FailedReply
+	12, // 27: vault.Vault.Erase:output_type -> vault.EraseReply
+	4,  // 28: vault.Vault.Status:output_type -> vault.StatusReply
+	1,  // 29: vault.Gateway.Packs:output_type -> vault.PackList
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }
@@ -1807,15 +1992,15 @@ func file_proto_vaultpb_vault_proto_init() {
 	if File_proto_vaultpb_vault_proto != nil {
 		return
 	}
-	file_proto_vaultpb_vault_proto_msgTypes[8].OneofWrappers = []any{}
 	file_proto_vaultpb_vault_proto_msgTypes[11].OneofWrappers = []any{}
+	file_proto_vaultpb_vault_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -8,6 +8,7 @@ package vaultpb
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,6 +24,7 @@ const (
 	Vault_Read_FullMethodName      = "/vault.Vault/Read"
 	Vault_Inventory_FullMethodName = "/vault.Vault/Inventory"
 	Vault_Drawn_FullMethodName     = "/vault.Vault/Drawn"
+	Vault_Keep_FullMethodName      = "/vault.Vault/Keep"
 	Vault_Failed_FullMethodName    = "/vault.Vault/Failed"
 	Vault_Erase_FullMethodName     = "/vault.Vault/Erase"
 	Vault_Status_FullMethodName    = "/vault.Vault/Status"
@@ -45,6 +47,8 @@ type VaultClient interface {
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.CallOption) (*DrawnReply, error)
+	// Keep stores a copy of an exchange that the caller is about to reveal. It is on disk when the call returns.
+	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*KeepReply, error)
 	// Failed lists the samples that have failed or still await a verdict, and of which the caller should have a copy.
 	Failed(ctx context.Context, in *FailedRequest, opts ...grpc.CallOption) (*FailedReply, error)
 	// Erase erases the text of failed samples that this vault keeps.
@@ -113,6 +117,16 @@ func (c *vaultClient) Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *vaultClient) Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*KeepReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeepReply)
+	err := c.cc.Invoke(ctx, Vault_Keep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *vaultClient) Failed(ctx context.Context, in *FailedRequest, opts ...grpc.CallOption) (*FailedReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FailedReply)
@@ -160,6 +174,8 @@ type VaultServer interface {
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(context.Context, *DrawnRequest) (*DrawnReply, error)
+	// Keep stores a copy of an exchange that the caller is about to reveal. It is on disk when the call returns.
+	Keep(context.Context, *KeepRequest) (*KeepReply, error)
 	// Failed lists the samples that have failed or still await a verdict, and of which the caller should have a copy.
 	Failed(context.Context, *FailedRequest) (*FailedReply, error)
 	// Erase erases the text of failed samples that this vault keeps.
@@ -187,6 +203,9 @@ func (UnimplementedVaultServer) Inventory(context.Context, *InventoryRequest) (*
 }
 func (UnimplementedVaultServer) Drawn(context.Context, *DrawnRequest) (*DrawnReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drawn not implemented")
+}
+func (UnimplementedVaultServer) Keep(context.Context, *KeepRequest) (*KeepReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Keep not implemented")
 }
 func (UnimplementedVaultServer) Failed(context.Context, *FailedRequest) (*FailedReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Failed not implemented")
@@ -272,6 +291,24 @@ func _Vault_Drawn_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Vault_Keep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VaultServer).Keep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Vault_Keep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VaultServer).Keep(ctx, req.(*KeepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Vault_Failed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FailedRequest)
 	if err := dec(in); err != nil {
@@ -340,6 +377,10 @@ var Vault_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drawn",
 			Handler:    _Vault_Drawn_Handler,
+		},
+		{
+			MethodName: "Keep",
+			Handler:    _Vault_Keep_Handler,
 		},
 		{
 			MethodName: "Failed",

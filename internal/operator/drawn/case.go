@@ -32,7 +32,23 @@ type Case struct {
 	Answer     link.Piece // as far as the challenges reach
 
 	Posted [][]byte // its openings as taps encrypted them, until every challenge has a verdict
-	Erased bool     // only the epoch and the challenges are left
+	Erased bool     // only the epoch, the challenges and erasedID are left
+
+	erasedID ExchangeID
+}
+
+// An ExchangeID is the same for all cases of one exchange, and says nothing of its text. The zero value means unknown.
+type ExchangeID [16]byte
+
+// ID returns the identifier of the case's exchange. A stream that crosses a seal, or a follow-up, gives an exchange
+// cases in several epochs.
+func (k *Case) ID() ExchangeID {
+	x := &k.Exchange
+	if k.Erased || x.TextSalt == (wire.Salt{}) {
+		return k.erasedID
+	}
+	sum := sha256.Sum256(slices.Concat([]byte("tapseal drawn exchange\x00"), x.TextSalt[:], x.MetaSalt[:]))
+	return ExchangeID(sum[:])
 }
 
 // A Challenge is a challenge's index in its epoch, with its verdict if the vault has recorded one.
@@ -59,6 +75,9 @@ func (k *Case) code(c *canon.Coder) {
 		canon.List(c, &k.Posted, func(blob *[]byte, c *canon.Coder) { c.Bytes(blob) })
 		c.Bool(&k.Erased)
 	}
+	if k.Erased && (!c.Reading() || c.More()) { // Those of data format 4 end here.
+		c.Fixed(k.erasedID[:])
+	}
 }
 
 // Verdict returns the recorded verdict of one of the case's challenges.
@@ -83,7 +102,8 @@ func cipherOf(retention wire.Key) cipher.AEAD {
 // checksumSize is the length of the checksum that ends a case's file, for [Check], which has no key. Files of data formats 1 and 2 lack it.
 const checksumSize = 4
 
-func (k *Case) encrypt(s config.Secrets) []byte {
+// Encrypt returns the case's file.
+func (k *Case) Encrypt(s config.Secrets) []byte {
 	file := cipherOf(newestKey(s)).Seal(nil, nil, canon.Encode(k.code), nil)
 	return binary.BigEndian.AppendUint32(file, disk.Checksum(0, file))
 }

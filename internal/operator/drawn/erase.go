@@ -3,35 +3,75 @@ package drawn
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
-// Erase erases the text of an epoch's failed cases, or if index is not nil, of that challenge's. It returns the
-// challenges whose text is gone, and those whose text stays because their case still awaits a verdict.
+// An Erasure is the outcome of [Store.Erase].
+type Erasure struct {
+	Erased    []Name              // the challenges whose text is gone
+	Waiting   []Name              // those whose text stays, because their case still awaits a verdict
+	Exchanges map[ExchangeID]bool // those of which no failed case may keep any text
+}
+
+// Erase erases the text of the failed cases that have a chosen challenge or one of some exchanges, and of all other
+// failed cases of the same exchanges.
 //
-// The verdicts stay in each file, marked as erased, so that no other vault's copy takes its place. That is durable
-// once Erase has returned.
-func (s *Store) Erase(epoch uint64, index *uint32) (erased, waiting []uint32, err error) {
+// The verdicts stay in each file, marked as erased, so that no other vault's copy takes its place, and a later case of
+// the exchange is erased at its verdict. That is durable once Erase has returned.
+func (s *Store) Erase(chosen func(Name) bool, exchanges []ExchangeID) (result Erasure, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	result.Exchanges = map[ExchangeID]bool{}
+	for _, id := range exchanges {
+		result.Exchanges[id] = true
+	}
 	for file, e := range s.files {
-		name := nameOf(file)
-		if name.Epoch != epoch || index != nil && name.Index != *index && !e.has(*index) {
+		if !e.waits() && slices.ContainsFunc(e.names(file), chosen) {
+			result.Exchanges[e.exchange] = true
+		}
+	}
+	delete(result.Exchanges, ExchangeID{})
+	for file, e := range s.files {
+		if !result.Exchanges[e.exchange] && !slices.ContainsFunc(e.names(file), chosen) {
 			continue
 		}
-		list := &erased
+		list := &result.Erased
 		switch {
 		case e.challenges == nil:
 			err = errors.Join(err, s.remove(file))
 		case e.waits():
-			list = &waiting
+			list = &result.Waiting
 		case !e.erased:
-			err = errors.Join(err, s.write(&Case{Epoch: epoch, Challenges: e.challenges, Erased: true}))
+			err = errors.Join(err, s.write(erasedCase(e.epoch, e.challenges, e.exchange)))
 		}
-		for _, ch := range e.challenges {
-			*list = append(*list, ch.Index)
+		*list = append(*list, e.names(file)...)
+	}
+	return result, err
+}
+
+// names returns a name for each of a file's challenges, as far as they are known.
+func (e entry) names(file string) (names []Name) {
+	if e.challenges == nil {
+		return []Name{nameOf(file)}
+	}
+	for _, ch := range e.challenges {
+		names = append(names, Name{e.epoch, ch.Index})
+	}
+	return names
+}
+
+func erasedCase(epoch uint64, challenges []Challenge, id ExchangeID) *Case {
+	return &Case{Epoch: epoch, Challenges: challenges, Erased: true, erasedID: id}
+}
+
+// wasErased reports whether some case of an exchange was. The caller holds s.writing.
+func (s *Store) wasErased(id ExchangeID) bool {
+	for _, e := range s.files {
+		if e.erased && e.exchange == id {
+			return id != ExchangeID{}
 		}
 	}
-	return erased, waiting, err
+	return false
 }
 
 // Expire deletes the cases whose epochs' terms are over, unless they await a verdict.

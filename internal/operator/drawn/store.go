@@ -52,16 +52,19 @@ type entry struct {
 	unreadable bool   // the last read of it failed
 
 	posted, erased bool // see [Case]
+	exchange       ExchangeID
 }
 
 func entryOf(k *Case, file []byte, key wire.Key) *entry {
 	return &entry{
 		epoch: k.Epoch, challenges: k.Challenges, size: int64(len(file)), key: shard.Fingerprint(key[:]),
-		posted: len(k.Posted) > 0, erased: k.Erased,
+		posted: len(k.Posted) > 0, erased: k.Erased, exchange: k.ID(),
 	}
 }
 
 func (e entry) waits() bool { return slices.ContainsFunc(e.challenges, undecided) }
+
+func (e entry) failed() bool { return slices.ContainsFunc(e.challenges, failed) }
 
 func (e entry) has(index uint32) bool {
 	return slices.ContainsFunc(e.challenges, func(ch Challenge) bool { return ch.Index == index })
@@ -147,7 +150,13 @@ const nameFormat = "%010d-%07d"
 
 // write stores a case. The caller holds s.writing.
 func (s *Store) write(k *Case) error {
-	name, file := fmt.Sprintf(nameFormat, k.Epoch, k.Challenges[0].Index), k.encrypt(s.secrets)
+	if !s.made {
+		if err := disk.Make(s.folder); err != nil {
+			return err
+		}
+		s.made = true
+	}
+	name, file := fmt.Sprintf(nameFormat, k.Epoch, k.Challenges[0].Index), k.Encrypt(s.secrets)
 	if err := disk.Replace(s.folder, name, file); err != nil {
 		return err
 	}
@@ -170,12 +179,6 @@ func (s *Store) remove(name string) error {
 func (s *Store) Keep(k *Case) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if !s.made {
-		if err := disk.Make(s.folder); err != nil {
-			return err
-		}
-		s.made = true
-	}
 	name := fmt.Sprintf(nameFormat, k.Epoch, k.Challenges[0].Index)
 	if s.files[name].erased {
 		return nil
@@ -184,6 +187,8 @@ func (s *Store) Keep(k *Case) error {
 		if before, _, _, err := s.read(name); err == nil {
 			k = new(*k)
 			k.Posted = slices.Concat(before.Posted, k.Posted)
+			slices.SortFunc(k.Posted, bytes.Compare)
+			k.Posted = slices.CompactFunc(k.Posted, bytes.Equal)
 		}
 	}
 	return s.writeWithinLimit(k)
@@ -246,7 +251,7 @@ func (s *Store) victim() string {
 	var failures, others group
 	for name, e := range s.files {
 		g := &others
-		if slices.ContainsFunc(e.challenges, failed) {
+		if e.failed() {
 			g = &failures
 		}
 		if g.oldest == "" || name < g.oldest {
@@ -306,6 +311,9 @@ func (s *Store) judge(name string, verdicts map[uint64][]evidence.Reason) error 
 		k.Challenges = judged
 		if !slices.ContainsFunc(judged, undecided) {
 			k.Posted = nil
+			if s.wasErased(e.exchange) {
+				k = erasedCase(e.epoch, judged, e.exchange)
+			}
 		}
 		return s.write(k)
 	case !slices.ContainsFunc(judged, undecided):
@@ -334,45 +342,6 @@ func (s *Store) File(epoch uint64, index uint32) ([]byte, error) {
 	}
 	return disk.ReadFile(s.folder, found)
 }
-
-// A Name identifies a case by its first challenge.
-type Name struct {
-	Epoch uint64
-	Index uint32
-}
-
-// A Group is some of a store's readable cases. Room is how many more bytes of such it can take without evicting one.
-type Group struct {
-	Names map[Name]bool
-	Room  int64
-}
-
-// Groups returns the cases that have failed, the others that have an encrypted opening, and those that were erased.
-func (s *Store) Groups() (failures, waiting, erased Group) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	empty := func() Group { return Group{map[Name]bool{}, s.limit / 2} } // see victim
-	failures, waiting, erased = empty(), empty(), empty()
-	for _, e := range s.files {
-		var g *Group
-		switch {
-		case e.erased:
-			g = &erased
-		case e.unreadable:
-		case slices.ContainsFunc(e.challenges, failed):
-			g = &failures
-		case e.posted:
-			g = &waiting
-		}
-		if g != nil {
-			g.Names[Name{e.epoch, e.challenges[0].Index}], g.Room = true, g.Room-e.size
-		}
-	}
-	return failures, waiting, erased
-}
-
-// Size returns how much of a store's limit the file of a case takes.
-func Size(file []byte) int64 { return max(int64(len(file)), leastSize) }
 
 // Keys returns the fingerprints of the retention keys that the cases are under.
 func (s *Store) Keys() (keys []uint64) {

@@ -1,11 +1,11 @@
 // Package retention writes exchanges to the operator's vaults, and reads them back. For writing, read writer.go
-// first, and then large.go, segment.go, client.go, queue.go, hedge.go and racks.go.
+// first, and then large.go, segment.go, client.go, queue.go, hedge.go and silence.go.
 // For reading, start with reader.go. Package shard defines the
 // words stream, segment, block, stripe and limit.
 //
 // A gateway has one [Client], and a [Writer] for each connection from a tap. The writer compresses, encrypts and
 // erasure-codes each block. The block is confirmed once a quorum of vaults has fsynced its shards, which is enough
-// to lose one more vault, or a rack if the accord names racks, and still read it. The gateway never waits for the
+// to lose two more vaults, or a rack if the accord names racks, and still read it. The gateway never waits for the
 // remaining vaults, which repair themselves if they miss a shard.
 //
 // The package guarantees that once a frame is confirmed, an [Opener] can open every exchange in it, as far as that
@@ -100,10 +100,10 @@ type Client struct {
 
 // NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
 func NewClient(ctx context.Context, self *node.Self) (*Client, error) {
-	return NewClientWithCode(ctx, self, shard.ShapeFor)
+	return NewClientWithCode(ctx, self, nil)
 }
 
-// NewClientWithCode is NewClient with another choice of erasure code. Each shard names its own shape, so vaults and
+// NewClientWithCode is NewClient with a fixed erasure code, unless shapeFor is nil. Each shard names its own shape, so vaults and
 // readers need not be told. No shape may be wider than [shard.Widest].
 func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vaults int) shard.Shape) (*Client, error) {
 	if self.Secrets.Retention == (wire.Key{}) {
@@ -182,8 +182,8 @@ func (c *Client) run() {
 // vaults on it, unless it has racks. A ring never changes.
 type ring struct {
 	accord *wire.Accord
-	number uint32      // in the accord's history of rings
-	shape  shard.Shape // the usual one
+	number uint32 // in the accord's history of rings
+	codes  shard.Codes
 	vaults []*vaultQueue
 	homes  [][]*vaultQueue // with racks, the vaults of each placement; otherwise nil
 }
@@ -217,7 +217,10 @@ func (c *Client) currentRing() *ring {
 		}
 		r.vaults = append(r.vaults, v)
 	}
-	r.shape = c.shapeFor(len(r.vaults))
+	r.codes = rings.Codes(r.number)
+	if c.shapeFor != nil {
+		r.codes = shard.Codes{Usual: c.shapeFor(len(r.vaults)), Sturdiest: c.shapeFor(len(r.vaults))}
+	}
 	if accord.HasRacks() {
 		r.placeInRacks(rings)
 	}
@@ -243,12 +246,12 @@ func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape
 // healthy vaults. A vault counts as healthy if it has at least the given health. The search stops at the first
 // placement that has one healthy vault more than a quorum. If there is none, it returns the one that has most.
 func (r *ring) choose(first int, least health) (best placement, healthy int) {
-	return r.chooseFunc(first, r.shape.Quorum()+1, least.reachedBy)
+	return r.chooseFunc(first, r.codes.Usual.Quorum()+1, least.reachedBy)
 }
 
 // chooseFunc is like choose, but good says which vaults are healthy, and the search stops at enough of them.
 func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best placement, healthy int) {
-	n, width := len(r.vaults), r.shape.Width()
+	n, width := len(r.vaults), r.codes.Usual.Width()
 	twice := append(r.vaults[:n:n], r.vaults...)
 	healthy = -1
 	for i := 0; i < n && healthy < min(enough, width); i++ {
@@ -259,7 +262,7 @@ func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best 
 		}
 		if found := countFunc(vaults, good); found > healthy {
 			recorded := shard.Placement{Ring: r.number, First: uint32(start)}
-			best, healthy = placement{recorded: recorded, shape: r.shape, vaults: vaults}, found
+			best, healthy = placement{recorded: recorded, shape: r.codes.Usual, vaults: vaults}, found
 		}
 	}
 	return best, healthy
@@ -274,7 +277,11 @@ func (c *Client) placeFrom(first int) placement {
 	r := c.currentRing()
 	if r.wide() {
 		p, prompt := r.choosePrompt(first)
-		if prompt >= r.shape.Quorum() {
+		if prompt >= r.codes.Usual.Quorum() {
+			return r.coded(p)
+		}
+		if !r.racked() && prompt >= r.codes.Sturdiest.Quorum() { // That is cheaper than the twin which it would get.
+			p.shape = r.codes.On(prompt)
 			return p
 		}
 	}
@@ -284,9 +291,10 @@ func (c *Client) placeFrom(first int) placement {
 // chooseStoring is like choose, but makes do with nearly full vaults, or a sturdier code, if it must.
 func (r *ring) chooseStoring(first int) placement {
 	p, healthy := r.choose(first, hasSpace)
-	if healthy < r.shape.Quorum() {
+	if healthy < r.codes.Usual.Quorum() {
 		p, _ = r.choose(first, nearlyFull)
 	}
+	p = r.coded(p)
 	if other, ok := r.aroundSilence(p); ok {
 		return other
 	}
@@ -302,14 +310,14 @@ func (c *Client) updateRefusal() {
 	// Each vault is looked at once, or one that failed between two counts would pass for full.
 	running, storing, roomy := map[*vaultQueue]bool{}, map[*vaultQueue]bool{}, map[*vaultQueue]bool{}
 	for _, v := range r.vaults {
-		health, out := v.overall(), v.outOfSpace.Load()
+		health, out := v.overall(), v.saysOutOfSpace()
 		running[v], storing[v], roomy[v] = health >= nearlyFull || out, health >= nearlyFull && !out, health == hasSpace
 	}
 	most := func(good map[*vaultQueue]bool) int {
-		_, found := r.chooseFunc(0, r.shape.Quorum(), func(v *vaultQueue) bool { return good[v] })
+		_, found := r.chooseFunc(0, r.codes.Usual.Quorum(), func(v *vaultQueue) bool { return good[v] })
 		return found
 	}
-	quorum := r.shapeOn(most(running)).Quorum() // Lack of space is no reason for a sturdier code, which takes more.
+	quorum := r.codes.Sturdiest.Quorum()
 	working := most(running) >= quorum
 	c.outOfSpace.Store(working && most(storing) < quorum)
 	if !working {

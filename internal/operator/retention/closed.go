@@ -24,12 +24,12 @@ func (w *Writer) ConnClosed(e link.ClosedConn) {
 		}
 	}
 	for _, stream := range streams {
-		mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
+		mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.codes.Usual}
 		marks := make([][]byte, len(r.vaults))
 		for i := range marks {
-			mark.Index = i % r.shape.Width()
+			mark.Index = i % r.codes.Usual.Width()
 			marks[i] = mark.Append(nil)
 		}
-		w.client.queue(placement{shape: r.shape, vaults: r.vaults}, marks, nil)
+		w.client.queue(placement{shape: r.codes.Usual, vaults: r.vaults}, marks, nil)
 	}
 }

@@ -27,7 +27,7 @@ func NewValve(real *Client) *Valve {
 	v := &Valve{Client: c, real: real, queue: &vaultQueue{client: c, ctx: real.ctx}}
 	v.queue.health.Store(int32(hasSpace))
 	c.refusal.Store(new(error))
-	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{v.queue}})
+	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{v.queue}})
 	return v
 }
 

@@ -13,7 +13,7 @@ import (
 
 // This file hedges a segment's writes. If too many of its vaults are late, it writes the waiting blocks to other vaults
 // as well, and whichever write has a quorum first confirms them. [shard.Tally] has the rules, and this adds the clock
-// and the queues. A ring that is no wider than a stripe has no other vaults, and is hedged only if it has racks.
+// and the queues. A ring that is no wider than a stripe has no other vaults, and is hedged only with a sturdier code.
 
 const (
 	// A vault is late once it has left a shard unacknowledged for lateFactor times as long as a confirmation usually
@@ -137,7 +137,7 @@ func (h *hedge) watch() {
 		return
 	}
 	h.watching = true
-	lateAfter := h.client.lateAfter(h.sides[shard.Original].placement.large)
+	lateAfter := min(h.client.lateAfter(h.sides[shard.Original].placement.large), silentAfter)
 	time.AfterFunc(max(hedgeRecheck, lateAfter-time.Since(h.waiting[0].since)), h.check)
 }
 
@@ -177,17 +177,14 @@ func (c *Client) insteadOf(original placement, size int) (p placement, ok bool) 
 
 // insteadOf returns where to write a twin, if the original's vaults are late and that would help.
 //
-// A segment gets only one twin, and the gateway may have seen only the start of a rack's failure. So with racks a twin
-// has the sturdiest code. That is too dear for a large request whose vaults are merely late.
+// A segment gets only one twin, and the gateway may have seen only the start of a rack's failure. So a twin has the
+// sturdiest code. With racks, that is too dear for a large request whose vaults are merely late.
 func (r *ring) insteadOf(original placement) (p placement, ok bool) {
-	if !r.racked() {
-		return r.aroundLateness(original)
-	}
 	p, ok = r.aroundSilence(original)
-	if !ok && !original.large {
+	if !ok && !(original.large && r.racked()) {
 		p, ok = r.aroundLateness(original)
 	}
-	p.shape = shard.Sturdiest
+	p.shape = r.codes.Sturdiest
 	return p, ok
 }
 
@@ -199,9 +196,9 @@ func (r *ring) aroundLateness(original placement) (_ placement, ok bool) {
 	}
 	// Look on the far side of the ring first. Neighbours of the late vaults may have paused with them, and the
 	// gateway cannot know that of a vault to which it has sent nothing.
-	p, found := r.chooseFunc(int(original.recorded.First)+len(r.vaults)/2, r.shape.Width(), prompt)
+	p, found := r.chooseFunc(int(original.recorded.First)+len(r.vaults)/2, r.codes.Usual.Width(), prompt)
 	p.large = original.large
-	return p, found >= r.shape.Quorum() && p.recorded != original.recorded
+	return p, found >= r.codes.Sturdiest.Quorum() && p.recorded != original.recorded
 }
 
 // beginTwin sends the waiting blocks, if there are any, to another placement. The caller holds sending.

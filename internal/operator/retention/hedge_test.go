@@ -28,7 +28,7 @@ func newFakeRing(t *testing.T, n int) *fakeRing {
 		v.health.Store(int32(hasSpace))
 		f.vaults = append(f.vaults, v)
 	}
-	r := &ring{shape: shard.ShapeFor(n), vaults: f.vaults}
+	r := &ring{codes: shard.CodesFor(n, false), vaults: f.vaults}
 	f.ring.Store(r)
 	f.refusal.Store(new(error))
 	p, _ := r.choose(0, hasSpace)
@@ -108,7 +108,7 @@ func TestThreePausedNeighboursCostABlockFifteenMilliseconds(t *testing.T) {
 }
 
 func TestNoTwinIsWrittenWhereItWouldNotHelp(t *testing.T) {
-	for name, paused := range map[string][]int{"a quorum is left": {0, 1}, "no placement has a quorum": {0, 2, 3, 5, 6, 8}} {
+	for name, paused := range map[string][]int{"a quorum is left": {0}, "no placement has a quorum": {0, 2, 3, 5, 6, 8}} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeRing(t, 12)
 			block := f.write()

@@ -24,7 +24,7 @@ import (
 // unconnected returns a writer whose shards stay in the queues of nine vaults.
 func unconnected(t testing.TB) *Writer {
 	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0"), index: chunk.NewIndex(maxChunks)}
-	r := &ring{accord: c.self.Accord(), shape: shard.ShapeFor(shard.Widest)}
+	r := &ring{accord: c.self.Accord(), codes: shard.CodesFor(shard.Widest, false)}
 	for range shard.Widest {
 		r.vaults = append(r.vaults, &vaultQueue{client: c, ctx: c.ctx})
 	}

@@ -51,8 +51,12 @@ func (r *ring) prefer() int32 {
 // choosePrompt is [ring.chooseFunc] for vaults that are not late. If all gateways went on around the ring from a late
 // vault, half of them would end just after it. So the position's higher digits are first tried as other positions.
 func (r *ring) choosePrompt(first int) (p placement, prompt int) {
+	enough := r.codes.Usual.Quorum()
+	if r.racked() { // One late vault may be the first of a rack.
+		enough++
+	}
 	for n := len(r.vaults); ; first /= n {
-		p, prompt = r.chooseFunc(first, r.shape.Quorum()+1, (*vaultQueue).prompt)
+		p, prompt = r.chooseFunc(first, enough, (*vaultQueue).prompt)
 		if int(p.recorded.First) == first%n || first < n*n {
 			return p, prompt
 		}

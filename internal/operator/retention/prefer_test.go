@@ -30,7 +30,7 @@ func TestAGatewayAvoidsSlowVaultsButNotSlightlySlowerOnes(t *testing.T) {
 		}
 		return share
 	}
-	r.shape.Data, r.shape.Parity = 5, 4 // as with racks
+	r.codes.Usual.Data, r.codes.Usual.Parity = 5, 4 // as with racks
 	if share := withBoth(11_000); share > 0.06 {
 		t.Errorf("%.2f of its placements wait for a slow vault", share)
 	}

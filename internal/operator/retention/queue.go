@@ -61,6 +61,12 @@ func (v *vaultQueue) overall() health {
 	return health(min(v.health.Load(), v.queueFor(true).health.Load()))
 }
 
+// saysOutOfSpace reports whether the vault runs, and has no space. A full vault ends each new stream at once, so one that
+// has not done so lately is down, whatever it last said.
+func (v *vaultQueue) saysOutOfSpace() bool {
+	return v.outOfSpace.Load() && (v.overall() >= nearlyFull || v.client.now.Load()-v.endedAt.Load() <= 2*stallTicks)
+}
+
 func countFunc(vaults []*vaultQueue, good func(*vaultQueue) bool) (n int) {
 	for _, v := range vaults {
 		if good(v) {
@@ -95,6 +101,7 @@ type vaultQueue struct {
 	brokeAt atomic.Uint64 // Client.breaks, just after its stream last broke
 	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
 	outOfSpace  atomic.Bool
+	endedAt     atomic.Int64  // the tick at which its stream last ended
 	oldestEpoch atomic.Uint64 // as in its last Ack
 	delayMicros atomic.Uint32 // likewise
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
@@ -222,6 +229,7 @@ func (v *vaultQueue) run() {
 	for err := error(nil); v.ctx.Err() == nil; {
 		before := err
 		err = v.runStream()
+		v.endedAt.Store(v.client.now.Load())
 		v.outOfSpace.Store(status.Code(err) == codes.ResourceExhausted)
 		logs := v.large != nil // The second queue would only repeat it.
 		if health(v.health.Swap(int32(unavailable))) != unavailable && v.ctx.Err() == nil && logs {

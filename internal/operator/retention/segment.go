@@ -34,7 +34,7 @@ type segmentState struct {
 	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
-	hedge     *hedge // nil unless the ring has racks, or vaults to spare
+	hedge     *hedge // nil for the kinds that have no twins
 }
 
 // shouldEnd reports whether the segment should end. Its size, its age and a twin are no reason to end it until it has
@@ -46,6 +46,9 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	otherRacks := r.racked() && e.placement.recorded.Ring != r.number
 	if e.blocks >= segmentBlocks || !e.placement.usable() || otherRacks {
 		return true
+	}
+	if r.coded(e.placement).shape.Data < e.placement.shape.Data && e.placement.recorded.Ring == r.number {
+		return true // One of its vaults has gone, so later blocks need a sturdier code.
 	}
 	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.
 		return true
@@ -109,7 +112,7 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	}
 	s.encoder = s.pool.Get().(compressor)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
-	if r := c.ring.Load(); (r.wide() || r.racked()) && !apart {
+	if r := c.ring.Load(); (r.wide() || r.codes.Sturdiest != r.codes.Usual) && !apart {
 		s.hedge = c.newHedge(s.header, p)
 	}
 	s.encoder.Reset(&s.block)

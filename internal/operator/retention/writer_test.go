@@ -16,7 +16,7 @@ import (
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
-	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
+	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }
@@ -59,7 +59,7 @@ func TestRequestsAreRefusedWhileTheVaultsAreFarBehind(t *testing.T) {
 	c := &Client{flushTimer: time.NewTimer(0), ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	slow := &vaultQueue{client: c, ctx: t.Context()}
-	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{slow}})
+	c.ring.Store(&ring{accord: c.self.Accord(), codes: shard.CodesFor(1, false), vaults: []*vaultQueue{slow}})
 	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	noise := make([]byte, 8<<20)

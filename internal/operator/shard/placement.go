@@ -180,25 +180,19 @@ func (r *Rings) Placements() iter.Seq[Placement] {
 	}
 }
 
-// Shape returns the usual erasure code of a placement's ring, which must be one that r knows. No other code on that
-// ring needs more shards to be read.
-func (r *Rings) Shape(p Placement) Shape {
-	for r.Current() > p.Ring {
+// Codes returns the erasure codes of a ring, which must be one that r knows.
+func (r *Rings) Codes(ring uint32) Codes {
+	for r.Current() > ring {
 		r = r.before
 	}
-	if len(r.racks) > 0 {
-		return rackShape
-	}
-	return ShapeFor(len(r.vaults))
+	return CodesFor(len(r.vaults), len(r.racks) > 0)
 }
 
+// Shape returns the usual code of a placement's ring.
+func (r *Rings) Shape(p Placement) Shape { return r.Codes(p.Ring).Usual }
+
 // Sturdiest is like Shape, for the code that needs fewest shards.
-func (r *Rings) Sturdiest(p Placement) Shape {
-	if usual := r.Shape(p); usual != rackShape {
-		return usual
-	}
-	return Sturdiest
-}
+func (r *Rings) Sturdiest(p Placement) Shape { return r.Codes(p.Ring).Sturdiest }
 
 // FewestShards returns how many shards may be enough to read a stripe of any ring.
 func (r *Rings) FewestShards() int {

@@ -13,30 +13,7 @@ import (
 //  1. No rack is home to more than three shards of its stripe.
 //  2. It is confirmed only once three more shards are on disk than are needed to read it.
 //
-// No timer ever lowers a quorum. A gateway cannot tell a lost rack from a slow one, and the next to fail may be one of
-// those that answered. So when vaults fall silent it changes the code instead, to one whose quorum the rest can meet:
-//
-//	vaults that answer   8 or 9   7      6     5
-//	code                 5+4      4+5    3+6   2+7
-//	stored for a byte    1.8      2.25   3     4.5
-//
-// A wrong guess therefore costs space, and never data. Blocks that were already waiting get a twin (see twin.go).
-
-var (
-	// rackShape is the usual code of a ring with racks. Its quorum leaves out the slowest vault.
-	rackShape = Shape{Data: 5, Parity: 4}
-	// Sturdiest is the code of such a ring that needs fewest vaults. Its quorum is met with a rack and one more missing.
-	Sturdiest = Shape{Data: 2, Parity: 7}
-)
-
-// RackShapeOn returns the code for a placement in racks of which so many vaults answer. If they are too few for any, it
-// returns the usual one.
-func RackShapeOn(answering int) Shape {
-	if data := answering - wire.RackShards; Sturdiest.Data <= data && data < rackShape.Data {
-		return Shape{Data: data, Parity: Widest - data}
-	}
-	return rackShape
-}
+// codes.go has the codes that meet the second rule.
 
 // Racks gives the rack of each vault. It is empty if the accord names none.
 type Racks map[string]string

@@ -35,7 +35,7 @@ func TestEveryQuorumBearsTheLossOfAnyRackHoweverVaultsAreReplaced(t *testing.T) 
 		}
 		for p := range rings.Placements() {
 			for answering := 5; answering <= Widest; answering++ {
-				shape, shards := RackShapeOn(answering), map[string]int{}
+				shape, shards := rings.Codes(p.Ring).On(answering), map[string]int{}
 				homes := slices.Compact(slices.Sorted(slices.Values(rings.Homes(p, shape))))
 				for _, home := range homes {
 					shards[racks[home]]++

@@ -11,43 +11,10 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
-
-	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file turns a block into a stripe, which is one shard for each of several vaults, and back. The block is first
 // encrypted and then erasure-coded, so a vault can rebuild a shard without decrypting anything.
-
-// A Shape is a Reed-Solomon code. A stripe has Data+Parity shards, and any Data of them rebuild the block.
-type Shape struct{ Data, Parity int }
-
-// Widest is the most vaults that ShapeFor spreads a stripe over.
-const Widest = wire.WidestStripe
-
-// ShapeFor returns the erasure code for an accord with that many vaults and no racks. With four vaults or more it has
-// three parity shards, so that three vaults can be missing:
-//
-//   - one that is down during the write;
-//   - the slowest of the rest, which the gateway does not wait for;
-//   - one that is lost after the write was confirmed.
-func ShapeFor(vaults int) Shape {
-	width := min(vaults, Widest)
-	data := max(1, width-3)
-	return Shape{Data: data, Parity: width - data}
-}
-
-// Width is the number of shards in a stripe.
-func (s Shape) Width() int { return s.Data + s.Parity }
-
-// Quorum returns how many shards must be on disk before a block is confirmed. That is one more than is needed to
-// read the block, unless the code has no parity at all. Only the codes of racks.go have over three parity shards, and
-// they wait for a whole rack's shards more.
-func (s Shape) Quorum() int {
-	if s.Parity > wire.RackShards {
-		return s.Data + wire.RackShards
-	}
-	return min(s.Data+1, s.Width())
-}
 
 // maxWidth is what the four bits of a shard's index allow.
 const maxWidth = 15

@@ -2,46 +2,126 @@ package vault
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
+	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// A sample's shards are pruned before its verdict, so the case that its vault keeps cannot be replaced. This file has
-// a few other vaults copy each case that has failed, or that still awaits a verdict when its epoch is settled. They
-// take it from whoever has it, so lost disks and retired vaults are made good. Erasures spread in the same way.
+// A sample's shards may be pruned before its verdict, so its case cannot be replaced. This file makes cases as safe as
+// shards, by the same three rules:
+//
+//   - Placement. A case's keepers are the first homes of a stripe, and one more than that stripe can lose.
+//   - Writing. The vault that opens a sample gives the others their copies before it hands the opening in.
+//   - Repair. A keeper fetches what it lacks from whoever has it, and is not caught up until it has done so.
+//
+// Erasures spread with the repair.
 
 const (
-	keepers         = 3
 	copyFailedEvery = 5 * time.Second
 	// mostUnreadable is how many of its unreadable cases, taken at random, a vault asks a peer for in a round. The peer may have none of them.
 	mostUnreadable = 16
+	// leastCopyRate is the bytes a second below which the copying of a case is given up.
+	leastCopyRate = 256 << 10
 )
 
-// keeps reports whether a vault should have a copy of a case.
-func keeps(vaults []string, vault string, name drawn.Name) bool {
-	at, n := slices.Index(vaults, vault), uint64(len(vaults))
-	return at >= 0 && (uint64(at)+name.Epoch+uint64(name.Index))%n < keepers
+// copyTimeout returns how long a case of some size may take from one vault to another.
+func copyTimeout(size int64) time.Duration {
+	return peerTimeout + time.Duration(size)*time.Second/leastCopyRate
+}
+
+// homesOf returns the vaults that should have a copy of a case, and those that stand in for any that is down.
+func homesOf(rings *shard.Rings, name drawn.Name) (keepers, others []string) {
+	first := (name.Epoch + uint64(name.Index)) % uint64(len(rings.Vaults()))
+	p := shard.Placement{Ring: rings.Current(), First: uint32(first)}
+	shape := rings.Shape(p)
+	homes := rings.Homes(p, shape)
+	return homes[:shape.Parity+1], homes[shape.Parity+1:]
+}
+
+// spread stores copies of a case on other vaults, so that with this vault's own there are as many as it has keepers.
+// Repair makes good any that fails.
+func (r *revealer) spread(ctx context.Context, k *drawn.Case) {
+	rings := r.rings.Of(r.self.Accord())
+	keepers, others := homesOf(rings, drawn.Name{Epoch: k.Epoch, Index: k.Challenges[0].Index})
+	candidates := make(chan string, shard.Widest)
+	for _, name := range slices.Concat(keepers, others) {
+		if name != r.self.Name {
+			candidates <- name
+		}
+	}
+	close(candidates)
+	request := &vaultpb.KeepRequest{File: k.Encrypt(r.self.Secrets)}
+	var copying sync.WaitGroup
+	for range len(keepers) - 1 {
+		copying.Go(func() {
+			for name := range candidates {
+				if r.copyTo(ctx, name, request) {
+					return
+				}
+			}
+		})
+	}
+	copying.Wait()
+}
+
+// copyTo reports whether a vault has stored a case. One that has lately been silent is passed over.
+func (r *revealer) copyTo(ctx context.Context, vault string, request *vaultpb.KeepRequest) bool {
+	if since, ok := r.silentSince.Load(vault); ok && time.Since(since.(time.Time)) < copyFailedEvery {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout(int64(len(request.File))))
+	defer cancel()
+	_, err := vaultpb.NewVaultClient(r.self.RPC.Dial(vault)).Keep(ctx, request)
+	if status.Code(err) == codes.DeadlineExceeded {
+		r.silentSince.Store(vault, time.Now())
+	}
+	return err == nil
+}
+
+// Keep stores a copy of a case that the caller is revealing.
+func (s server) Keep(_ context.Context, request *vaultpb.KeepRequest) (*vaultpb.KeepReply, error) {
+	size := int64(len(request.File))
+	defer s.copiesUnkept.Add(-size)
+	if s.copiesUnkept.Add(size) > mostUnkept {
+		return nil, errSlowDisk
+	}
+	if !s.drawn.Loaded() {
+		return nil, errUnreadable
+	}
+	return new(vaultpb.KeepReply), s.drawn.KeepCopy(request.File)
 }
 
 // Failed lists the cases that the caller should keep too, and those that it must not.
 func (s server) Failed(ctx context.Context, _ *vaultpb.FailedRequest) (*vaultpb.FailedReply, error) {
-	vaults := s.self.Accord().Names(wire.Vault)
-	list := func(g drawn.Group, wanted func(drawn.Name) bool) (cases []*vaultpb.DrawnRequest) {
-		for name := range g.Names {
-			if wanted(name) {
-				cases = append(cases, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index})
+	if !s.awaitCases(ctx) {
+		return nil, ctx.Err()
+	}
+	list := func(g drawn.Group, wanted func(drawn.Name) bool) (cases []*vaultpb.KeptCase) {
+		for n, k := range g {
+			if wanted(n) {
+				cases = append(cases, &vaultpb.KeptCase{Epoch: n.Epoch, Index: n.Index, Size: k.Size, Exchange: k.Exchange[:]})
 			}
 		}
 		return cases
 	}
-	callers := func(name drawn.Name) bool { return keeps(vaults, rpc.Caller(ctx).Name, name) }
+	rings, caller := s.rings.Of(s.self.Accord()), rpc.Caller(ctx).Name
+	callers := func(name drawn.Name) bool {
+		keepers, _ := homesOf(rings, name)
+		return slices.Contains(keepers, caller)
+	}
 	failures, waiting, erased := s.drawn.Groups()
 	return &vaultpb.FailedReply{
 		Cases:   list(failures, callers),
@@ -50,85 +130,130 @@ func (s server) Failed(ctx context.Context, _ *vaultpb.FailedRequest) (*vaultpb.
 	}, nil
 }
 
-// Erase answers "tapseal erase".
-func (s server) Erase(_ context.Context, request *vaultpb.EraseRequest) (*vaultpb.EraseReply, error) {
-	if !s.drawn.Loaded() {
-		return nil, errUnreadable
+func groupOf(cases []*vaultpb.KeptCase) drawn.Group {
+	g := drawn.Group{}
+	for _, k := range cases {
+		g[drawn.Name{Epoch: k.Epoch, Index: k.Index}] = drawn.Listed{Size: k.Size, Exchange: exchangeID(k.Exchange)}
 	}
-	erased, waiting, err := s.drawn.Erase(request.Epoch, request.Index)
-	return &vaultpb.EraseReply{Erased: erased, Waiting: waiting}, err
+	return g
 }
 
-// termIsOver reports whether an epoch's failed samples have been kept for as long as the parties agreed. It goes by
-// the settled seals, so that no wrong clock can erase anything.
-func (v *Vault) termIsOver(epoch uint64) bool {
-	return evidence.MustErase(v.self.Accord(), epoch, v.watermarks.settled.Load())
+// awaitCases waits until the vault has read the cases in its folder, if it is going to. It returns false if ctx ends.
+func (v *Vault) awaitCases(ctx context.Context) bool {
+	if v.casesRead != nil {
+		select {
+		case <-v.casesRead:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// A caseRepair records from which peers a vault has copied all that it should. It is safe for concurrent use.
+type caseRepair struct {
+	from  sync.Map      // from a peer's name to the number of the ring under which that was last done
+	rings atomic.Uint32 // it is complete for the rings below this number
+}
+
+// note completes the repair under a ring, once it covers all the peers that the repair of shards has heard.
+func (c *caseRepair) note(ring uint32, heard []string) {
+	for _, peer := range heard {
+		if under, ok := c.from.Load(peer); !ok || under.(uint32) != ring {
+			return
+		}
+	}
+	c.rings.Store(ring + 1)
+}
+
+// lacksCases reports whether the vault may lack cases that it should keep, after its start or a change of the ring.
+func (v *Vault) lacksCases() bool {
+	return v.casesRead != nil && v.cases.rings.Load() <= v.rings.Of(v.self.Accord()).Current()
 }
 
 // copyFailed keeps fetching the cases that this vault should keep and lacks, and those that it cannot read, until ctx
 // ends. It also deletes those whose term is over.
 func (v *Vault) copyFailed(ctx context.Context) {
-	for next := ""; sleep.For(ctx, copyFailedEvery); {
-		unreadable := len(v.drawn.Unreadable())
-		var err error
-		if next, err = v.drawn.Scrub(next); len(v.drawn.Unreadable()) > unreadable {
-			v.self.Log.Warn("cannot read some samples that were kept", "err", err)
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	var busy sync.Map // the peers that it is copying from, so that a silent one holds up no other
+	for next, last := "", time.Now(); v.awaitCases(ctx); {
+		due := time.Since(last) >= copyFailedEvery
+		if due {
+			last, next = time.Now(), v.tendCases(next)
 		}
-		if err := v.drawn.Expire(v.termIsOver); err != nil {
-			v.self.Log.Warn("cannot erase failed samples whose term is over; retrying", "err", err)
-		}
+		ring := v.rings.Of(v.self.Accord()).Current()
 		for _, peer := range v.self.Admitted(wire.Vault) {
-			if peer != v.self.Name {
-				v.copyFailedFrom(ctx, vaultpb.NewVaultClient(v.self.RPC.Dial(peer)))
+			if under, _ := v.cases.from.Load(peer); peer == v.self.Name || under == ring && !due {
+				continue
 			}
+			if _, asking := busy.LoadOrStore(peer, true); asking {
+				continue
+			}
+			copying.Go(func() {
+				defer busy.Delete(peer)
+				if v.copyFailedFrom(ctx, vaultpb.NewVaultClient(v.self.RPC.Dial(peer))) == nil {
+					v.cases.from.Store(peer, ring)
+				}
+			})
+		}
+		if v.lacksCases() {
+			sleep.For(ctx, eagerPause)
+		} else {
+			sleep.Beat(ctx, time.Second)
 		}
 	}
 }
 
-// copyFailedFrom copies what it can in a short while, and evicts no failed case for it. The next round takes the rest.
-func (v *Vault) copyFailedFrom(ctx context.Context, peer vaultpb.VaultClient) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+// tendCases reads back the next few cases, as [drawn.Store.Scrub] does, and deletes those whose term is over.
+func (v *Vault) tendCases(after string) (next string) {
+	unreadable := len(v.drawn.Unreadable())
+	next, err := v.drawn.Scrub(after)
+	if len(v.drawn.Unreadable()) > unreadable {
+		v.self.Log.Warn("cannot read some samples that were kept", "err", err)
+	}
+	if err := v.drawn.Expire(v.termIsOver); err != nil {
+		v.self.Log.Warn("cannot erase failed samples whose term is over; retrying", "err", err)
+	}
+	return next
+}
+
+// copyFailedFrom copies all of a peer's cases that this vault should keep, lacks, and has room for.
+func (v *Vault) copyFailedFrom(ctx context.Context, peer vaultpb.VaultClient) error {
+	listing, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	listed, err := peer.Failed(ctx, new(vaultpb.FailedRequest))
-	if err != nil {
-		return
+	listed, err := peer.Failed(listing, new(vaultpb.FailedRequest))
+	unreadable := v.drawn.Unreadable()
+	if err != nil || len(listed.Cases)+len(listed.Waiting)+len(listed.Erased)+len(unreadable) == 0 {
+		return err
 	}
-	wanted, unreadable := listed.Cases, v.drawn.Unreadable()
-	for _, name := range unreadable[:min(len(unreadable), mostUnreadable)] {
-		wanted = append(wanted, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index})
-	}
-	wanted = slices.DeleteFunc(wanted, func(r *vaultpb.DrawnRequest) bool { return v.termIsOver(r.Epoch) })
-	if len(wanted)+len(listed.Waiting)+len(listed.Erased) == 0 {
-		return
-	}
+	v.fetchingCases.Lock() // Several peers list each case, and it is fetched from one.
+	defer v.fetchingCases.Unlock()
+	err = v.eraseLike(groupOf(listed.Erased))
 	failures, waiting, erased := v.drawn.Groups()
-	for _, r := range listed.Erased {
-		if failures.Names[drawn.Name{Epoch: r.Epoch, Index: r.Index}] {
-			_, _, _ = v.drawn.Erase(r.Epoch, &r.Index) // The next round tries again.
-		}
-	}
-	held := func(epoch uint64, index uint32) bool {
-		name := drawn.Name{Epoch: epoch, Index: index}
-		return failures.Names[name] || waiting.Names[name] || erased.Names[name]
-	}
-	for i, request := range append(wanted, listed.Waiting...) {
-		room := &failures.Room
-		if i >= len(wanted) {
-			room = &waiting.Room
-		}
-		if held(request.Epoch, request.Index) || *room < drawn.Size(nil) {
+	offered, offeredWaiting := groupOf(listed.Cases), groupOf(listed.Waiting)
+	maps.DeleteFunc(offered, func(n drawn.Name, _ drawn.Listed) bool { return v.termIsOver(n.Epoch) })
+	wanted := slices.Concat(v.drawn.Wanted(failures, offered), v.drawn.Wanted(waiting, offeredWaiting))
+	maps.Copy(offered, offeredWaiting)
+	for _, name := range append(wanted, unreadable[:min(len(unreadable), mostUnreadable)]...) {
+		if failures[name].Size+waiting[name].Size+erased[name].Size > 0 {
 			continue
 		}
-		reply, err := peer.Drawn(ctx, request)
-		if err != nil {
-			return
-		}
-		k, _, err := drawn.Decrypt(v.self.Secrets, reply.File)
-		if err != nil || held(k.Epoch, k.Challenges[0].Index) || drawn.Size(reply.File) > *room {
-			continue
-		}
-		if v.drawn.Keep(k) == nil {
-			*room -= drawn.Size(reply.File)
+		fetchErr := v.fetchCase(ctx, peer, name, offered[name].Size)
+		err = errors.Join(err, fetchErr)
+		if status.Code(fetchErr) == codes.DeadlineExceeded {
+			break
 		}
 	}
+	return err
+}
+
+// fetchCase copies one case, if the peer still has it and it can be read.
+func (v *Vault) fetchCase(ctx context.Context, peer vaultpb.VaultClient, name drawn.Name, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout(size))
+	defer cancel()
+	reply, err := peer.Drawn(ctx, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index})
+	if k, _, unreadable := drawn.Decrypt(v.self.Secrets, reply.GetFile()); unreadable == nil {
+		return v.drawn.Keep(k)
+	}
+	return err
 }

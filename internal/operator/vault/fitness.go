@@ -14,6 +14,7 @@ import (
 var (
 	errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
 	errNoTapsWord = errors.New("catching up: it has yet to learn from a tap, or from a vault that has, what it should hold")
+	errLacksCases = errors.New("catching up: it is copying the failed samples that it should keep")
 	errFrameGone  = errors.New("catching up: it cannot find the last frame that a tap recorded before it restarted")
 )
 

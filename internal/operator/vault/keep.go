@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -58,9 +59,9 @@ func (v *Vault) openDrawn() {
 		func() float64 { _, evicted := v.drawn.Stats(); return float64(evicted) })
 }
 
-// keep stores the exchange of some openings before they are handed in. It waits only briefly, so that a slow disk cannot
-// make a reveal late. The result is closed once the write is over.
-func (w *epochWork) keep(opened map[*task]*link.Opening) (kept <-chan struct{}) {
+// keep stores the exchange of some openings here and on its keepers, before they are handed in. It waits only briefly,
+// so that a slow disk cannot make a reveal late. The result is closed once this vault's own write is over.
+func (w *epochWork) keep(ctx context.Context, opened map[*task]*link.Opening) (kept <-chan struct{}) {
 	k, byIndex := &drawn.Case{Epoch: w.epoch}, map[uint32]*link.Opening{}
 	for t, o := range opened {
 		k.Challenges, byIndex[t.Index] = append(k.Challenges, drawn.Challenge{Index: t.Index}), o
@@ -71,10 +72,15 @@ func (w *epochWork) keep(opened map[*task]*link.Opening) (kept <-chan struct{}) 
 	slices.SortFunc(k.Challenges, func(a, b drawn.Challenge) int { return int(a.Index) - int(b.Index) })
 	joint, size := link.Join(byIndex), int64(blobSize(opened))
 	k.Exchange, k.Answer = joint.Exchange, joint.Answer
-	kept = w.inBackground(size, func() error { return w.drawn.Keep(k) })
-	select {
-	case <-kept:
-	case <-time.After(w.step / 2):
+	kept = w.inBackground(&w.unkept, size, func() error { return w.drawn.Keep(k) })
+	copied := w.inBackground(&w.uncopied, size, func() error { w.spread(context.WithoutCancel(ctx), k); return nil })
+	waiting, cancel := context.WithTimeout(ctx, w.step/2)
+	defer cancel()
+	for _, write := range []<-chan struct{}{kept, copied} {
+		select {
+		case <-write:
+		case <-waiting.Done():
+		}
 	}
 	return kept
 }
@@ -84,7 +90,7 @@ func (w *epochWork) keepPosted(postings []posting, encrypted map[uint32][]byte) 
 	for _, p := range postings {
 		for _, t := range p.tasks {
 			if blob := encrypted[t.Index]; blob != nil && p.kept != nil {
-				w.inBackground(int64(len(blob)), func() error {
+				w.inBackground(&w.unkept, int64(len(blob)), func() error {
 					<-p.kept
 					return w.drawn.AddPosted(w.epoch, t.Index, blob)
 				})
@@ -93,14 +99,15 @@ func (w *epochWork) keepPosted(postings []posting, encrypted map[uint32][]byte) 
 	}
 }
 
-// inBackground starts a write of so many bytes to the store of cases, and closes its result when that is over.
-func (w *epochWork) inBackground(size int64, write func() error) <-chan struct{} {
+// inBackground starts a write of so many bytes of a case, and closes its result when that is over. backlog counts
+// the bytes of such writes.
+func (w *epochWork) inBackground(backlog *atomic.Int64, size int64, write func() error) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		defer w.unkept.Add(-size)
+		defer backlog.Add(-size)
 		err := errSlowDisk
-		if w.unkept.Add(size) <= mostUnkept {
+		if backlog.Add(size) <= mostUnkept {
 			err = write()
 		}
 		if err != nil {
@@ -131,6 +138,7 @@ func (v *Vault) followVerdicts(ctx context.Context) {
 	if err := v.drawn.Load(); err != nil {
 		v.self.Log.Warn("cannot read some samples that were kept", "err", err)
 	}
+	close(v.casesRead)
 	if v.drawn.Upgraded() {
 		_ = disk.WriteUnsynced(nodedisk.Of(v.self), checksumsMarker, nil) // The next start tries again.
 	}

@@ -170,7 +170,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket) {
 		opened, err := w.read(w.newOpener(attempt), tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
 		endTurn()
-		kept := w.keep(opened)
+		kept := w.keep(ctx, opened)
 		w.join(ctx, opened, release, kept)
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {

@@ -10,7 +10,6 @@ import (
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that random schedules alone notice.
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"take the index from the current ring", "repair/planner.go", "rings.Homes(header.Placement, header.Shape), p.self)",
 			"rings.Homes(shard.Placement{Ring: rings.Current(), First: e.Header.Placement.First}, header.Shape), p.self)"},
@@ -27,7 +26,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"believe a round for ever", "repair/state.go", "now.Sub(s.caughtUpAt) > MaxLag", "false"},
 		{"count a peer that has not caught up", "repair/planner.go", "= page.CaughtUp && page.Ring", "= page.Ring"},
 		{"take an absent vault's shard for lost", "repair/batch.go", "distinct(stripe)+absent", "distinct(stripe)+0*absent"},
-		{"take a torn write for lost", "repair/batch.go", "if confirmed || !item.exact && possible+b.refilling >= item.header.Shape.Quorum() {", "if true {"},
+		{"take a torn write for lost", "repair/batch.go", "if confirmed || !item.exact && possible+b.refilling >= item.header.Shape.LeastQuorum() {", "if true {"},
 		{"take pruned data for lost", "repair/planner.go", "limit <= p.peerWatermarks[segment.Stream.Conn.Lane] || ", ""},
 		{"believe a peer that has not read the seals", "repair/planner.go", "item.missing > 0 && informed", "item.missing > 0 && (informed || true)"},
 		{"never report a loss", "repair/planner.go", "item.lost = item.missing", "item.lost = 0"},
@@ -42,7 +41,6 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 
 // TestTheSimulationCatchesPlantedFaultsInSharing does the same for the three rules of shared text, and for alarms.
 func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"1 accept a recipe without its sources", "local.go", "!l.store.Holds(segments)", "len(segments) < 0"},
 		{"2 raise the floor above a recipe", "store/floor.go", "if len(span.needs) == 0", "if true"},
@@ -65,7 +63,6 @@ func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
 
 // TestTheSimulationCatchesPlantedFaultsInHedging does the same for the rules of twins.
 func TestTheSimulationCatchesPlantedFaultsInHedging(t *testing.T) {
-	longtest.Only(t)
 	for _, p := range []struct{ name, right, wrong string }{
 		{"begin the twin after the late block", "start = t.Confirmed()", "start = min(t.Confirmed()+1, t.next)"},
 		{"confirm a block before the earlier ones", "s.ahead = append(s.ahead, block)", "s.confirmed = max(s.confirmed, block+1)"},

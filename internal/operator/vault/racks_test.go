@@ -21,7 +21,7 @@ func (w *world) shapeOn(rings *shard.Rings) shard.Shape {
 	if len(rings.Racks()) == 0 {
 		return shard.ShapeFor(len(rings.Vaults()))
 	}
-	return shard.RackShapeOn(5 + w.rand.IntN(5))
+	return rings.Codes(rings.Current()).On(5 + w.rand.IntN(5))
 }
 
 // dealRacks puts each new vault in the smallest rack, and returns the racks of all.

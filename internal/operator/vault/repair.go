@@ -100,6 +100,9 @@ func (r *repairer) run(ctx context.Context) {
 		r.publish()
 		r.rebuildAll(ctx, batches)
 		thorough := r.planner.End()
+		if ring, heard, ok := r.planner.State().CaughtUpWith(); ok {
+			r.cases.note(ring, heard)
+		}
 		r.noteRound(r.conditions(), r.planner.State().Report(time.Now(), r.conditions()))
 		r.publish()
 		r.noteVetted()
@@ -280,10 +283,14 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 // conditions returns the current facts on which the findings of repair depend.
 func (v *Vault) conditions() repair.Conditions {
 	stats := v.store.Stats()
-	return repair.Conditions{
+	c := repair.Conditions{
 		Rings: v.rings.Of(v.self.Accord()), Losses: stats.Losses, Falls: stats.Falls,
 		Resumed: v.pauses.check(time.Now()), Unfit: v.unfit(stats.Unverified),
 	}
+	if v.lacksCases() {
+		c.Unfinished = errLacksCases
+	}
+	return c
 }
 
 // report returns what the vault can say now about itself and the stored data.

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
 // openers limits concurrency: a vault runs this many first attempts at an opening at once, and this many retries
@@ -56,6 +57,9 @@ type revealer struct {
 
 	drawn        *drawn.Store // see keep.go
 	unkept       atomic.Int64 // bytes of cases that wait for it
+	uncopied     atomic.Int64 // likewise, of those that wait for other vaults
+	silentSince  sync.Map     // from a vault's name to when it last left a copy unanswered
+	rings        shard.RingsCache
 	keepFailures rate.Sometimes
 
 	// These are exported as metrics. See newRevealer.

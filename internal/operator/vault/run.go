@@ -40,7 +40,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	}
 	v.uninformed.Store(true)
 	v.vetted.Store(false)
-	v.askedTaps = make(chan struct{})
+	v.askedTaps, v.casesRead = make(chan struct{}), make(chan struct{})
 	prunedBefore := v.settled.epoch
 	var following sync.WaitGroup
 	defer following.Wait()

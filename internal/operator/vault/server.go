@@ -25,6 +25,7 @@ var access = rpc.Access{
 	vaultpb.Vault_Read_FullMethodName:      {wire.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {wire.Vault},
 	vaultpb.Vault_Drawn_FullMethodName:     {wire.Vault},
+	vaultpb.Vault_Keep_FullMethodName:      {wire.Vault},
 	vaultpb.Vault_Failed_FullMethodName:    {wire.Vault},
 	vaultpb.Vault_Erase_FullMethodName:     {wire.Vault},
 	vaultpb.Vault_Status_FullMethodName:    {wire.Vault, wire.Gateway},

@@ -4,7 +4,7 @@
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, committed.go, earlier.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
-//   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go and failed.go).
+//   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go, failed.go and erase.go).
 //
 // It guarantees that:
 //
@@ -86,8 +86,12 @@ type Vault struct {
 	lacksKey atomic.Bool
 	keyOffer atomic.Pointer[keyOffer]
 
-	drawn     *drawn.Store
-	revealing func() bool // whether it is handing in openings; nil if no revealer runs beside the vault
+	drawn         *drawn.Store
+	casesRead     chan struct{} // closed once that store has read its folder; nil if it is not going to
+	cases         caseRepair
+	fetchingCases sleep.Mutex
+	copiesUnkept  atomic.Int64 // bytes of other vaults' cases that wait for the disk
+	revealing     func() bool  // whether it is handing in openings; nil if no revealer runs beside the vault
 
 	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
 	space   atomic.Int32  // a spaceState

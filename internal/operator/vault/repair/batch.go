@@ -279,7 +279,7 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 			// say, the planner guesses. A confirmed block had a quorum of shards, and a vault that is refilling, after an
 			// empty disk or damage, may have lost one. For example, with a quorum of seven, a block that has five shards
 			// counts only if at least two of its homes are refilling.
-			if confirmed || !item.exact && possible+b.refilling >= item.header.Shape.Quorum() {
+			if confirmed || !item.exact && possible+b.refilling >= item.header.Shape.LeastQuorum() {
 				o.missing++
 			}
 		}

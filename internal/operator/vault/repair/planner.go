@@ -64,6 +64,8 @@ type Conditions struct {
 	Resumed time.Time
 	// Unfit, if it is not nil, says why the vault cannot be counted on, whatever its index lists.
 	Unfit error
+	// Unfinished is likewise, but is worth saying only once the vault has all its shards.
+	Unfinished error
 }
 
 // same reports whether findings that were made under other still hold under c, pauses aside.
@@ -443,7 +445,7 @@ func (p *Planner) whyBehind() error {
 // other vault from being caught up. A vault that has been caught up without a break may therefore ignore one silent
 // peer: any write that the vault missed was confirmed on two others. A vault that has just started may not.
 //
-// With racks, a stripe of a sturdier code may be readable from one silent rack alone. But it was confirmed on more
+// A stripe of a sturdier code may be readable from the silent vaults alone. But it was confirmed on more
 // vaults than that, so it can be hidden only if all the others have lost their shards, and those would be refilling.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,9 +84,7 @@ func (s State) Report(now time.Time, c Conditions) Report {
 	if !c.same(s.conditions) || r.Behind == nil && stale {
 		r.Behind = errComparing
 	}
-	if c.Unfit != nil {
-		r.Behind = c.Unfit
-	}
+	r.Behind = cmp.Or(c.Unfit, r.Behind, c.Unfinished)
 	holds := func(name string) bool { return s.peerCaughtUp[name] || name == s.self && r.Behind == nil }
 	for i, l := range s.layouts {
 		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {
@@ -102,6 +102,14 @@ func (s State) Report(now time.Time, c Conditions) Report {
 
 // CaughtUpSince reports whether a round that began at the given time, or later, found nothing missing.
 func (s State) CaughtUpSince(t time.Time) bool { return !s.caughtUpAt.Before(t) }
+
+// CaughtUpWith returns the ring of the last round and the peers that answered in it, if it found nothing missing.
+func (s State) CaughtUpWith() (ring uint32, peers []string, ok bool) {
+	if s.conditions.Rings == nil || s.behind != nil {
+		return 0, nil, false
+	}
+	return s.conditions.Rings.Current(), slices.Collect(maps.Keys(s.peerCaughtUp)), true
+}
 
 // Ready returns nil if the vault is caught up, and one more vault can be lost without losing data.
 func (r Report) Ready() error {

@@ -7,18 +7,18 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// This file keeps writes going while a rack is out. shard/racks.go has the rules, and says why it does no harm to take
+// This file keeps writes going while vaults are out. shard/codes.go has the rules, and says why it does no harm to take
 // a slow vault for a lost one.
 
 // silentAfter is how long a vault may acknowledge nothing before a sturdier code is used without it. That costs space,
 // so it is much longer than a hedge waits.
 const silentAfter = 250 * time.Millisecond
 
-// placeInRacks gives a new ring the code and the placements of its racks.
+// placeInRacks gives a new ring the placements of its racks.
 func (r *ring) placeInRacks(rings *shard.Rings) {
-	r.shape, r.homes = rings.Shape(shard.Placement{Ring: r.number}), make([][]*vaultQueue, len(r.vaults))
+	r.homes = make([][]*vaultQueue, len(r.vaults))
 	for first := range r.homes {
-		for _, name := range rings.Homes(shard.Placement{Ring: r.number, First: uint32(first)}, r.shape) {
+		for _, name := range rings.Homes(shard.Placement{Ring: r.number, First: uint32(first)}, r.codes.Usual) {
 			r.homes[first] = append(r.homes[first], r.vaults[slices.Index(rings.Vaults(), name)])
 		}
 	}
@@ -27,12 +27,10 @@ func (r *ring) placeInRacks(rings *shard.Rings) {
 // racked reports whether the ring's vaults are in racks.
 func (r *ring) racked() bool { return r.homes != nil }
 
-// shapeOn returns the code for a placement of which so many vaults can be counted on.
-func (r *ring) shapeOn(vaults int) shard.Shape {
-	if r.racked() {
-		return shard.RackShapeOn(vaults)
-	}
-	return r.shape
+// coded gives a placement the code that suits those of its vaults that are storing shards.
+func (r *ring) coded(p placement) placement {
+	p.shape = r.codes.On(count(p.vaults, nearlyFull))
+	return p
 }
 
 // answering reports whether the vault is storing shards, and is silent on neither of its streams.
@@ -52,12 +50,12 @@ func (v *vaultQueue) silent() bool {
 	return len(v.sent) > 0 && min(time.Since(v.sent[0].sentAt), time.Since(v.ackedAt)) > silentAfter
 }
 
-// aroundSilence returns a placement and a code whose quorum is answering, if the ring has racks and p's quorum is not.
+// aroundSilence returns a placement and a code whose quorum is answering, if p's quorum is not.
 func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {
-	if !r.racked() || p.answering() {
+	if p.answering() {
 		return placement{}, false
 	}
-	other, answering := r.chooseFunc(int(p.recorded.First), r.shape.Width(), (*vaultQueue).answering)
-	other.shape, other.large = r.shapeOn(answering), p.large
+	other, answering := r.chooseFunc(int(p.recorded.First), r.codes.Usual.Width(), (*vaultQueue).answering)
+	other.shape, other.large = r.codes.On(answering), p.large
 	return other, answering >= other.shape.Quorum()
 }

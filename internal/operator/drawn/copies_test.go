@@ -1,0 +1,52 @@
+package drawn
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+func TestANewFailureIsCopiedThoughOldOnesFillTheirHalf(t *testing.T) {
+	s := NewStore(disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}, 8*leastSize)
+	own, one := Group{}, Listed{Size: leastSize}
+	for index := range uint32(4) {
+		own[Name{5, index}] = one
+	}
+	offered := Group{{4, 0}: one, {5, 0}: one, {6, 0}: one, {7, 0}: {Size: 5 * leastSize}}
+	if wanted := s.Wanted(own, offered); !slices.Equal(wanted, []Name{{6, 0}}) {
+		t.Errorf("it wants %v", wanted)
+	}
+}
+
+func TestAnErasureCoversEveryCaseOfItsExchange(t *testing.T) {
+	folder, secrets := disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}
+	s := NewStore(folder, secrets, 1<<20)
+	fail := func(epoch uint64, salt byte) {
+		x := link.Exchange{TextSalt: wire.Salt{salt}, Request: link.Request{Prompt: []byte(secret)}}
+		err := s.Keep(&Case{Epoch: epoch, Challenges: []Challenge{{}}, Exchange: x})
+		if err := errors.Join(err, s.Judge(map[uint64][]evidence.Reason{epoch: {evidence.TextDiffers}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fail(1, 1)
+	fail(2, 1) // The stream crossed a seal.
+	fail(3, 2)
+	if _, err := s.Erase(func(n Name) bool { return n.Epoch == 1 }, nil); err != nil {
+		t.Fatal(err)
+	}
+	s = NewStore(folder, secrets, 1<<20)
+	if err := s.Load(); err != nil {
+		t.Fatal(err)
+	}
+	fail(4, 1) // A follow-up draws it again.
+	failures, _, erased := s.Groups()
+	if _, kept := failures[Name{3, 0}]; !kept || len(erased) != 3 {
+		t.Errorf("these keep their text: %v", failures)
+	}
+}

@@ -1,0 +1,60 @@
+package cheats
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/operator/drawn"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// keepersOf returns the vaults that have the text of each challenge of the first epoch.
+func keepersOf(c *bubble.Cluster) map[uint32][]string {
+	keepers := map[uint32][]string{}
+	for _, vault := range c.Names("vault") {
+		for _, file := range c.Files(vault) {
+			if k, _, err := drawn.Decrypt(c.Secrets(vault), file); err == nil && k.Epoch == 1 && !k.Erased {
+				for _, ch := range k.Challenges {
+					keepers[ch.Index] = slices.Compact(append(keepers[ch.Index], vault))
+				}
+			}
+		}
+	}
+	return keepers
+}
+
+func TestAFailedSampleIsAsSafeAsTextFromItsVerdictOn(t *testing.T) {
+	for racks, want := range map[int]int{0: 4, 3: 5} {
+		bubble.Test(t, func(t *testing.T) {
+			c := bubble.Start(t, "--vaults=9", fmt.Sprint("--racks=", racks), "--epoch=3s", "--samples=6",
+				"--policy=probe=1000h", "--cheat=other-model=1")
+			c.Chat(8)
+			c.WaitClosed(1)
+			keepers := keepersOf(c)
+			for index := range uint32(6) {
+				if len(keepers[index]) < want { // which is more than a rack has
+					t.Errorf("with %d racks, challenge %d is only on %v", racks, index, keepers[index])
+				}
+			}
+		})
+	}
+}
+
+func TestNewDisksInTurnLoseNoFailedSample(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := withFailedSamples(t)
+		for _, vault := range c.Names("vault") {
+			c.Kill(vault)
+			c.Wipe(vault)
+			c.Restart(vault)
+			c.WaitReady(vault)
+			keepers := keepersOf(c)
+			for index := range uint32(6) {
+				if !slices.Contains(keepers[index], vault) {
+					t.Fatalf("%s is ready, and challenge %d is only on %v", vault, index, keepers[index])
+				}
+			}
+		}
+	})
+}
