@@ -20,7 +20,7 @@ The racks' rule was already "three more vaults answer than are needed to read". 
 - A write waits for the second slowest of nine vaults, and not the third.
 - When a second vault falls silent, waiting writes pause for a quarter of a second, and get a twin.
 - While one or two vaults are down, new text takes a fifth or a half more space. A change of code also stores each tenant's shared text once more, since a recipe and its packs have one shape.
-- Rings of four vaults or fewer keep their quorum of two copies. Four vaults cannot both serve with two down and bear two more losses.
+- Rings of five vaults or fewer keep one spare shard. Five can serve with two down and bear two more losses only with whole copies. That was tried: a lost sample could then never be given up while one vault was silent.
 
 ## Wrong guesses
 

@@ -45,9 +45,9 @@ func (s Shape) Width() int { return s.Data + s.Parity }
 // needed to read it, unless the stripe is too narrow for that while two vaults are down.
 func (s Shape) Quorum() int {
 	switch {
-	case s.Width() <= 4:
+	case s.Width() <= 5:
 		return min(s.Data+1, s.Width())
-	case s.Parity > spare && s.Width() > 5: // Of five vaults, two may be down.
+	case s.Parity > spare && s.Width() > 6: // Of six vaults, two may be down.
 		return s.Data + spare
 	}
 	return min(s.Data+2, s.Width())
@@ -74,7 +74,9 @@ func CodesFor(vaults int, racks bool) Codes {
 		return Codes{Usual: Shape{Data: 5, Parity: 4}, Sturdiest: Shape{Data: 2, Parity: 7}}
 	}
 	usual := ShapeFor(vaults)
-	return Codes{Usual: usual, Sturdiest: shapeOf(usual.Width(), usual.Data-mayBeDown)}
+	// If one shard were enough, no sample could be given up, and no new vault be caught up, while any vault was silent.
+	fewest := max(usual.Data-mayBeDown, min(usual.Data, 2))
+	return Codes{Usual: usual, Sturdiest: shapeOf(usual.Width(), fewest)}
 }
 
 // On returns the code for a placement of which so many vaults answer. If they are too few for any, it returns the
