@@ -49,15 +49,27 @@ export function checkPath(path, { endpoint }) {
 }
 
 /**
- * Returns a saved response without needless comments, and with the line ends that a tap writes. Clients differ in
- * which blank lines they keep.
+ * Returns a saved response without the tap's comments, and with the line ends that a tap writes. Clients differ in
+ * which blank lines they keep. It also returns the receipts in those comments, each with the characters and the bytes
+ * of the body before it.
  * @param {string} saved
  */
-export function restoreLineEnds(saved) {
+export function readSaved(saved) {
+  /** @type {{text: string, interim: boolean, at: number, length: number}[]} */
+  const comments = [];
   const whole = saved.trim();
-  if (whole.startsWith("{")) return whole;
-  const lines = whole.split(/\r*\n/).filter((line) => line !== "" && !needless.test(line));
-  return lines.map((line) => line + (line.startsWith("event: ") ? "\n" : "\n\n")).join("");
+  if (whole.startsWith("{")) return { body: whole, comments };
+  let [body, length] = ["", 0];
+  for (const line of whole.split(/\r*\n/).filter((line) => line !== "" && line !== ": keep-alive")) {
+    const [, kind, text] = /^: tapseal-(receipt|interim) ([\w.-]+)$/.exec(line) ?? [];
+    if (kind) {
+      comments.push({ text, interim: kind === "interim", at: body.length, length });
+      continue;
+    }
+    const event = line + (line.startsWith("event: ") ? "\n" : "\n\n");
+    [body, length] = [body + event, length + utf8(event).length];
+  }
+  return { body, comments };
 }
 
 /**

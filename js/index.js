@@ -3,9 +3,9 @@
 // Read this file first. fetch.js wraps fetch, and exchange.js checks one request and its answer.
 
 import { Accord } from "./accord.js";
-import { base64, expect, fromBase64, fromUTF8 } from "./bytes.js";
+import { base64, equal, expect, fromBase64, fromUTF8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
-import { checkCovers, checkPath, restoreLineEnds } from "./exchange.js";
+import { checkCovers, checkPath, readSaved } from "./exchange.js";
 import { wrapFetch } from "./fetch.js";
 import { encodeRelease, parseReceipt, verifyProof, verifyRelease, verifySigners } from "./receipt.js";
 import { parseRoster } from "./roster.js";
@@ -29,6 +29,7 @@ export class Verifier {
   #roster; // undefined unless #id is that of a roster
   #sites; // then a verifier for each of its sites
   #site; // and in each of those, its entry
+  #register; // and the verifier of the roster
   #fetch;
   #coversLegacy; // like checkCovers, for a legacy receipt; only the console's page has the parsers for that
 
@@ -94,7 +95,7 @@ export class Verifier {
       this.#sites = roster.sites.map((site, i) => {
         const v = this.#sites?.[i] ?? new Verifier();
         [v.#id, v.#site, v.#console] = [site.id, site, this.#console && site.console];
-        [v.#fetch, v.#coversLegacy] = [this.#fetch, checkCovers];
+        [v.#fetch, v.#coversLegacy, v.#register] = [this.#fetch, this.#coversLegacy, this];
         return v;
       });
     }
@@ -130,7 +131,11 @@ export class Verifier {
   async #coveredBy(exchange) {
     // It may fail, since the verifier may be for the site's own accord.
     if (exchange.signed_roster) await this.#learnRoster(exchange.signed_roster).catch(() => {});
-    return async (site) => this.#covers(site, exchange, parseReceipt(exchange.receipt));
+    const lacking = exchange.accord ? (this.#sites ?? []).filter((v) => !v.#accord) : [];
+    await Promise.allSettled(lacking.map((v) => v.#learn(exchange.accord))); // It fails for any other site's.
+    // Only a legacy receipt needs more of an accord than its identity.
+    const accordOf = (site) => this.#sites.find((v) => v.#site === site)?.#accord ?? site;
+    return async (site) => this.#covers(accordOf(site), exchange, parseReceipt(exchange.receipt));
   }
 
   wrapFetch(options) {
@@ -209,9 +214,29 @@ export class Verifier {
    * @param {import("./receipt.js").Receipt} receipt
    */
   async #covers(accord, exchange, receipt) {
-    const body = restoreLineEnds(fromUTF8(fromBase64(exchange.response)));
+    const { body, comments } = readSaved(fromUTF8(fromBase64(exchange.response)));
     const covers = receipt.legacy ? this.#coversLegacy : checkCovers;
-    return { body, ended: await covers(accord, fromBase64(exchange.request), body, receipt) };
+    return { body, comments, ended: await covers(accord, fromBase64(exchange.request), body, receipt) };
+  }
+
+  /**
+   * Rejects unless each receipt in a saved stream is the tap's for the text before it.
+   * @param {import("./index.js").Exchange} exchange
+   * @param {ReturnType<typeof readSaved>} saved
+   */
+  async #checkComments(exchange, { body, comments }) {
+    const [last, request] = [parseReceipt(exchange.receipt), fromBase64(exchange.request)];
+    const wrong = "the stream has a comment that is not the tap's receipt for the text before it";
+    for (const [i, { text, interim, at, length }] of comments.entries()) {
+      const receipt = parseReceipt(text);
+      expect(last.legacy ? !interim : receipt.length === length && length <= last.length, wrong);
+      if (text === exchange.receipt && !interim && i === comments.length - 1 && !last.legacy) return;
+      expect(equal(receipt.salt, last.salt), wrong);
+      expect(last.legacy ? text !== comments[i - 1]?.text : at > (comments[i - 1]?.at ?? 0), wrong);
+      if (last.legacy && text === exchange.receipt) continue;
+      await verifySigners(this.#accord, receipt);
+      await (last.legacy ? this.#coversLegacy : checkCovers)(this.#accord, request, body.slice(0, at), receipt);
+    }
   }
 
   #check(exchange) {
@@ -224,7 +249,8 @@ export class Verifier {
       expect(accord, "the exchange was saved without the accord, so checking it needs a console");
       const receipt = parseReceipt(exchange.receipt);
       await verifySigners(accord, receipt);
-      const [{ release }, covered] = [receipt, await this.#covers(accord, exchange, receipt)];
+      const [{ release }, { comments, ...covered }] = [receipt, await this.#covers(accord, exchange, receipt)];
+      await this.#checkComments(exchange, { body: covered.body, comments });
       if (typeof exchange.path === "string" && exchange.path.includes("/v1/")) checkPath(exchange.path, receipt);
       const proved = exchange.proof ? await verifyProof(accord, release, fromBase64(exchange.proof)) : {};
       const { model } = JSON.parse(new TextDecoder().decode(fromBase64(exchange.request))); // as every API names it
@@ -253,7 +279,10 @@ export class Verifier {
     });
     if (checked.provedBy) return { ...checked, status: "sealed", exchange };
     const { release } = parseReceipt(exchange.receipt);
-    const { status, proof } = (await this.#call("receipts", { releases: [encodeRelease(release)], prove: true })).receipts?.[0] ?? {};
+    const asked = this.#call("receipts", { releases: [encodeRelease(release)], prove: true });
+    // The console of a site that has left may be gone, or be its successor's.
+    if (this.#site?.left) await asked.catch(() => this.#checkKey(release));
+    const { status, proof } = (await asked).receipts?.[0] ?? {};
     expect(statuses.includes(status), "the office did not answer with a status");
     if (status === "expired") await this.#checkExpired(exchange).then(() => this.#checkKey(release));
     if (status !== "sealed") return { ...checked, status, exchange };
@@ -278,8 +307,20 @@ export class Verifier {
     return { status, epoch };
   }
 
-  /** Calls the console's public API, and retries while the office limits the rate. */
+  /** Calls the console's public API. If a site's fails, it asks the register whether that has moved. */
   async #call(name, request, signal) {
+    const tried = this.#console;
+    try {
+      return await this.#callOnce(name, request, signal);
+    } catch (error) {
+      if (this.#register) await this.#register.#recheck(1000);
+      if (this.#console === tried) throw error;
+      return this.#callOnce(name, request, signal);
+    }
+  }
+
+  /** Is like #call at one address. It retries while the office limits the rate. */
+  async #callOnce(name, request, signal) {
     expect(this.#console, "only the office's console can look a receipt up, and none was given");
     const [fetch, url] = [this.#fetch, `${this.#console}/api/v1/${name}`];
     const post = request && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) };

@@ -47,6 +47,8 @@ var errStatuses = errors.New("the office did not answer with a status for each r
 type Console struct {
 	url    string
 	client http.Client
+	// moved, if it is set, returns the client for the console's latest address, or nil. It is asked after a call fails.
+	moved func(context.Context) *Console
 }
 
 // NewConsole returns a client of the console at an address such as https://office.example. client may be nil.
@@ -155,6 +157,11 @@ func (c *Console) call(ctx context.Context, method, path string, request, answer
 	}
 	for retries := 0; ; retries++ {
 		status, err := c.callOnce(ctx, method, path, body, answer)
+		if err != nil && status != http.StatusTooManyRequests && c.moved != nil {
+			if now := c.moved(ctx); now != nil && now.url != c.url {
+				return now.call(ctx, method, path, request, answer)
+			}
+		}
 		if status != http.StatusTooManyRequests || retries == maxRetries || !sleep.For(ctx, sleep.AfterFailure) {
 			return err
 		}

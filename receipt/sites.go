@@ -1,10 +1,13 @@
 package receipt
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -61,9 +64,15 @@ func (v *Verifier) verifiersOf(sites []evidence.Site) (verifiers []*Verifier) {
 			verifiers = append(verifiers, v.sites[i])
 			continue
 		}
-		own := &Verifier{id: s.Accord, site: s, rechecking: make(chan struct{}, 1)}
+		own := &Verifier{id: s.Accord, site: s, legacy: v.legacy, rechecking: make(chan struct{}, 1)}
 		if v.console != nil {
 			own.console, _ = NewConsole(s.Console, &v.console.client) // With no valid address, it works offline.
+		}
+		if own.console != nil {
+			own.console.moved = func(ctx context.Context) *Console {
+				v.recheck(ctx, time.Second)
+				return v.Sites()[i].console
+			}
 		}
 		if i < len(v.sites) && v.sites[i].Accord() != nil {
 			_ = own.adopt(v.sites[i].Accord()) // No edition can change a site's accord.
@@ -79,7 +88,9 @@ func (v *Verifier) knownSite(covers func(*wire.Accord) bool) (*Verifier, error) 
 	if sites == nil {
 		return v, nil
 	}
-	i := slices.IndexFunc(sites, func(s *Verifier) bool { return covers(new(wire.Accord).Before(s.site.Accord)) })
+	i := slices.IndexFunc(sites, func(s *Verifier) bool { // Only a legacy receipt needs more than the identity.
+		return covers(cmp.Or(s.Accord(), new(wire.Accord).Before(s.site.Accord)))
+	})
 	if i < 0 {
 		return nil, errNoSite
 	}
@@ -101,14 +112,30 @@ func (v *Verifier) findSite(ctx context.Context, covers func(*wire.Accord) bool)
 	return site, err
 }
 
-// coveredBy returns the test for the site of a saved exchange. It first adopts any roster that was saved with that.
+// coveredBy returns the test for the site of a saved exchange. It first adopts any roster and accord saved with that.
 func (v *Verifier) coveredBy(e *Exchange) func(*wire.Accord) bool {
 	if len(e.Roster) > 0 {
 		_ = v.learnRoster(e.Roster, nil) // The verifier may be for the site's own accord.
 	}
+	hasIt := func(s *Verifier) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return bytes.Equal(s.learned, e.Accord)
+	}
+	if sites := v.Sites(); len(e.Accord) > 0 && len(sites) > 0 && !slices.ContainsFunc(sites, hasIt) {
+		saved, err := evidence.ParseAccord(e.Accord)
+		for _, s := range sites {
+			if err == nil && s.site.Accord == saved.ID() {
+				_ = s.Learn(e.Accord) // The check of the exchange reports a failure.
+			}
+		}
+	}
 	response := sync.OnceValue(func() []byte { return bodies.RestoreLineEnds(e.Response) })
-	return func(a *wire.Accord) bool { return bodies.Covers(a, e.Request, response(), e.Receipt) }
+	return func(a *wire.Accord) bool { return v.isHashedUnder(a, e, response()) }
 }
+
+// HasLeft reports whether the verifier is of a site that has left its roster.
+func (v *Verifier) HasLeft() bool { return v.site.HasLeft() }
 
 // Site returns the verifier of the site that gave an exchange's receipt, which it does not check. That is v itself,
 // unless v is for a roster. The error wraps [ErrInvalid] if the roster has no such site.

@@ -353,7 +353,7 @@ func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
 		return saved.ID(), r.Release.Verify(saved) == nil
 	}
 	for _, id := range earlier {
-		if a.SignedBefore(id, &r.Release) || v.isHashedUnder(a.Before(id), e, r) {
+		if a.SignedBefore(id, &r.Release) || v.isHashedUnder(a.Before(id), e, bodies.RestoreLineEnds(e.Response)) {
 			return id, true
 		}
 	}
@@ -362,9 +362,8 @@ func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
 
 // isHashedUnder reports whether a receipt covers its exchange under an accord's identity, whoever signed it. A successor lacks
 // the keys that had been replaced before the loss.
-func (v *Verifier) isHashedUnder(a *wire.Accord, e *Exchange, r *wire.Receipt) bool {
-	response := bodies.RestoreLineEnds(e.Response)
-	if r.Legacy && v.legacy != nil {
+func (v *Verifier) isHashedUnder(a *wire.Accord, e *Exchange, response []byte) bool {
+	if r, err := evidence.ParseReceipt(e.Receipt); err == nil && r.Legacy && v.legacy != nil {
 		return v.legacy(a, e.Request, response, r) == nil
 	}
 	return bodies.Covers(a, e.Request, response, e.Receipt)
@@ -487,6 +486,9 @@ func (v *Verifier) prove(ctx context.Context, e *Exchange) (Status, error) {
 		return Status{State: Sealed, Epoch: result.Proof.Epoch, Proof: e.Proof}, nil
 	}
 	statuses, err := v.ProveReleases(ctx, []wire.Release{result.Release})
+	if err != nil && v.HasLeft() { // Its console may be gone, or be its successor's.
+		err = fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
 	if err == nil && statuses[0].State == Expired {
 		err = v.CheckExpired(e.Sent)
 		if err == nil && v.KeyIsReplaced(&result.Release) {

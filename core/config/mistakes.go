@@ -13,7 +13,13 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-var assignment = regexp.MustCompile(`^[\s\pZ]*([\w.-]+)[\s\pZ]*=`)
+// settingName matches only what may be quoted as a key. A secret in base64 also looks like a key before its "=".
+const settingName = `[A-Za-z_.-]{1,40}`
+
+var (
+	assignment = regexp.MustCompile(`^[\s\pZ]*(` + settingName + `)[\s\pZ]*=`)
+	isSetting  = regexp.MustCompile(`^` + settingName + `$`).MatchString
+)
 
 // explain gives an error from decoding text into v its line, its key and its likely cause. It quotes no line, which
 // may hold a secret.
@@ -24,7 +30,7 @@ func explain(path, text string, v any, err error) error {
 		number, _ = at.Position()
 		if key := strings.Join(at.Key(), "."); key == "model.digest" { // only version 1 had that, and it need not say so
 			return versionError(path, "1")
-		} else if key != "" {
+		} else if isSetting(key) {
 			return fmt.Errorf("%s:%d: %s: %w", path, number, key, cmp.Or[error](UnknownKey(err, v), at))
 		}
 	} else { // The decoder gives no place for a bare number that a type refuses, so find the first line with that error.

@@ -206,11 +206,11 @@ var (
 	validText = regexp.MustCompile(`^[ -~]{0,255}$`)
 )
 
-// check validates the terms. It reports every problem, and not only the first.
+// check validates the terms. It reports the first twenty problems, since a forged file may have millions.
 func (a *Accord) check() error {
 	var errs []error
 	want := func(ok bool, format string, args ...any) {
-		if !ok {
+		if !ok && len(errs) < 20 {
 			errs = append(errs, fmt.Errorf(format, args...))
 		}
 	}

@@ -133,6 +133,9 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 			continue
 		}
 		statuses, err := ask(ctx, site.Verifier, site.releases)
+		if statuses == nil && site.HasLeft() { // Its console may be gone, or be its successor's.
+			err = nil
+		}
 		if statuses == nil && err != nil && len(h.sites) == 1 {
 			return err
 		}
@@ -151,7 +154,10 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if askErr != nil && c.Save != "" {
 		return fmt.Errorf("saved %d proofs, but not all: run this again before the others expire: %w", len(h.proofs), askErr)
 	}
-	return errors.Join(c.print(h.rows), askErr)
+	if err := errors.Join(c.print(h.rows), askErr); err != nil || c.Save == "" {
+		return err
+	}
+	return h.checkNoneExpired()
 }
 
 // proveSealed looks releases up, and then fetches the proofs of those that are sealed, which takes far longer. If that fails, it
@@ -167,7 +173,10 @@ func proveSealed(ctx context.Context, v *receipt.Verifier, releases []wire.Relea
 			sealed = append(sealed, i)
 		}
 	}
-	for indexes := range slices.Chunk(sealed, 16) {
+	// Each call also fetches the accord, so the batches grow. One that fails loses no more than has been got.
+	for got := 0; got < len(sealed); {
+		indexes := sealed[got:min(got+min(max(got, 16), 256), len(sealed))]
+		got += len(indexes)
 		var batch []wire.Release
 		for _, i := range indexes {
 			batch = append(batch, releases[i])
@@ -286,7 +295,7 @@ func (f ClientFlags) connectSites(ctx context.Context) (*receipt.Verifier, ledge
 	if err != nil {
 		return nil, nil, err
 	}
-	v, err := receipt.NewVerifier(ctx, receipt.Config{Roster: roster})
+	v, err := receipt.NewVerifier(ctx, receipt.Config{Roster: roster, CoversLegacy: oldreceipt.Covers})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -93,3 +93,20 @@ func scanAnyLines(data []byte, atEOF bool) (int, []byte, error) {
 	}
 	return n, line, err
 }
+
+// newLineScanner returns a scanner of a saved file's lines, which may be very long.
+func newLineScanner(file io.Reader) *bufio.Scanner {
+	lines := bufio.NewScanner(fullReader{file})
+	lines.Buffer(nil, maxHistoryLine)
+	return lines
+}
+
+// A fullReader fills each buffer that it is given. A scanner searches its whole line again after each read.
+type fullReader struct{ from io.Reader }
+
+func (r fullReader) Read(b []byte) (n int, err error) {
+	for more := 0; n < len(b) && err == nil; n += more {
+		more, err = r.from.Read(b[n:])
+	}
+	return n, err
+}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -67,8 +66,7 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		return nil, err
 	}
 	h, seen := &history{proofs: map[int][]byte{}}, map[wire.Release]int{}
-	lines := bufio.NewScanner(file)
-	lines.Buffer(nil, maxHistoryLine)
+	lines := newLineScanner(file)
 	var unfinished bool
 	lines.Split(func(data []byte, atEOF bool) (n int, line []byte, err error) {
 		n, line, err = scanAnyLines(data, atEOF)
@@ -90,6 +88,16 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 				break
 			}
 		}
+		// A proof under an accord that has ended cannot be made again, so it stays with its line.
+		for _, p := range beside[e.Receipt] {
+			with := e
+			with.Proof, with.Accord = p.Proof, p.Accord
+			if err != nil && len(e.Proof) == 0 && holdsUnderAnotherAccord(verifier, &with) {
+				line, _ = withProof(line, p.Proof, p.Accord, p.Roster) // It has been read as an object.
+				result, err = checkLine(verifier, line, &e)
+			}
+		}
+		row.proved = err != nil && len(e.Proof) > 0 && holdsUnderAnotherAccord(verifier, &e)
 		row.site = h.siteOf(verifier, &e)
 		if keepLines {
 			h.lines = append(h.lines, bytes.Clone(line))
@@ -97,6 +105,9 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		switch {
 		case err != nil && unfinished:
 			row.Status, row.Detail = unproven, "not checked, since the last line is unfinished: if it is still being written, run this again"
+		case err != nil && strings.HasSuffix(path, proofsSuffix) && !json.Valid(line):
+			row.Status, row.Detail = unproven, "not checked, since it is not whole: a run of --save was cut short here"
+			row.unfinished = true
 		case errors.Is(err, errNoAccord), errors.Is(err, receipt.ErrEarlierAccord):
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
@@ -37,8 +36,7 @@ func readProofs(path string) (proofs map[string][]receipt.Exchange, added [][]by
 		return nil, nil, err
 	}
 	defer file.Close()
-	proofs, lines := map[string][]receipt.Exchange{}, bufio.NewScanner(config.Text(file))
-	lines.Buffer(nil, maxHistoryLine)
+	proofs, lines := map[string][]receipt.Exchange{}, newLineScanner(config.Text(file))
 	var accord []byte // which most lines share
 	for lines.Scan() {
 		var e struct {
@@ -91,6 +89,16 @@ func (h *history) save(path string, inPlace bool, verifier *receipt.Verifier) (e
 		roster = r.Marshal()
 	}
 	return h.addTo(path, earlier, roster)
+}
+
+// checkNoneExpired returns an error if it is too late for some line's proof.
+func (h *history) checkNoneExpired() error {
+	expired := slices.DeleteFunc(slices.Clone(h.rows), func(r receiptRow) bool { return r.Status != receipt.Expired })
+	if len(expired) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d answers, from line %d on, have expired with no proof, and can never get one: "+
+		"move those lines to another file, and save more often", len(expired), expired[0].Line)
 }
 
 // addTo is save, once the file has been read.

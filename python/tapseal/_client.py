@@ -3,8 +3,10 @@
 import inspect
 import re
 import time
+import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import suppress
 from typing import Any, TypedDict
 
 import httpx2
@@ -57,7 +59,9 @@ class Checking:
         receipt = headers.get("Tapseal-Receipt", "")
         exchange = Exchange(self._console, known, request.url.path, request.content, sent, streamed, receipt)
         body = VerifiedBody(response, exchange, self._on_verified)
-        return httpx2.Response(200, headers=headers, stream=body, request=request, extensions=response.extensions)
+        checked = httpx2.Response(200, headers=headers, stream=body, request=request, extensions=response.extensions)
+        body.owner = weakref.ref(checked)
+        return checked
 
 
 def sending(request: httpx2.Request, options: dict[str, Any]) -> dict[str, Any]:
@@ -183,6 +187,7 @@ class ReadAhead:
 class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
     def __init__(self, source: httpx2.Response, exchange: Exchange, on_verified: OnVerified | None):
         self._source, self._exchange, self._on_verified = source, exchange, on_verified
+        self.owner: Callable[[], httpx2.Response | None] = lambda: None  # the response whose body this is
 
     def __iter__(self) -> Iterator[bytes]:
         for data in ReadAhead(self._source):
@@ -210,6 +215,13 @@ class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
 
     def close(self) -> None:
         self._source.close()
+        self._note_elapsed()
 
     async def aclose(self) -> None:
         await self._source.aclose()
+        self._note_elapsed()
+
+    def _note_elapsed(self) -> None:
+        if owner := self.owner():
+            with suppress(RuntimeError):  # A transport that gives a whole response does not time it.
+                owner.elapsed = self._source.elapsed

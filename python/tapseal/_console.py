@@ -33,6 +33,7 @@ class Console:
         self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._rechecking, self._rechecked = threading.Lock(), float("-inf")
         self._site = site
+        self._register: Console | None = None  # of a site
         self._accord: Accord | None = None
         self._sites: dict[Site, Console] = {}
         self._editions = 0
@@ -104,7 +105,9 @@ class Console:
                 site: self._sites.get(site) or Console(site.console, site.accord.hex(), self._http_options, site) for site in roster.sites
             }
             for old, new in zip(self._sites.values(), sites.values(), strict=False):
-                new._accord = old._accord
+                new._accord, old._url = old._accord, new._url  # The old one may be in use.
+            for console in sites.values():
+                console._register = self
             self._editions, self._sites = roster.editions, sites
         for console, accord in zip(self._sites.values(), accords, strict=False):
             with suppress(ValueError):  # The site's own console is then asked when it is needed.
@@ -120,6 +123,23 @@ class Console:
             return False
 
     def _call(self, method: str, name: str, body: object = None, tries: int = MAX_TRIES, timeout: float = 60) -> httpx2.Response:
+        """If a site's console fails, it asks the register whether that has moved."""
+        tried = self._url
+        try:
+            response = self._call_once(method, name, body, tries, timeout)
+            if response.status_code == 200 or not self._has_moved_from(tried):
+                return response
+        except httpx2.HTTPError:
+            if not self._has_moved_from(tried):
+                raise
+        return self._call_once(method, name, body, tries, timeout)
+
+    def _has_moved_from(self, url: str) -> bool:
+        if self._register:
+            self._register.recheck(every=1)
+        return self._url != url
+
+    def _call_once(self, method: str, name: str, body: object, tries: int, timeout: float) -> httpx2.Response:
         for _ in range(tries):
             response = httpx2.request(method, f"{self._url}/{name}", json=body, timeout=timeout, **self._http_options)
             if response.status_code != 429:

@@ -17,7 +17,7 @@ import (
 const (
 	requestCost = 1  // of any request, to its caller's allowance alone
 	accordCost  = 16 // of sending the accord
-	proofCost   = 16 // of one proof of inclusion, for which the office verifies a seal
+	proofCost   = 16 // of verifying a seal, which the proofs of its epoch share
 
 	hintCost = callerRate // of taking a hint, which may be large
 	hintRate = 4          // hints a second, from all addresses together

@@ -89,6 +89,9 @@ func (q *query) lookUpReceipts() (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if prove && !q.console.public.allow(q.Request, costOfProofs(statuses)) {
+		return nil, errBusy
+	}
 	rulings, seals := make([]ruling, len(releases)), map[uint64]*wire.Published{}
 	for i, status := range statuses {
 		rulings[i] = ruling{Status: status.State.String(), Epoch: status.Epoch}
@@ -99,6 +102,18 @@ func (q *query) lookUpReceipts() (any, error) {
 		}
 	}
 	return map[string][]ruling{"receipts": rulings}, nil
+}
+
+// costOfProofs returns the work of proving those of some releases that are sealed.
+func costOfProofs(statuses []ledger.ReleaseStatus) (cost int) {
+	epochs := map[uint64]bool{}
+	for _, status := range statuses {
+		if status.State == ledger.Sealed {
+			epochs[status.Epoch] = true
+			cost++
+		}
+	}
+	return cost + proofCost*len(epochs)
 }
 
 var errExpired = errors.New("the receipt has expired")
@@ -130,15 +145,15 @@ func (q *query) readLookups() (releases []wire.Release, prove bool, err error) {
 		Prove    bool     `json:"prove"`
 	}
 	understood := q.decodeBody(&request)
-	n, most, cost := len(request.Releases), maxLookups, 1
+	n, most := len(request.Releases), maxLookups
 	if request.Prove {
-		most, cost = maxProofs, proofCost
+		most = maxProofs
 	}
 	if !understood || n == 0 || n > most {
 		return nil, false, badRequest(fmt.Sprintf(
 			`Send {"releases": [BASE64]} with from 1 to %d releases, or with "prove": true and at most %d.`, maxLookups, maxProofs))
 	}
-	if !q.console.public.allow(q.Request, n*cost) {
+	if !q.console.public.allow(q.Request, n) {
 		return nil, false, errBusy
 	}
 	releases = make([]wire.Release, n)
