@@ -24,7 +24,11 @@ import (
 // This file has what "export" and "verify" do for all the sites of a roster.
 
 func (c exportCmd) exportSites(ctx context.Context, span recount.Span) error {
-	r, err := c.register(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	latest, err := c.fetchRoster(ctx)
+	if err != nil {
+		return err
+	}
+	r, err := c.register(slog.New(slog.NewTextHandler(os.Stderr, nil)), latest.get)
 	if err != nil {
 		return err
 	}

@@ -59,9 +59,9 @@ func (f ClientFlags) openSite(s evidence.Site) (*node.Self, error) {
 }
 
 // register returns the register of a roster's folder.
-func (f ClientFlags) register(log *slog.Logger) (*register.Register, error) {
+func (f ClientFlags) register(log *slog.Logger, roster func() (evidence.Roster, error)) (*register.Register, error) {
 	return register.New(register.Config{
-		Roster: f.roster, Open: f.openSite, Data: site.Dir(f.Dir).Data(accord.RegisterName), Log: log,
+		Roster: roster, Open: f.openSite, Data: site.Dir(f.Dir).Data(accord.RegisterName), Log: log,
 	})
 }
 
@@ -79,7 +79,7 @@ func (f ClientFlags) anySite(roster evidence.Roster) (self *node.Self, first err
 
 func (c registerCmd) Run(ctx context.Context) (err error) {
 	log, folder := slog.New(slog.NewJSONHandler(os.Stderr, nil)), ClientFlags{Dir: c.Dir}
-	r, err := folder.register(log)
+	r, err := folder.register(log, folder.roster)
 	if err != nil {
 		return err
 	}

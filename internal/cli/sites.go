@@ -33,22 +33,69 @@ import (
 // A sitesQuestion is a period to judge at all of a roster's sites.
 type sitesQuestion struct {
 	periodFlags
-	roster evidence.Roster
+	latestRoster
 	period recount.Span
 	accord *wire.Accord // of any site
 }
 
-func (c periodFlags) aboutSites() (q sitesQuestion, err error) {
+// A latestRoster is a folder's roster, with any later editions that its register has.
+type latestRoster struct {
+	editions evidence.Roster
+	cautions []string // if the register could not be asked
+}
+
+func (r latestRoster) get() (evidence.Roster, error) { return r.editions, nil }
+
+// fetchRoster fails if the register follows a rival edition. Editions are signed, so the network need not be trusted.
+func (f ClientFlags) fetchRoster(ctx context.Context) (r latestRoster, err error) {
+	r.editions, err = f.roster()
+	if err != nil {
+		return r, err
+	}
+	address := r.editions.Latest().Register
+	theirs, err := fetchEditions(ctx, address)
+	if err != nil || theirs.ID() != r.editions.ID() {
+		r.cautions = []string{"The register at " + address + " could not be asked for later editions of the roster."}
+		return r, nil
+	}
+	r.editions, err = r.editions.Merge(theirs)
+	if err != nil {
+		err = fmt.Errorf("%w, in %s and at the register: an edition cannot be taken back, so give both parties the "+
+			"register's data/register/roster.toml, and enact another", err, site.Dir(f.Dir).Roster())
+	}
+	return r, err
+}
+
+func fetchEditions(ctx context.Context, register string) (evidence.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, "GET", register+"/api/v1/accord", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var public struct{ Roster []byte }
+	if err := json.NewDecoder(io.LimitReader(response.Body, 256<<20)).Decode(&public); err != nil {
+		return nil, err
+	}
+	return evidence.Roster{}.MergeEncoded(public.Roster)
+}
+
+func (c periodFlags) aboutSites(ctx context.Context) (q sitesQuestion, err error) {
 	q.periodFlags, q.period.Last = c, time.Duration(c.Last)
 	q.period.From, q.period.To, err = console.ParsePeriod(c.From, c.To, time.Now())
 	if err != nil {
 		return q, err
 	}
-	q.roster, err = c.roster()
+	q.latestRoster, err = c.fetchRoster(ctx)
 	if err != nil {
 		return q, err
 	}
-	self, err := c.anySite(q.roster)
+	self, err := c.anySite(q.editions)
 	if err == nil {
 		q.accord = self.Accord()
 	}
@@ -57,12 +104,13 @@ func (c periodFlags) aboutSites() (q sitesQuestion, err error) {
 
 // read judges the period from the sites' own replicas, and from what the folder has kept of them.
 func (q sitesQuestion) read(ctx context.Context) (*register.Judgement, error) {
-	r, err := q.register(slog.New(slog.DiscardHandler))
+	r, err := q.register(slog.New(slog.DiscardHandler), q.get)
 	if err != nil {
 		return nil, err
 	}
 	r.Read(ctx)
 	j := r.Judge(q.period)
+	j.Cautions = append(j.Cautions, q.cautions...)
 	for _, s := range j.BySite {
 		if err := j.Views[s.Name].Err; err != nil {
 			why, _, _ := strings.Cut(err.Error(), "\n")
@@ -77,7 +125,7 @@ func (q sitesQuestion) read(ctx context.Context) (*register.Judgement, error) {
 func (q sitesQuestion) askRegister(ctx context.Context) *register.Judgement {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	edition, query := q.roster.Latest(), url.Values{"from": {q.From}, "to": {q.To}, "nonce": {rand.Text()}}
+	edition, query := q.editions.Latest(), url.Values{"from": {q.From}, "to": {q.To}, "nonce": {rand.Text()}}
 	if q.Last > 0 {
 		query.Set("last", q.period.Last.String())
 	}
@@ -99,14 +147,14 @@ func (q sitesQuestion) askRegister(ctx context.Context) *register.Judgement {
 	j := new(register.Judgement)
 	if !ed25519.Verify(edition.Office[:], console.AnswerMessage(request.URL.RawQuery, body), signature) ||
 		response.Header.Get("Tapseal-Incomplete") != "" || json.Unmarshal(body, j) != nil ||
-		j.RosterID != q.roster.ID().String() || j.Edition < len(q.roster) {
+		j.Digest != edition.Digest() {
 		return nil
 	}
 	return j
 }
 
 func (c standingCmd) runForSites(ctx context.Context) error {
-	q, err := c.aboutSites()
+	q, err := c.aboutSites(ctx)
 	if err != nil {
 		return err
 	}
@@ -133,6 +181,9 @@ func printSites(j *register.Judgement, summary console.Summary) error {
 	if !j.Cut.IsZero() {
 		fmt.Printf("The bounds cover what was sealed at any site up to %s UTC.\n", j.Cut.Format(time.DateTime))
 	}
+	for _, caution := range j.Cautions {
+		fmt.Println(caution)
+	}
 	printSummary(summary)
 	fmt.Println()
 	return PrintRows(OutputFlags{}, j.BySite, "SITE\tGRADE\tREQUESTS\tWHY", func(s standing.Site) string {
@@ -141,7 +192,7 @@ func printSites(j *register.Judgement, summary console.Summary) error {
 }
 
 func (c reportCmd) runForSites(ctx context.Context) error {
-	q, err := c.aboutSites()
+	q, err := c.aboutSites(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
@@ -46,9 +48,18 @@ func (c *Client) OfferDraw(ctx context.Context, d *wire.Draw) {
 // Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.
 // The summary of an archived epoch never changes, so it need be fetched only once.
 func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]evidence.Summary, error) {
-	var all []evidence.Summary
-	for after := max(from, 1) - 1; ; after += quorum.MaxBatch {
-		cursor := &replicapb.Cursor{After: after, Limit: quorum.MaxBatch}
+	return c.epochs(ctx, from, limit, false)
+}
+
+// EpochsOrHoles is like [Client.Epochs], but also takes the answer of a replica that has lost some old epochs. Each of
+// those has a summary with only its number, marked as Unverified.
+func (c *Client) EpochsOrHoles(ctx context.Context, from uint64, limit int) ([]evidence.Summary, error) {
+	return c.epochs(ctx, from, limit, true)
+}
+
+func (c *Client) epochs(ctx context.Context, from uint64, limit int, holes bool) (all []evidence.Summary, _ error) {
+	for skip := max(from, 1) - 1; ; {
+		cursor := &replicapb.Cursor{After: skip + uint64(len(all)), Limit: quorum.MaxBatch}
 		if limit > 0 {
 			cursor.Limit = uint32(min(quorum.MaxBatch, limit-len(all)))
 		}
@@ -58,21 +69,36 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]evidence
 				return nil, err
 			}
 			some, err := quorum.Verified[evidence.Summary](ctx, c.Client, r, reply)
-			for i := range some {
-				if some[i].Epoch != after+1+uint64(i) {
-					return nil, errors.New("the summaries are out of order")
-				}
-			}
-			return some, err
+			return some, cmp.Or(checkOrder(some, cursor.After, holes), err)
 		})
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, some...)
-		if len(some) < quorum.MaxBatch || len(all) == limit {
+		for _, s := range some { // A majority has cosigned each, so a liar cannot make a hole of any size it likes.
+			for epoch := skip + uint64(len(all)) + 1; epoch < s.Epoch; epoch++ {
+				all = append(all, evidence.Summary{Epoch: epoch, Unverified: true})
+			}
+			all = append(all, s)
+		}
+		if limit > 0 && len(all) >= limit {
+			return all[:limit], nil
+		} else if len(some) < int(cursor.Limit) {
 			return all, nil
 		}
 	}
+}
+
+func checkOrder(summaries []evidence.Summary, after uint64, holes bool) error {
+	for i := range summaries {
+		if summaries[i].Epoch <= after {
+			return errors.New("the summaries are out of order")
+		}
+		if summaries[i].Epoch > after+1 && !holes {
+			return fmt.Errorf("the summaries are out of order, or epoch %d is lost", after+1)
+		}
+		after = summaries[i].Epoch
+	}
+	return nil
 }
 
 // FailedEpochs returns those epochs of a range in which a replica counts a failed verdict.

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,7 +169,7 @@ func (o *office) step(ctx context.Context) error {
 	}
 	var between []evidence.Summary
 	if epoch > accepted+1 {
-		if between, err = o.ledger.Epochs(ctx, accepted+1, int(epoch-accepted-1)); err != nil {
+		if between, err = o.listSkipped(ctx, accepted, &published.Seal); err != nil {
 			return err
 		}
 	}
@@ -189,6 +190,21 @@ func (o *office) step(ctx context.Context) error {
 	o.accept(published)
 	failpoint.At("accept")
 	return o.draw(ctx, seal, status.Drawn)
+}
+
+// listSkipped returns the summaries of the epochs between the last accepted one and a seal. Some may be holes, if
+// the replicas have lost them. Nothing then links the seal to what the office remembers, so it must have its own draw
+// as proof that it accepted that seal before.
+func (o *office) listSkipped(ctx context.Context, accepted uint64, seal *wire.Seal) ([]evidence.Summary, error) {
+	between, err := o.ledger.EpochsOrHoles(ctx, accepted+1, int(seal.Epoch-accepted-1))
+	if err != nil || !slices.ContainsFunc(between, func(s evidence.Summary) bool { return s.Unverified }) {
+		return between, err
+	}
+	drawn, err := o.ledger.Bundle(ctx, seal.Epoch)
+	if err == nil && drawn.Draw.Root != seal.Root() {
+		err = fmt.Errorf("epoch %d was drawn for another root", seal.Epoch)
+	}
+	return between, err
 }
 
 // accept makes a seal the last accepted one in memory, and clears any error or alarm.
@@ -216,7 +232,8 @@ func extends(a *wire.Accord, last *wire.Seal, between []evidence.Summary, seal *
 		return evidence.CheckFollows(seal, last)
 	}
 	for _, e := range append(between, evidence.Summary{Epoch: seal.Epoch, Previous: seal.Previous}) {
-		if e.Epoch != epoch+1 || e.Previous != root {
+		besideHole := e.Unverified || root == wire.Hash{}
+		if e.Epoch != epoch+1 || e.Previous != root && !besideHole {
 			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, epoch)
 		}
 		epoch, root = e.Epoch, e.Root

@@ -42,7 +42,10 @@ func must[T any](value T, err error) T {
 }
 
 // newProvider starts a site for each list of flags.
-func newProvider(t *testing.T, flags ...[]string) *provider {
+func newProvider(t *testing.T, flags ...[]string) *provider { return newSkewedProvider(t, 0, flags...) }
+
+// newSkewedProvider is like newProvider, with all the sites' clocks ahead of the register's.
+func newSkewedProvider(t *testing.T, ahead time.Duration, flags ...[]string) *provider {
 	p := &provider{t: t, data: t.TempDir()}
 	p.operator.Signing, p.office.Signing = accord.NewSecret(), accord.NewSecret()
 	p.roster.Store(new(evidence.Roster))
@@ -56,6 +59,9 @@ func newProvider(t *testing.T, flags ...[]string) *provider {
 		}
 	})
 	for _, c := range p.sites {
+		for _, name := range c.Names() {
+			c.Skew(name, ahead)
+		}
 		c.Restart(c.Names()...)
 	}
 	for _, c := range p.sites {

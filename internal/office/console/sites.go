@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"html/template"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -143,7 +144,7 @@ func (s RegisterServer) standing(q *query, header http.Header) (any, error) {
 		return nil, err
 	}
 	s.Register.Hurry(q.Context())
-	if s.Register.Ready() == nil { // The console has set it, since that reads no ledger here.
+	if s.Register.Tried() == nil { // The console has set it, since that reads no ledger here.
 		header.Del("Tapseal-Incomplete")
 	}
 	body, err := json.Marshal(s.Register.Judge(p))
@@ -211,6 +212,8 @@ type SitesReport struct {
 	SitesView
 	Dates  *PeriodReport            // has only the period's dates, and the terms of some site
 	BySite map[string]*PeriodReport // for each site whose accord is at hand
+
+	Elsewhere []string // a caution for each site that has a violation, and is not in the period
 }
 
 // NewSitesReport returns the report of a judgement, which must be of the period p. a is as for [SummariseSites].
@@ -218,7 +221,12 @@ func NewSitesReport(a *wire.Accord, j *register.Judgement, p recount.Span, now t
 	p.From = p.Start(now)
 	r := &SitesReport{
 		SitesView{Judgement: j, Summary: SummariseSites(a, &j.AllSites)},
-		&PeriodReport{Made: now.UTC(), From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{},
+		&PeriodReport{Made: now.UTC(), From: p.From.UTC(), To: p.To.UTC(), Terms: a}, map[string]*PeriodReport{}, nil,
+	}
+	for _, name := range slices.Sorted(maps.Keys(j.Others)) {
+		if j.Others[name].Violations() > 0 {
+			r.Elsewhere = append(r.Elsewhere, "Outside this period, the record of "+name+" holds a violation.")
+		}
 	}
 	unchecked := -1
 	for _, s := range j.BySite {

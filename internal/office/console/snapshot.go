@@ -95,8 +95,13 @@ func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err err
 		next, err = reader.Next(ctx, last)
 	}
 	if err == nil && c.log.Size() >= next.Range.Skip {
-		err = c.log.Extend(next.Epochs[min(c.log.Size(), next.Last())-next.Range.Skip:])
-		if err == nil {
+		news := next.Epochs[min(c.log.Size(), next.Last())-next.Range.Skip:]
+		lost := slices.IndexFunc(news, func(e *evidence.Summary) bool { return len(e.Cosignatures) == 0 })
+		if lost >= 0 { // The log needs every root, but the pages do not.
+			news = news[:lost]
+		}
+		err = c.log.Extend(news)
+		if err == nil && lost < 0 {
 			c.logIsWhole.Store(true)
 		}
 	}
@@ -156,7 +161,7 @@ func (c *console) fillLog(ctx context.Context) {
 // as long as the reading, within the limits of refresh and slowRefresh. It is shortened if the next
 // reading, being as slow as this one, would otherwise complete only after this one had gone stale.
 func pauseAfter(took time.Duration) time.Duration {
-	slack := recount.StaleAfter - took - refresh
+	slack := recount.StaleAfter - 2*took - refresh
 	return max(refresh, min(3*took, slowRefresh, slack))
 }
 
@@ -217,6 +222,9 @@ func (s *snapshot) epoch(n uint64) (*evidence.Summary, error) {
 	if n <= s.Range.Skip {
 		return nil, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("The office reads the newest epochs first, and has yet to read those up to %d. Try again later.", s.Range.Skip)}
 	}
+	if e := s.Epoch(n); e.Unverified && slices.Contains(s.Holes(), n) {
+		return nil, &refusal{http.StatusServiceUnavailable, "No replica can give that epoch's evidence at present."}
+	}
 	return s.Epoch(n), nil
 }
 
@@ -255,19 +263,15 @@ func (c *console) watchReplicas(ctx context.Context) {
 type bundleCache struct {
 	mu    sleep.Mutex // held while fetching, so that readers share the work
 	kept  *evidence.Bundle
-	facts uint32 // how many reveals and votes the summary counted when it was fetched
+	facts uint32 // how many reveals, votes and verdicts it has
 }
 
 // get returns an epoch's verified bundle. It fetches the bundle again if the summary counts more
-// reveals and votes than it did last time.
+// reveals, votes and verdicts than the kept one has.
 func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *evidence.Summary) (*evidence.Bundle, error) {
-	facts := e.Reveals
-	for _, t := range e.Participation {
-		facts += t.Votes
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kept != nil && b.kept.Draw.Epoch == e.Epoch && b.facts >= facts {
+	if b.kept != nil && b.kept.Draw.Epoch == e.Epoch && b.facts >= countFacts(e) {
 		return b.kept, nil
 	}
 	bundle, err := l.Bundle(ctx, e.Epoch)
@@ -276,6 +280,14 @@ func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *evidence.Sum
 	} else if err != nil {
 		return nil, err
 	}
-	b.kept, b.facts = bundle, facts
+	b.kept, b.facts = bundle, countFacts(bundle.Count(l.Self.Accord()))
 	return bundle, nil
+}
+
+func countFacts(e *evidence.Summary) uint32 {
+	n := e.Reveals + e.Verdicts().Challenges - e.Verdicts().Pending()
+	for _, p := range e.Participation {
+		n += p.Votes
+	}
+	return n
 }

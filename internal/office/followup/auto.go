@@ -2,6 +2,7 @@ package followup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -44,18 +45,20 @@ func (w *watcher) round(ctx context.Context, oldest uint64) error {
 	if err != nil {
 		return err
 	}
+	var unread error // One epoch's trouble must not keep the others from being followed up.
 	for _, said := range summaries {
 		if known := w.counted[said.Epoch]; said.Failures() == 0 || known != nil && said.Failures() <= known.Failures() {
 			continue
 		}
 		b, err := w.client.Bundle(ctx, said.Epoch) // A summary is one replica's word, on which no text is opened.
 		if err != nil {
-			return err
+			unread = errors.Join(unread, err)
+			continue
 		}
 		w.counted[said.Epoch], w.done = b.Count(w.client.Self.Accord()), 0
 	}
 	if len(w.counted) == 0 || w.done >= oldest+uint64(len(summaries)) {
-		return nil
+		return unread
 	}
 	l, err := w.List(ctx)
 	if err == nil {
@@ -64,7 +67,7 @@ func (w *watcher) round(ctx context.Context, oldest uint64) error {
 	if err == nil {
 		w.done = l.Open
 	}
-	return err
+	return errors.Join(unread, err)
 }
 
 // orderSuspects orders the reserves that the violations call for, beginning with the earliest violation.

@@ -83,8 +83,11 @@ func (r *Reader) observeEarlier(ctx context.Context, o Observed, n uint64) (Obse
 	if len(listings) < r.quorum() { // They will not be listed again.
 		return o, fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
 	}
-	earlier := Observed{Skipped: epochs.Skip}
+	earlier := Observed{Skipped: epochs.Skip, Omitted: o.Omitted}
 	earlier.merge(listings)
+	if countTimed(o.Timeline) > 0 { // Timesheets are certified in order, so any that are missing are lost.
+		earlier.bridgeTo(o.Timeline[0])
+	}
 	if earlier.Timeline.At(epochs.Through) == nil {
 		return o, fmt.Errorf("the replicas have not certified the timesheet of epoch %d yet: try again soon", epochs.Through)
 	}
@@ -93,7 +96,7 @@ func (r *Reader) observeEarlier(ctx context.Context, o Observed, n uint64) (Obse
 	return o, nil
 }
 
-// merge adds the listings' timesheets and reports, and drops the timesheets that were not certified. It changes no
+// merge adds the listings' timesheets and reports, and drops the timesheets after the last certified. It changes no
 // list, because earlier readings share them.
 func (o *Observed) merge(listings []*listing) {
 	sheets, fresh := map[uint64]*evidence.Timesheet{}, []*evidence.ProbeReport{}
@@ -103,9 +106,19 @@ func (o *Observed) merge(listings []*listing) {
 			sheets[t.Epoch] = t
 		}
 	}
-	o.Timeline = slices.DeleteFunc(slices.Clone(o.Timeline), func(t *evidence.Timesheet) bool { return !t.Certified })
-	for sheets[o.next()] != nil {
-		o.Timeline = append(o.Timeline, sheets[o.next()])
+	old, certified := o.Timeline, 0
+	for certified < len(old) && old[certified].Certified {
+		certified++
+	}
+	o.Timeline = slices.Clone(old[:certified])
+	for _, t := range old[certified:countTimed(old)] {
+		sheets[t.Epoch] = cmp.Or(sheets[t.Epoch], t)
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(sheets)) {
+		if epoch >= o.next() && (epoch < o.Omitted.First || epoch > o.Omitted.Last) {
+			o.bridgeTo(sheets[epoch])
+			o.Timeline = append(o.Timeline, sheets[epoch])
+		}
 	}
 	o.Reports = latest(o.Reports, fresh)
 }

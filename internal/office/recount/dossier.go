@@ -49,12 +49,7 @@ func (s Span) Start(now time.Time) time.Time {
 // Standing judges the dossier's period. The result does not depend on when or where that is done.
 func (d *Dossier) Standing() standing.Standing { return d.Reading.Assess(d.Accord, d.period(), "") }
 
-func (d *Dossier) period() standing.Period {
-	if d.Last > 0 {
-		return d.Reading.Timeline().Latest(d.Last)
-	}
-	return d.Reading.Timeline().Between(d.From, d.To)
-}
+func (d *Dossier) period() standing.Period { return d.Reading.Period(d.Span, d.Reading.Read) }
 
 // WriteDossier writes the dossier of a span, and returns what [ReadDossier] will make of it. After an error, what was
 // written is of no use.

@@ -41,13 +41,15 @@ func (r *Reading) deriveFindings(last *Reading, listings []*listing, quorum int)
 	maps.Copy(r.scarce, last.scarce)
 	r.Cases = last.Cases
 	for _, l := range listings {
-		r.Cases = r.Cases.With(l.incidents...)
+		if len(listings) >= quorum { // A statement can lessen guilt, so it waits to be listed again, beside a quorum.
+			r.Cases, r.cursors[l.replica] = r.Cases.With(l.incidents...), l.cursor
+		}
 		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool {
 			_, ofCase := f.(evidence.CaseFact)
 			in := evidence.IncidentOf(f)
 			return ofCase || in != nil && !in.Corroborated()
 		})
-		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
+		r.incidents = r.incidents.With(l.incidents...)
 	}
 	r.Findings, r.undated = evidence.Findings(r.incidents, r.Epochs), r.incidents.Undated()
 	if t := r.Observed.Timeline; len(t) > 0 && t[len(t)-1].Epoch < r.Last() { // It no longer tells the time.

@@ -2,7 +2,9 @@ package recount
 
 import (
 	"bytes"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -25,6 +27,7 @@ type Keeper struct {
 
 	// done has the lists that news last dealt with in full. To look years of them up again would take a tenth of a core.
 	done Reading
+	size fs.FileInfo // of the file, when it last had all of that; nil if there was none
 }
 
 // A record has one of these.
@@ -53,13 +56,30 @@ func (r *record) code(c *canon.Coder) {
 	}
 }
 
-// NewKeeper returns the keeper of a file, and a reading of the inspection's whole life with all that the file holds.
-// That reading is stale, so no claim holds until [Reader.Next] has brought it up to date.
-func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
-	k := &Keeper{kept: map[any]bool{}, epochs: map[uint64]*evidence.Summary{}}
-	k.file = recordFile{path, nil, a.Domain("kept-reading")}
+// NewKeeper returns the keeper of a file. Call [Keeper.Recall] first.
+func NewKeeper(a *wire.Accord, path string) *Keeper {
+	k := &Keeper{file: recordFile{path, nil, a.Domain("kept-reading")}}
+	k.forget()
+	return k
+}
+
+// forget takes the file to be empty, so that everything is written again.
+func (k *Keeper) forget() {
+	*k = Keeper{file: k.file, kept: map[any]bool{}, epochs: map[uint64]*evidence.Summary{}}
+}
+
+// Recall returns a reading of the inspection's whole life with all that the file holds. That reading is stale, so no
+// claim holds until [Reader.Next] has brought it up to date. After an error, nobody knows what the file holds, so the
+// caller must pass nothing until another call has succeeded.
+func (k *Keeper) Recall() (*Reading, error) {
+	k.forget()
+	k.size, _ = os.Stat(k.file.path) // Reading it fails too.
+	records, err := k.file.read()
+	if err != nil {
+		return nil, err
+	}
 	epochs, l := map[uint64]*evidence.Summary{}, new(listing)
-	for _, encoded := range k.file.read() {
+	for _, encoded := range records {
 		var r record
 		if canon.Decode(encoded, r.code) != nil {
 			continue
@@ -72,7 +92,7 @@ func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
 		case r.timing != nil:
 			r.timing.Timesheet.Certified = true
 			l.observations.Timesheets = append(l.observations.Timesheets, r.timing.Timesheet)
-		case epochs[r.epoch.Epoch] == nil || extentOf(r.epoch).covers(extentOf(epochs[r.epoch.Epoch])):
+		case epochs[r.epoch.Epoch] == nil || slices.Compare(extentOf(r.epoch), extentOf(epochs[r.epoch.Epoch])) >= 0:
 			epochs[r.epoch.Epoch] = r.epoch
 		}
 	}
@@ -86,31 +106,33 @@ func NewKeeper(a *wire.Accord, path string) (*Keeper, *Reading) {
 		}
 		r.Epochs = append(r.Epochs, epochs[n])
 	}
-	r.Observed.At = time.Now()
 	r.Observed.merge([]*listing{l})
-	if r.completeEpochs() != nil {
-		return k, new(Reading)
-	}
-	if t := r.Observed.Timeline; len(t) > 0 { // All the time since belongs to the next epoch, and is unseen.
-		end := t[len(t)-1].End
-		r.Observed.At = end
-		r.Observed.Timeline = append(t, &evidence.Timesheet{Epoch: uint64(len(t)) + 1, Start: end, End: end})
-	}
+	r.dateBySeals()
+	r.completeEpochs()
 	r.deriveFindings(new(Reading), []*listing{l}, 0)
 	r.listConcealment(time.Time{})
+	r.Trouble = r.checkChain(0) // Two processes have kept different histories. Each epoch has the worse of its counts.
 	k.news(r)
-	return k, r
+	return r, nil
 }
 
-// Keep durably adds to the file whatever it lacks of a reading.
+// Keep durably adds to the file whatever it lacks of a reading. That is everything, if the file has been removed,
+// replaced or cut short.
 func (k *Keeper) Keep(r *Reading) error {
-	err := k.file.add(k.news(r), true)
-	if err != nil { // Nobody knows how much was written.
-		clear(k.kept)
-		clear(k.epochs)
-		k.done = Reading{}
+	before, _ := os.Stat(k.file.path)
+	if !hasOnlyGrown(k.size, before) {
+		k.forget()
+	}
+	err := k.file.add(k.news(r))
+	k.size, _ = os.Stat(k.file.path)
+	if err != nil || k.size == nil || !hasOnlyGrown(before, k.size) { // Nobody knows how much it holds.
+		k.forget()
 	}
 	return err
+}
+
+func hasOnlyGrown(was, is fs.FileInfo) bool {
+	return was == nil || is != nil && os.SameFile(was, is) && is.Size() >= was.Size()
 }
 
 // news returns the records of a reading that it has not returned before.

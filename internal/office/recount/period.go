@@ -35,13 +35,10 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		replica := r.ledger.Pinned(l.replica)
-		l.incidents, l.cursor, err = replica.Incidents(ctx, 0)
-		if err != nil {
+		if err := r.listIncidents(ctx, 0, l); err != nil {
 			return err
 		}
-		r.cache.noteLate(l)
-		l.archived, err = replica.LastArchived(ctx)
+		l.archived, err = r.ledger.Pinned(l.replica).LastArchived(ctx)
 		return err
 	})
 	if err != nil {
@@ -114,7 +111,7 @@ func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) (e
 	return o, nil
 }
 
-// Earlier returns a copy of a reading with up to n more of the epochs before it. It adds none unless it can verify them all.
+// Earlier returns a copy of a reading with up to n more of the epochs before it. Any that it cannot verify are holes.
 func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Reading, err error) {
 	r = r.verifyingOnce()
 	next := *last
@@ -128,15 +125,17 @@ func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Readi
 			return nil, err
 		}
 	}
-	earlier, err := r.epochsIn(ctx, ledger.EpochRange{Skip: next.Range.Skip, Through: last.Range.Skip})
+	earlier, _, err := r.recountRange(ctx, ledger.EpochRange{Skip: next.Range.Skip, Through: last.Range.Skip})
 	if err != nil {
 		return nil, err
 	}
 	if uint64(len(earlier)) != last.Range.Skip-next.Range.Skip {
 		return nil, fmt.Errorf("no replica lists epoch %d", last.Range.Skip)
 	}
+	markHoles(earlier) // They are all archived, or the reading would have begun with them.
 	next.Epochs, next.Archived = slices.Concat(earlier, last.Epochs), 0
-	err = next.completeEpochs()
+	err = next.checkChain(0)
+	next.completeEpochs()
 	next.deriveFindings(last, nil, r.quorum())
 	return &next, err
 }

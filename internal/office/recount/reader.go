@@ -15,6 +15,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -35,19 +36,21 @@ const StaleAfter = 10 * time.Second
 // not been read yet.
 type Reading struct {
 	Read     time.Time // when the reading began
-	Complete time.Time // when this or an earlier reading last finished without Trouble
+	Complete time.Time // when the last reading began that had no Trouble, which may be this one
 	Trouble  error     // why this reading may be missing something, or nil
 
 	Testified bool // it is from a dossier, so its present is Read, and it never goes stale
 
 	Range    ledger.EpochRange   // the epochs that are read; see period.go
 	Epochs   []*evidence.Summary // those of them that are published, in order, with verdicts counted from their votes
-	Archived int                 // how many of the first of Epochs are archived
+	Archived int                 // how many of the first of Epochs are archived, and have their timesheets
 	Findings []*evidence.Finding // oldest first
 	Cases    evidence.Cases      // all of them, whatever the Range
 	Links    []quorum.Link
 	Observed Observed
 
+	holes     []uint64 // in order: see holes.go
+	mending   mending
 	incidents evidence.Incidents
 	undated   []*evidence.Finding
 	scarce    map[string]bool   // the keys of those incidents and exhibits that a majority of replicas may lack
@@ -105,23 +108,31 @@ func listEpochs(ctx context.Context, replica *ledger.Client, in ledger.EpochRang
 	if !in.Has(in.Skip + 1) {
 		return nil, nil
 	}
-	return replica.Epochs(ctx, in.Skip+1, int(in.Through-min(in.Skip, in.Through)))
+	return replica.EpochsOrHoles(ctx, in.Skip+1, int(in.Through-min(in.Skip, in.Through)))
 }
 
 // epochsIn is like [Reader.Epochs], for a range.
 func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*evidence.Summary, error) {
+	epochs, trouble, err := r.recountRange(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return e.Unverified }); trouble == nil && i >= 0 {
+		trouble = fmt.Errorf("no replica can give the evidence of epoch %d", epochs[i].Epoch)
+	}
+	return epochs, trouble
+}
+
+// recountRange lists a range at a majority of the replicas. Its results are those of [Reader.recount].
+func (r *Reader) recountRange(ctx context.Context, in ledger.EpochRange) (_ []*evidence.Summary, trouble, err error) {
 	listings, err := r.askMajority(ctx, func(ctx context.Context, l *listing) (err error) {
 		l.epochs, err = listEpochs(ctx, r.ledger.Pinned(l.replica), in)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	epochs, trouble, err := r.recount(ctx, listings, nil)
-	if err != nil {
-		return nil, err
-	}
-	return epochs, trouble
+	return r.recount(ctx, listings, nil)
 }
 
 // askMajority is like survey, but fails unless a majority answers.
@@ -140,30 +151,66 @@ func (r *Reader) askMajority(ctx context.Context, list func(context.Context, *li
 // first time, for the inspection's whole life. If only part of the ledger could be read or verified, Next still returns a reading, with
 // Trouble set.
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
+	next, err := r.next(ctx, last)
+	// A reading is as old as its listings. One that had much to verify is followed at once by another, which has little.
+	for range 2 {
+		if err != nil || !last.Complete.IsZero() || next.Trouble != nil || time.Since(next.Read) < StaleAfter/2 {
+			break
+		}
+		if again, err := r.next(ctx, next); err == nil {
+			next = again
+		}
+	}
+	return next, err
+}
+
+// listIncidents lists one replica's incidents and statements after a cursor.
+func (r *Reader) listIncidents(ctx context.Context, cursor uint64, l *listing) (err error) {
+	l.incidents, l.cursor, err = r.ledger.Pinned(l.replica).Incidents(ctx, cursor)
+	if err == nil {
+		r.cache.noteLate(l)
+	}
+	return err
+}
+
+// listNews lists the incidents and the epochs that may have changed at one replica since a reading.
+func (r *Reader) listNews(ctx context.Context, last *Reading, l *listing) (err error) {
+	if err := r.listIncidents(ctx, last.cursors[l.replica], l); err != nil {
+		return err
+	}
+	replica, final := r.ledger.Pinned(l.replica), last.Range.Skip+uint64(last.Archived)
+	l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: final, Through: last.Range.Through})
+	if err == nil && len(l.epochs) == 0 && last.Archived > 0 && last.Range.Through == 0 {
+		l.anchor, err = lastUpTo(ctx, replica, final)
+	}
+	return err
+}
+
+func (r *Reader) next(ctx context.Context, last *Reading) (*Reading, error) {
 	r = r.verifyingOnce()
 	started := time.Now()
 	if first := r.cache.firstReopened(last.Range.Skip); first <= last.Range.Skip+uint64(last.Archived) {
 		last = new(*last)
 		last.Archived = int(first - last.Range.Skip - 1)
 	}
-	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		replica := r.ledger.Pinned(l.replica)
-		l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica])
-		if err != nil {
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
+		if err := r.listNews(ctx, last, l); err != nil {
 			return err
 		}
-		r.cache.noteLate(l)
-		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
-		if err != nil {
-			return err
-		}
-		l.links, _ = replica.Links(rpc.Repeated(ctx)) // No claim depends on them.
+		l.links, _ = r.ledger.Pinned(l.replica).Links(rpc.Repeated(ctx)) // No claim depends on them.
 		return nil
 	})
 	if err != nil {
 		return r.orSaved(ctx, last, err)
 	}
-	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived}
+	shorter, err := last.compareLength(listings)
+	if err != nil {
+		return nil, err
+	}
+	next := &Reading{
+		Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived,
+		holes: last.holes, mending: last.mending,
+	}
 	var links [][]quorum.Link
 	for _, l := range listings {
 		if l.links != nil {
@@ -183,9 +230,11 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		return nil, err
 	}
 	next.Epochs = append(slices.Clip(last.Epochs[:last.Archived]), recent...)
-	if err := next.completeEpochs(); err != nil {
+	if err := next.checkChain(next.Archived); err != nil {
 		return nil, err
 	}
+	r.mend(ctx, next)
+	next.completeEpochs()
 	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	next.deriveFindings(last, listings, r.quorum())
 	if trouble == nil && len(listings) >= r.quorum() {
@@ -197,22 +246,20 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		next.Trouble = trouble
 	case len(listings) < r.quorum():
 		next.Trouble = fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
+	case shorter != nil:
+		next.Trouble = shorter
 	case next.Observed.trouble != nil:
 		next.Trouble = next.Observed.trouble
 	default:
-		next.Complete = time.Now()
+		next.Complete = started
 	}
 	return next, nil
 }
 
-// completeEpochs checks that the epochs from r.Archived on form a chain with those before. It then gives them their
-// timesheets, and brings r.Archived up to date.
-func (r *Reading) completeEpochs() error {
-	for i := max(r.Archived, 1); i < len(r.Epochs); i++ {
-		if e := r.Epochs[i]; !e.Unverified && e.Previous != r.Epochs[i-1].Root {
-			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, e.Epoch-1)
-		}
-	}
+// completeEpochs gives the epochs from r.Archived on their timesheets, notes any holes among them, and brings
+// r.Archived up to date.
+func (r *Reading) completeEpochs() {
+	markHoles(r.Epochs[r.Archived:max(countClosed(r.Epochs), r.Archived)])
 	for i, e := range r.Epochs[r.Archived:] {
 		if e.Timesheet == nil || !e.Timesheet.Certified {
 			e = new(*e)
@@ -223,10 +270,18 @@ func (r *Reading) completeEpochs() error {
 			r.Epochs[r.Archived+i] = e
 		}
 	}
-	for r.Archived < len(r.Epochs) && r.Epochs[r.Archived].Archived() && r.Epochs[r.Archived].Timesheet.Certified {
-		r.Archived++
+	known, _ := slices.BinarySearch(r.holes, r.Range.Skip+uint64(r.Archived)+1)
+	r.holes = slices.Clip(r.holes[:known])
+	for timed := r.Observed.Timeline[:countTimed(r.Observed.Timeline)]; r.Archived < len(r.Epochs); r.Archived++ {
+		e := r.Epochs[r.Archived]
+		sheet := timed.At(e.Epoch)
+		if sheet == nil || !e.Archived() && !isHole(e) {
+			break
+		}
+		if isHole(e) || !sheet.Certified {
+			r.holes = append(r.holes, e.Epoch)
+		}
 	}
-	return nil
 }
 
 // Doubt returns a sentence that says why the reading cannot support a claim at the given time, or "" if it can.
@@ -249,16 +304,30 @@ func (r *Reading) Standing(a *wire.Accord, from time.Time, doubt string) standin
 	if from.IsZero() {
 		return r.StandingBetween(a, from, time.Time{}, doubt)
 	}
-	return r.Assess(a, r.Observed.Timeline.Latest(r.Observed.At.Sub(from)), doubt)
+	now := time.Now()
+	return r.Assess(a, r.Period(Span{Last: max(now.Sub(from), 1)}, now), doubt)
+}
+
+// Period returns the epochs of a span that is asked for now. The last stretch is measured along the timesheets, and by
+// how long ago they were listed, so it depends on no date.
+func (r *Reading) Period(s Span, now time.Time) standing.Period {
+	switch {
+	case s.Last == 0:
+		return r.Timeline().Between(s.From, s.To)
+	case r.Testified:
+		return r.Observed.Timeline.Latest(s.Last)
+	}
+	return r.Observed.Timeline.Latest(s.Last - max(now.Sub(r.Observed.At), 0))
 }
 
 // StandingBetween is like [Reading.Standing], for a period between two dates. If to is zero, the period runs until now.
 func (r *Reading) StandingBetween(a *wire.Accord, from, to time.Time, doubt string) standing.Standing {
-	return r.Assess(a, r.Timeline().Between(from, to), doubt)
+	return r.Assess(a, r.Period(Span{From: from, To: to}, time.Time{}), doubt)
 }
 
 // Assess is like [Reading.Standing], for a range of epochs.
 func (r *Reading) Assess(a *wire.Accord, p standing.Period, doubt string) standing.Standing {
+	doubt = strings.TrimSpace(doubt + " " + r.holeDoubt(a, p))
 	coverage := standing.AssessCoverage(a, standing.CoverageEvidence{
 		Period: p, Timeline: r.Timeline(), Reports: r.Observed.Reports, Findings: r.Findings, Undated: r.undated,
 		Epochs: r.Epochs,

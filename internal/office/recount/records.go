@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -35,18 +36,23 @@ func (f recordFile) open(data []byte) (record []byte, sound bool) {
 	return record, hmac.Equal(data[:len(data)-len(record)], f.mac(record))
 }
 
-func (f recordFile) read() (records [][]byte) {
-	data, _ := os.ReadFile(f.path)
+// read returns the sound records. Only a file that does not exist counts as empty.
+func (f recordFile) read() (records [][]byte, _ error) {
+	data, err := os.ReadFile(f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, line := range bytes.Fields(data) {
 		b, err := base64.StdEncoding.AppendDecode(nil, line)
 		if record, sound := f.open(b); err == nil && sound {
 			records = append(records, record)
 		}
 	}
-	return records
+	return records, nil
 }
 
-func (f recordFile) add(records [][]byte, durably bool) error {
+// add appends some records durably.
+func (f recordFile) add(records [][]byte) error {
 	var lines []byte
 	for _, record := range records { // The newline comes first, so that a torn line before this one cannot spoil it.
 		lines = base64.StdEncoding.AppendEncode(append(lines, '\n'), f.seal(record))
@@ -62,7 +68,7 @@ func (f recordFile) add(records [][]byte, durably bool) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.Write(lines); err != nil || !durably {
+	if _, err := file.Write(lines); err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), config.SyncName(f.path))

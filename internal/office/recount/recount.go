@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
@@ -27,32 +26,36 @@ type hint struct {
 	*evidence.Summary
 }
 
-// hintsIn returns the hints of each epoch. The listings must all start at the same one.
+// hintsIn returns the hints of each epoch. The listings must all start at the same one. A hole gives none.
 func hintsIn(listings []*listing) (hints [][]hint) {
 	for _, l := range listings {
 		for i := range l.epochs {
 			if i == len(hints) {
 				hints = append(hints, nil)
 			}
-			hints[i] = append(hints[i], hint{l.replica, &l.epochs[i]})
+			if !l.epochs[i].Unverified {
+				hints[i] = append(hints[i], hint{l.replica, &l.epochs[i]})
+			}
 		}
 	}
 	return hints
 }
 
-// An extent says how much of an epoch's evidence a count has: its failed verdicts, its votes, and its draw and reveals. No true figure
-// ever falls. They are never added up, or a liar could leave out a failure, and make up the number with reveals that it alone holds.
+// An extent says how much of an epoch's evidence a count has: its verdicts of each kind, its votes, and its draw and
+// reveals. No true figure ever falls. They are never added up, or a liar could leave out a failure, and make up the
+// number with reveals that it alone holds.
 type extent []uint64
 
 func extentOf(s *evidence.Summary) extent {
 	if !s.Drawn {
-		return extent{0, 0, 0, 0}
+		return extent{0, 0, 0, 0, 0}
 	}
 	var votes uint64
 	for _, p := range s.Participation {
 		votes += uint64(p.Votes)
 	}
-	return extent{uint64(s.Failures()), uint64(s.Verdicts().Unreplayed), votes, 1 + uint64(s.Reveals)}
+	v := s.Verdicts() // Votes make a verdict only once it is certified, so verdicts can come after the last vote.
+	return extent{uint64(s.Failures()), uint64(v.Unreplayed), uint64(v.Match), votes, 1 + uint64(s.Reveals)}
 }
 
 // covers reports whether none of e's figures is below the other's.
@@ -78,19 +81,24 @@ func claimedBy(n int, hints []hint) (claimed extent) {
 //
 // If an epoch's evidence cannot be fetched, that epoch keeps its known count, or has no verdicts, and
 // the reason is returned as trouble. It is not an error, because it must not hide what the other epochs
-// prove. Two different roots for one epoch are an error.
+// prove. Before an archived epoch it is not even trouble, but a hole: see holes.go. Two different roots for one
+// epoch are an error.
 func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evidence.Summary) (epochs []*evidence.Summary, trouble, err error) {
 	hints := hintsIn(listings)
 	epochs = make([]*evidence.Summary, max(len(known), len(hints)))
 	copy(epochs, known)
 	for i, epochHints := range hints {
+		if len(epochHints) == 0 {
+			epochs[i] = cmp.Or(epochs[i], &evidence.Summary{Epoch: longest(listings).epochs[i].Epoch, Unverified: true})
+			continue
+		}
 		first := epochHints[0]
-		if epochs[i] == nil || epochs[i].Root == (wire.Hash{}) { // A Keeper leaves the latter, for one that it lacks.
+		if e := epochs[i]; e == nil || e.Unverified && cmp.Or(e.Root, first.Root) == first.Root {
 			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &evidence.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier, Unverified: true})
 		}
 		for _, h := range epochHints {
 			if h.Root != epochs[i].Root {
-				return nil, nil, fmt.Errorf("epoch %d has the root %s, and %s gives %s", h.Epoch, epochs[i].Root, h.replica, h.Root)
+				return nil, nil, twoRoots(epochs[i], h)
 			}
 		}
 	}
@@ -99,12 +107,20 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evid
 	troubles := make([]error, len(hints))
 	for i, epochHints := range hints {
 		group.Go(func() error {
-			epochs[i], troubles[i] = r.recountOne(ctx, epochs[i], epochHints, len(listings))
+			lost := func(l *listing) bool { return i < len(l.epochs) && l.epochs[i].Unverified }
+			if answered := slices.DeleteFunc(slices.Clone(listings), lost); len(epochHints) > 0 {
+				epochs[i], troubles[i] = r.recountOne(ctx, epochs[i], epochHints, len(answered))
+			}
 			return nil
 		})
 	}
 	group.Wait()
-	return epochs, cmp.Or(troubles...), ctx.Err()
+	return epochs, cmp.Or(troubles[countClosed(epochs[:len(hints)]):]...), ctx.Err()
+}
+
+// longest returns the listing that has the most epochs.
+func longest(listings []*listing) *listing {
+	return slices.MaxFunc(listings, func(x, y *listing) int { return len(x.epochs) - len(y.epochs) })
 }
 
 // recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are

@@ -22,14 +22,7 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 	ctx = ledger.SavedOnly(ctx)
 	asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	listings, err := r.survey(asking, func(ctx context.Context, l *listing) (err error) {
-		replica := r.ledger.Pinned(l.replica)
-		if l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica]); err != nil {
-			return err
-		}
-		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
-		return err
-	})
+	listings, err := r.survey(asking, func(ctx context.Context, l *listing) error { return r.listNews(ctx, last, l) })
 	if err != nil {
 		return nil, failure
 	}
@@ -37,20 +30,22 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 	recent, _, err := r.recount(ctx, append(slices.Clip(listings), new(listing)), last.Epochs[last.Archived:])
 	next := *last
 	next.Read, next.Trouble, next.Epochs = time.Now(), failure, append(slices.Clip(last.Epochs[:last.Archived]), recent...)
-	if err != nil || next.completeEpochs() != nil {
+	if err != nil || next.checkChain(next.Archived) != nil {
 		return nil, failure
 	}
+	next.dateBySeals()
+	next.completeEpochs()
 	dropUnvouched(r.self.Accord(), r.vouching, listings)
 	next.deriveFindings(last, listings, r.quorum())
 	next.listConcealment(time.Time{})
-	if next.violations() <= last.violations() {
+	if next.Violations() <= last.Violations() {
 		return nil, failure
 	}
 	return &next, nil
 }
 
-// violations counts a reading's failed verdicts and findings of concealment.
-func (r *Reading) violations() (n uint64) {
+// Violations counts a reading's failed verdicts and findings of concealment.
+func (r *Reading) Violations() (n uint64) {
 	for _, e := range r.Epochs {
 		n += uint64(e.Failures())
 	}

@@ -18,6 +18,7 @@ import (
 type listing struct {
 	replica   string
 	epochs    []evidence.Summary
+	anchor    *evidence.Summary // if it lists no epochs, the last that it has of those before
 	incidents []wire.Fact
 	links     []quorum.Link
 	cursor    uint64 // where the next listing of incidents or observations resumes

@@ -160,11 +160,17 @@ func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Readin
 	if len(r.Observed.Timeline) == 0 {
 		return nil, errors.New("the replicas have not yet reported on any time")
 	}
+	for _, sheet := range r.Observed.Timeline[:countTimed(r.Observed.Timeline)] {
+		if !sheet.Certified {
+			return nil, fmt.Errorf("the timesheet of epoch %d is left out", sheet.Epoch)
+		}
+	}
 	r.Read = r.Observed.Timeline[len(r.Observed.Timeline)-1].End
 	r.Complete, r.Observed.At = r.Read, r.Read
-	if err := r.completeEpochs(); err != nil {
+	if err := r.checkChain(0); err != nil {
 		return nil, err
 	}
+	r.completeEpochs()
 	dropUnvouched(a, new(evidence.Vouching), t.listings)
 	r.deriveFindings(new(Reading), t.listings, a.Majority())
 	return r, nil

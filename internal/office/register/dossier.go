@@ -35,16 +35,21 @@ func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.
 	errs := make([]error, len(followers))
 	parallel.Each(followers, func(i int, f *follower) {
 		defer f.close()
-		if f.self == nil || d.Roster.Latest().Sites[i].HasLeft() && inPeriod[f.site.Name] == nil {
+		kept := f.view.Load()
+		errs[i] = kept.unknown
+		if kept.unknown != nil || f.self == nil {
 			return
 		}
 		part, err := f.writeDossier(ctx, filepath.Join(scratch, f.site.Name), span)
+		if err == nil && part.Standing().Overall != standing.NotCompliant {
+			err = f.checkKeptIn(ctx, kept, part.Reading)
+		}
 		if _, ofOurDisk := errors.AsType[*fs.PathError](err); ofOurDisk {
 			errs[i] = err
-		} else if err != nil {
-			r.config.Log.Warn("the dossier lacks a site", "site", f.site.Name, "error", err)
-		} else {
+		} else if err == nil {
 			d.parts[i], d.Sites[i] = part, Checkpoint{part.Accord, lastCosigned(part.Reading), part.Sum, false}
+		} else if inPeriod[f.site.Name] != nil {
+			r.config.Log.Warn("the dossier lacks a site", "site", f.site.Name, "error", err)
 		}
 	})
 	if err := errors.Join(append(errs, ctx.Err())...); err != nil {
@@ -66,6 +71,22 @@ func (f *follower) writeDossier(ctx context.Context, path string, span recount.S
 	}
 	d, err := f.reader.WriteDossier(ctx, file, span)
 	return d, errors.Join(err, file.Close())
+}
+
+// checkKeptIn returns an error if a site's evidence is not of the history that the register has kept, or has less.
+func (f *follower) checkKeptIn(ctx context.Context, kept *View, part *recount.Reading) error {
+	if len(kept.Replaced) > 0 {
+		return recount.ErrTwoHistories
+	}
+	if err := kept.CheckKeptIn(part); err != nil || kept.Last() == 0 || kept.Last() >= part.Range.Skip {
+		return err
+	}
+	// They have no epoch in common, so the replicas must show that their history goes on from the kept one.
+	next, err := f.reader.Next(ctx, kept.Reading)
+	if err != nil {
+		return err
+	}
+	return next.CheckRootsIn(part)
 }
 
 func copyFile(to io.Writer, path string) error {
@@ -118,17 +139,22 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 		case listed && d.parts[i] != nil:
 			views[i] = &View{Reading: d.parts[i].Reading, Accord: d.parts[i].Accord}
 		case listed && d.Sites[i].Violation:
-			views[i] = &View{Reading: new(recount.Reading), Err: errUnproved}
+			views[i] = &View{Reading: new(recount.Reading), Err: errUnproved, unknown: errUnproved}
 		case listed || !s.Joined.After(end):
 			views[i] = &View{Reading: new(recount.Reading), Err: errors.New("the dossier lacks it")}
 		}
 	}
-	return judge(roster, views, *d.Span, d.Made, func(v *View) string {
+	j := judge(roster, views, *d.Span, d.Made, func(v *View) string {
 		if v.Read.Before(d.Made.Add(-standing.ClockSpread)) && (d.Span.To.IsZero() || v.Read.Before(d.Span.To)) {
 			return "Its evidence is from " + v.Read.UTC().Format(time.DateTime) + " UTC, before the dossier was made."
 		}
 		return ""
 	})
+	if key := d.Roster.Latest().Office; key != roster.Latest().Office {
+		j.Cautions = append(j.Cautions, fmt.Sprintf("It is signed with the office's key of edition %d, which has been "+
+			"replaced. Whoever holds that old key may have chosen the period and the moment.", len(d.Roster)))
+	}
+	return j
 }
 
 var errUnproved = errors.New("the dossier lacks it, but the office says that it had seen a violation there")

@@ -3,7 +3,10 @@ package register
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -14,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
-	"github.com/tapseal/tapseal/standing"
 )
 
 // A View is what the register knows of one site. It is immutable.
@@ -22,6 +24,12 @@ type View struct {
 	*recount.Reading
 	Accord *wire.Accord // nil if the register has none, or no key to ask with
 	Err    error        // why the last attempt to read the site, or to keep what was read, failed
+
+	// Replaced has the last reading of each history that the site's replicas have since replaced, oldest first.
+	Replaced []*recount.Reading
+
+	// unknown says why the office may have seen more of the site than the view has. No period passes while it is set.
+	unknown error
 }
 
 // A follower reads one site.
@@ -31,31 +39,83 @@ type follower struct {
 	view   atomic.Pointer[View]
 	wake   chan struct{}
 
-	// These belong to the goroutine that reads. They are nil while the site is not open.
-	self   *node.Self
-	reader *recount.Reader
-	keeper *recount.Keeper
-
-	keptAccord *wire.Accord // the last that was saved
+	// These belong to the goroutine that reads.
+	self       *node.Self        // nil while the site is not open
+	reader     *recount.Reader   // likewise
+	keepers    []*recount.Keeper // for each of the view's histories, the present one last; nil until they are recalled
+	keptAccord *wire.Accord      // the last that was saved
 }
 
 func newFollower(c Config, s evidence.Site) *follower {
 	f := &follower{config: c, site: s, wake: make(chan struct{}, 1)}
 	v := &View{Reading: new(recount.Reading)}
-	if kept, err := config.LoadAccord(f.path("accord.toml")); err == nil && kept.ID() == s.Accord {
-		v.Accord = kept
+	v.Err = f.prepare(v)
+	if v.Err != nil {
+		f.warn(v.Err)
 	}
-	v.Err = f.open(v)
-	f.recall(v)
 	f.view.Store(v)
 	return f
 }
 
-// recall gives a view what was kept of the site, the first time that it has an accord.
-func (f *follower) recall(v *View) {
-	if f.keeper == nil && v.Accord != nil {
-		f.keeper, v.Reading = recount.NewKeeper(v.Accord, f.path("kept.v4"))
+func (f *follower) warn(err error) {
+	f.config.Log.Warn("cannot read or keep all of a site's record", "site", f.site.Name, "error", err)
+}
+
+// prepare takes up the site's files, and gives the view what was kept of the site, unless it has that.
+func (f *follower) prepare(v *View) error {
+	if v.Accord == nil {
+		v.Accord, v.unknown = f.recallAccord()
 	}
+	err := f.open(v)
+	if f.keepers == nil && v.Accord != nil {
+		v.unknown = f.recall(v)
+	}
+	return cmp.Or(v.unknown, err)
+}
+
+func (f *follower) recallAccord() (*wire.Accord, error) {
+	if _, err := os.Stat(f.path("accord.toml")); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	a, err := config.LoadAccord(f.path("accord.toml"))
+	if err != nil || a.ID() != f.site.Accord {
+		return nil, err
+	}
+	return a, nil
+}
+
+// recall gives a view every history that was kept of the site, or else none.
+func (f *follower) recall(v *View) error {
+	var keepers []*recount.Keeper
+	var histories []*recount.Reading
+	for unkept := v.Reading; ; { // What was read while a file could not be is added to its own history.
+		k := f.keeper(v, len(keepers))
+		r, err := k.Recall()
+		if err == nil && unkept.Last() > 0 && r.CheckRootsIn(unkept) == nil {
+			err = k.Keep(unkept)
+			if err == nil {
+				unkept = new(recount.Reading)
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if n := len(histories); n > 0 && r.Last() == 0 {
+			f.keepers, v.Replaced, v.Reading = keepers, histories[:n-1], histories[n-1]
+			return nil
+		}
+		keepers, histories = append(keepers, k), append(histories, r)
+	}
+}
+
+// keeper returns the keeper of the history that has replaced so many others.
+func (f *follower) keeper(v *View, replaced int) *recount.Keeper {
+	name := "kept.v4"
+	if replaced > 0 {
+		name += fmt.Sprint(".", replaced+1)
+	}
+	return recount.NewKeeper(v.Accord, f.path(name))
 }
 
 func (f *follower) path(name string) string { return filepath.Join(f.config.Data, f.site.Name, name) }
@@ -105,90 +165,70 @@ func (f *follower) read(ctx context.Context) {
 	v := *f.view.Load()
 	failure := v.Err
 	var err error
-	if failure != nil { // The office's key may have been replaced.
-		err = f.open(&v)
-		f.recall(&v)
+	if failure != nil { // The office's key may have been replaced, or a file mended.
+		err = f.prepare(&v)
 	}
 	if f.self != nil {
-		var next *recount.Reading
-		next, err = f.reader.Next(ctx, v.Reading)
-		v.Accord = f.self.Accord()
-		if err == nil {
-			v.Reading, err = next, cmp.Or(f.keep(next, v.Accord), next.Trouble)
-		}
+		err = cmp.Or(v.unknown, f.readNews(ctx, &v))
+	}
+	if f.keepers != nil { // Even a silent site's files may have to be written again.
+		err = cmp.Or(f.keep(&v), err)
 	}
 	if ctx.Err() != nil {
 		return
 	}
 	if err != nil && failure == nil {
-		f.config.Log.Warn("cannot read or keep all of a site's record", "site", f.site.Name, "error", err)
+		f.warn(err)
 	}
 	v.Err = err
 	f.view.Store(&v)
 }
 
-func (f *follower) keep(r *recount.Reading, a *wire.Accord) error {
-	if err := f.keeper.Keep(r); err != nil || a == f.keptAccord || r.Last() == 0 {
+// readNews brings a view's reading up to date. If the replicas have replaced its history, it sets that aside whole and
+// reads the new one, so that a violation in either shows.
+func (f *follower) readNews(ctx context.Context, v *View) error {
+	next, err := f.reader.Next(ctx, v.Reading)
+	if errors.Is(err, recount.ErrTwoHistories) && f.keepers != nil && len(v.Replaced) < mostReplaced {
+		conflict := err
+		next, err = f.reader.Next(ctx, new(recount.Reading))
+		if err != nil || !errors.Is(cmp.Or(v.CheckRootsIn(next), v.Trouble), recount.ErrTwoHistories) {
+			return conflict // The replicas disagree among themselves.
+		}
+		f.config.Log.Error("a site's history has been replaced", "site", f.site.Name, "error", conflict)
+		f.keepers, v.Replaced = append(f.keepers, f.keeper(v, len(f.keepers))), append(slices.Clip(v.Replaced), v.Reading)
+	}
+	v.Accord = f.self.Accord()
+	if err != nil {
 		return err
 	}
-	err := config.UpdateAccord(f.path("accord.toml"), a)
+	v.Reading = next
+	if len(v.Replaced) > 0 {
+		return recount.ErrTwoHistories
+	}
+	return next.Trouble
+}
+
+// mostReplaced keeps a site from filling the register's memory and disk with histories.
+const mostReplaced = 8
+
+// keep saves whatever the folder lacks of a view.
+func (f *follower) keep(v *View) error {
+	if v.Last() == 0 && len(v.Findings) == 0 {
+		return nil
+	}
+	var errs []error
+	for i, r := range v.histories() {
+		errs = append(errs, f.keepers[i].Keep(r))
+	}
+	if _, err := os.Stat(f.path("accord.toml")); err != nil || v.Accord != f.keptAccord {
+		errs = append(errs, config.UpdateAccord(f.path("accord.toml"), v.Accord))
+	}
+	err := errors.Join(errs...)
 	if err == nil {
-		f.keptAccord = a
+		f.keptAccord = v.Accord
 	}
 	return err
 }
 
-// servedAfter reports whether any epoch after the given one is known to have had output, whether recorded or
-// concealed, or has a challenge that leaving must not undo. An epoch with no output can have follow-ups and credit.
-func (v *View) servedAfter(epoch uint64) bool {
-	matters := func(e *evidence.Summary) bool {
-		return e.Epoch > epoch && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
-	}
-	concealed := func(f *evidence.Finding) bool { return f.Epoch > epoch && f.Kind() == "concealment" }
-	return slices.ContainsFunc(v.Epochs, matters) || slices.ContainsFunc(v.Findings, concealed)
-}
-
-// isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch
-// is final, and the next shows that it had stopped.
-func (v *View) isFinished(s evidence.Site) bool {
-	next := v.Epoch(s.LastEpoch + 1)
-	return s.HasLeft() && v.Range.Skip+uint64(v.Archived) >= s.LastEpoch && next != nil && !next.Unverified &&
-		!v.servedAfter(s.LastEpoch)
-}
-
-// judge returns a site's part in the standing of a period, or nil if it was not in the roster then.
-func (v *View) judge(s evidence.Site, p recount.Span, now time.Time, doubt string) *standing.Site {
-	period := v.Timeline().Between(p.From, p.To)
-	if p.Last > 0 {
-		p.From = now.Add(-p.Last)
-		period = v.Observed.Timeline.Latest(v.Observed.At.Sub(p.From))
-	}
-	if s.HasLeft() && !v.servedAfter(s.LastEpoch) && v.Err != errUnproved {
-		if last := v.Epoch(s.LastEpoch); p.From.After(s.Left) && (last == nil || p.From.After(last.Time)) {
-			return nil
-		}
-		if v.isFinished(s) {
-			if period.First > s.LastEpoch {
-				return nil
-			}
-			if !period.Ended || period.Last > s.LastEpoch {
-				period.Ended, period.Last = true, s.LastEpoch
-			}
-			doubt = ""
-		}
-	}
-	if v.Accord == nil {
-		return new(standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)))
-	}
-	if period.Ended && period.Last == 0 && v.Accord.Loss() == nil { // It had not begun.
-		return nil
-	}
-	epochs := period.Of(v.Epochs)
-	site := &standing.Site{
-		Name: s.Name, Standing: v.Assess(v.Accord, period, doubt), Silent: doubt != "", Accord: v.Accord, Epochs: epochs,
-	}
-	if len(epochs) > 0 {
-		site.Age = v.Timeline().Age(epochs[len(epochs)-1].Epoch)
-	}
-	return site
-}
+// histories returns a reading of each of the site's histories, the present one last.
+func (v *View) histories() []*recount.Reading { return append(slices.Clip(v.Replaced), v.Reading) }

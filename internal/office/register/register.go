@@ -3,13 +3,19 @@
 // A register only reads. No site waits for it or for another site, and it can be rebuilt from those that still run. It
 // keeps what it has verified of each, so that to cut a site off, or to destroy it, hides nothing that had been seen.
 //
-// Start at [Register.Judge]. follower.go reads one site. Package console has the register's pages.
+// Start at [Register.Judge]. follower.go reads one site, and judge.go says which of its epochs a period has. Package
+// console has the register's pages.
 package register
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +24,9 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -42,6 +50,7 @@ type Config struct {
 type Register struct {
 	config Config
 	listed atomic.Pointer[listed]
+	failed atomic.Pointer[error] // why the roster could not be read or kept at the last attempt
 
 	judging sync.Mutex // guards recent
 	recent  map[time.Duration]recentJudgement
@@ -57,42 +66,69 @@ type listed struct {
 func New(c Config) (*Register, error) {
 	r := &Register{config: c, recent: map[time.Duration]recentJudgement{}}
 	r.listed.Store(new(listed))
-	_, err := r.followRoster()
-	return r, err
+	r.followRoster()
+	if len(r.listed.Load().roster) == 0 {
+		return nil, *r.failed.Load()
+	}
+	return r, nil
 }
 
 // followRoster adopts any new editions, and returns the followers of the sites that they add.
-func (r *Register) followRoster() ([]*follower, error) {
-	was := r.listed.Load()
-	roster, err := r.config.Roster()
-	if err == nil {
-		roster, err = was.roster.Merge(roster)
-	}
+// It keeps them in the data folder, so that an old copy of the roster drops no site.
+func (r *Register) followRoster() []*follower {
+	was, path := r.listed.Load(), filepath.Join(r.config.Data, "roster.toml")
+	roster, kept, err := r.mergeRosters(was.roster, path)
+	defer func() { r.failed.Store(&err) }()
 	if err != nil {
-		return nil, err
+		return nil
+	}
+	if kept < len(roster) {
+		err = cmp.Or(os.MkdirAll(r.config.Data, 0o700), accord.SaveEditions(path, roster))
 	}
 	sites := roster.Latest().Sites[len(was.followers):]
 	added := make([]*follower, len(sites))
 	parallel.Each(sites, func(i int, s evidence.Site) { added[i] = newFollower(r.config, s) })
 	r.listed.Store(&listed{roster, slices.Concat(was.followers, added)})
-	return added, nil
+	return added
+}
+
+// mergeRosters returns a roster with the configured one's editions, and those that are kept at a path. It also returns
+// how many are kept.
+func (r *Register) mergeRosters(roster evidence.Roster, path string) (evidence.Roster, int, error) {
+	given, err := r.config.Roster()
+	if err != nil {
+		return nil, 0, err
+	}
+	kept, err := accord.LoadRoster(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, fmt.Errorf("%w; mend that file, or put the latest roster in its place", err)
+	}
+	roster, err = roster.Merge(given)
+	if err == nil {
+		roster, err = roster.Merge(kept)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("%w; an edition cannot be taken back, so give both parties %s, and enact another", err, path)
+	}
+	return roster, len(kept), nil
 }
 
 // Run keeps every site's reading up to date until ctx ends.
 func (r *Register) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	var err error
+	failing := false
 	for added := r.listed.Load().followers; ctx.Err() == nil; {
 		for _, f := range added {
 			wg.Go(func() { f.run(ctx) })
 		}
-		sleep.For(ctx, refresh)
-		wasFailing := err != nil
-		added, err = r.followRoster()
-		if err != nil && !wasFailing {
-			r.config.Log.Error("cannot read the roster, so the last edition still stands", "error", err)
+		err := *r.failed.Load()
+		if err != nil && !failing {
+			r.config.Log.Error("cannot read or keep the roster, so the last edition still stands", "error", err)
 		}
+		failing = err != nil
+		sleep.For(ctx, refresh)
+		added = r.followRoster()
 	}
 }
 
@@ -102,11 +138,7 @@ func (r *Register) Read(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	l := r.listed.Load()
 	var following sync.WaitGroup
-	parallel.Each(l.followers, func(i int, f *follower) {
-		if f.view.Load().isFinished(l.roster.Latest().Sites[i]) {
-			f.close()
-			return
-		}
+	parallel.Each(l.followers, func(_ int, f *follower) {
 		f.read(ctx)
 		following.Go(func() {
 			sleep.For(ctx, refresh)
@@ -143,11 +175,14 @@ func (r *Register) Sites() (evidence.Roster, []*View) {
 	return l.roster, views
 }
 
-// Ready returns an error until the register has tried to read every site.
-func (r *Register) Ready() error {
+// Ready returns an error until the register has tried to read every site, and while it cannot use its roster's file.
+func (r *Register) Ready() error { return cmp.Or(*r.failed.Load(), r.Tried()) }
+
+// Tried returns an error until the register has tried to read every site, even those that have left.
+func (r *Register) Tried() error {
 	roster, views := r.Sites()
 	for i, s := range roster.Latest().Sites {
-		if !s.HasLeft() && views[i].Read.IsZero() && views[i].Err == nil {
+		if views[i].Read.IsZero() && views[i].Err == nil {
 			return fmt.Errorf("reading %s", s.Name)
 		}
 	}
@@ -159,9 +194,14 @@ type Judgement struct {
 	standing.AllSites
 	RosterID string `json:"roster"`
 	Edition  int    `json:"edition"`
+	// Digest is that of the edition, since a number could be a rival's too.
+	Digest wire.Hash `json:"edition_digest"`
+	// Cautions say what a reader might wrongly take the judgement to cover.
+	Cautions []string `json:"cautions,omitempty"`
 
 	Roster evidence.Roster  `json:"-"`
-	Views  map[string]*View `json:"-"` // by the site's name
+	Views  map[string]*View `json:"-"` // of the period's sites, by name
+	Others map[string]*View `json:"-"` // of the rest
 }
 
 // Judge judges a period from the latest readings. It uses no network.
@@ -169,26 +209,6 @@ func (r *Register) Judge(p recount.Span) *Judgement {
 	roster, views := r.Sites()
 	now := time.Now()
 	return judge(roster, views, p, now, func(v *View) string { return v.Doubt(now) })
-}
-
-// judge leaves out any site whose view is nil. doubt says why a view may be out of date, as [recount.Reading.Doubt]
-// does.
-func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time, doubt func(*View) string) *Judgement {
-	j := &Judgement{RosterID: roster.ID().String(), Edition: len(roster), Roster: roster, Views: map[string]*View{}}
-	judged := make([]*standing.Site, len(views))
-	parallel.Each(views, func(i int, v *View) {
-		if v != nil {
-			judged[i] = v.judge(roster.Latest().Sites[i], p, now, doubt(v))
-		}
-	})
-	var sites []standing.Site
-	for i, s := range judged {
-		if s != nil {
-			sites, j.Views[s.Name] = append(sites, *s), views[i]
-		}
-	}
-	j.AllSites = standing.AssessSites(sites)
-	return j
 }
 
 type recentJudgement struct {

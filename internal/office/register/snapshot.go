@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/parallel"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -110,15 +109,14 @@ func (s *Snapshot) Sign(office ed25519.PrivateKey) []byte {
 // Snapshot returns a snapshot of the latest readings. The period is the one in which it reports violations.
 func (r *Register) Snapshot(p recount.Span) *Snapshot {
 	s := &Snapshot{Made: time.Now().UTC().Truncate(time.Microsecond)}
-	roster, views := r.Sites()
-	s.Roster, s.Sites = roster, make([]Checkpoint, len(views))
-	parallel.Each(views, func(i int, v *View) {
-		site := v.judge(roster.Latest().Sites[i], p, s.Made, v.Doubt(s.Made))
-		s.Sites[i] = Checkpoint{
-			Accord: v.Accord, Cosignatures: lastCosigned(v.Reading),
-			Violation: site != nil && site.Overall == standing.NotCompliant,
-		}
-	})
+	j := r.Judge(p)
+	s.Roster = j.Roster
+	for _, site := range j.Roster.Latest().Sites {
+		v := cmp.Or(j.Views[site.Name], j.Others[site.Name])
+		s.Sites = append(s.Sites, Checkpoint{
+			Accord: v.Accord, Cosignatures: lastCosigned(v.Reading), Violation: j.Sites[site.Name] == standing.NotCompliant,
+		})
+	}
 	return s
 }
 

@@ -51,6 +51,7 @@ func (s State) probesFail(tap string) bool {
 const PlaceBits = 20
 
 // ObservationsPage is like [State.SavedPage], for the timesheets and probe reports of the epochs from first to last.
+// It passes over a filed epoch that it cannot read. The caller knows that by the missing timesheet.
 func (s State) ObservationsPage(first, last, after uint64, limit int) (page [][]byte, cursor uint64, _ error) {
 	p, revision := pager{limit: limit}, after>>PlaceBits
 	for e := range s.View.Since(revision) {
@@ -68,7 +69,7 @@ func (s State) ObservationsPage(first, last, after uint64, limit int) (page [][]
 		for epoch := max(first, ch.First); epoch <= min(last, ch.Last); epoch++ {
 			c, err := s.ReadChapter(ch.ChapterID, epoch)
 			if err != nil {
-				return nil, 0, err
+				continue
 			}
 			if !p.add(append(c.reports, c.timesheet)...) {
 				return p.page, (e.Revision-1)<<PlaceBits + p.seen, nil

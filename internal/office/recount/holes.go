@@ -1,0 +1,172 @@
+package recount
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// A hole is an archived epoch whose count or timesheet cannot be had, because the replicas have lost it, or a kept file
+// is damaged. It neither passes nor accuses: a period that needs it is unconfirmed, and says why. All other periods are
+// judged as usual, and the reader goes on trying to fill it.
+
+// Holes returns the reading's holes, in order. The caller must not change them.
+func (r *Reading) Holes() []uint64 { return r.holes }
+
+// countClosed returns how many of some epochs lie up to the last archived one. Those have all their verdicts.
+func countClosed(epochs []*evidence.Summary) (n int) {
+	for n = len(epochs); n > 0 && !epochs[n-1].Archived(); {
+		n--
+	}
+	return n
+}
+
+// countTimed is like countClosed, for certified timesheets.
+func countTimed(t standing.Timeline) (n int) {
+	for n = len(t); n > 0 && !t[n-1].Certified; {
+		n--
+	}
+	return n
+}
+
+// markHoles empties those of some archived epochs that were not verified, so that their verdicts do not seem overdue.
+func markHoles(epochs []*evidence.Summary) {
+	for i, e := range epochs {
+		if e.Unverified {
+			epochs[i] = &evidence.Summary{
+				Epoch: e.Epoch, Root: e.Root, Earlier: e.Earlier, Cosignatures: e.Cosignatures, Time: e.Time,
+				Drawn: true, Unverified: true,
+			}
+		}
+	}
+}
+
+func isHole(e *evidence.Summary) bool { return e.Unverified && e.Drawn }
+
+// holeDoubt returns a sentence if a period needs any hole, and otherwise "".
+func (r *Reading) holeDoubt(a *wire.Accord, p standing.Period) string {
+	if len(r.holes) == 0 {
+		return ""
+	}
+	_, first := r.Timeline().Needs(a, p)
+	needed := slices.DeleteFunc(slices.Clone(r.holes), func(n uint64) bool { return n < first || p.Ended && n > p.Last })
+	const unknown = "cannot be read, so nothing is claimed for this period, and the figures leave that out."
+	switch n := len(needed); n {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("The record of epoch %d %s", needed[0], unknown)
+	default:
+		return fmt.Sprintf("The record of %d epochs from %d to %d %s", n, needed[0], needed[n-1], unknown)
+	}
+}
+
+// standIn returns a timesheet that only dates an epoch. Without it, the epochs around could fall in any period.
+func standIn(epoch uint64, start, end time.Time) *evidence.Timesheet {
+	length := max(end.Sub(start), 0)
+	return &evidence.Timesheet{Epoch: epoch, Start: start, End: start.Add(length), Gaps: evidence.Gaps{Length: length}}
+}
+
+// bridgeTo adds stand-ins of equal length for any timesheets that are missing before the given one.
+func (o *Observed) bridgeTo(sheet *evidence.Timesheet) {
+	for epoch := o.next(); epoch < sheet.Epoch; epoch = o.next() {
+		left := time.Duration(sheet.Epoch - epoch)
+		start := sheet.Start.Add(-left * sheet.Length)
+		if n := len(o.Timeline); n > 0 {
+			start = o.Timeline[n-1].End
+		}
+		o.Timeline = append(o.Timeline, standIn(epoch, start, start.Add(sheet.Start.Sub(start)/left)))
+	}
+}
+
+// dateBySeals is for a reading whose observations could not be listed. It dates each epoch that has no certified
+// timesheet by its seal. All the time since the last belongs to the next epoch, and is unseen.
+func (r *Reading) dateBySeals() {
+	old := r.Observed.Timeline
+	t := slices.DeleteFunc(slices.Clone(old), func(s *evidence.Timesheet) bool { return s.Epoch > r.Range.Skip })
+	o := Observed{Timeline: t, Skipped: r.Range.Skip}
+	for _, e := range r.Epochs {
+		sheet := old.At(e.Epoch)
+		if sheet != nil && sheet.Certified {
+			o.bridgeTo(sheet)
+			o.Timeline = append(o.Timeline, sheet)
+		} else if !e.Unverified {
+			sheet = standIn(e.Epoch, e.Time.Add(-e.Length), e.Time)
+			o.bridgeTo(sheet)
+			if n := len(o.Timeline); n > 0 {
+				sheet = standIn(e.Epoch, o.Timeline[n-1].End, e.Time)
+			}
+			o.Timeline = append(o.Timeline, sheet)
+		}
+	}
+	if len(o.Timeline) == 0 || r.Observed.Omitted.First > 0 {
+		return
+	}
+	for _, sheet := range old[:countTimed(old)] {
+		if sheet.Epoch >= o.next() {
+			o.bridgeTo(sheet)
+			o.Timeline = append(o.Timeline, sheet)
+		}
+	}
+	end := o.Timeline[len(o.Timeline)-1].End
+	r.Observed.At, r.Observed.Timeline = end, append(o.Timeline, standIn(o.next(), end, end))
+}
+
+// mending says how far the attempts to fill a reading's holes have come.
+type mending struct {
+	after uint64    // the last hole that was tried
+	next  time.Time // when to try more
+}
+
+const (
+	holesAtOnce = 256
+	mendPause   = 5 * time.Second // after an attempt that filled none
+)
+
+// mend tries to fill some of the holes of a reading that is being made, whose epochs must be completed afterwards. It
+// takes them in turn, so that those which are lost for good hold up no others.
+func (r *Reader) mend(ctx context.Context, next *Reading) {
+	if len(next.holes) == 0 || time.Now().Before(next.mending.next) {
+		return
+	}
+	i, _ := slices.BinarySearch(next.holes, next.mending.after+1)
+	holes := next.holes[i%len(next.holes):]
+	n, _ := slices.BinarySearch(holes, holes[0]+holesAtOnce)
+	in := ledger.EpochRange{Skip: holes[0] - 1, Through: holes[n-1]}
+	next.mending = mending{in.Through, time.Now().Add(mendPause)}
+
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
+	listings, err := r.askMajority(ctx, func(ctx context.Context, l *listing) (err error) {
+		replica := r.ledger.Pinned(l.replica)
+		l.epochs, err = listEpochs(ctx, replica, in)
+		if err == nil {
+			l.observations, _, err = replica.Observations(ctx, in, 0)
+		}
+		return err
+	})
+	if err != nil {
+		return
+	}
+	first := int(in.Skip - next.Range.Skip)
+	counts, _, _ := r.recount(ctx, listings, next.Epochs[first:in.Through-next.Range.Skip]) // The rest stay holes.
+	markHoles(counts)
+	mended := *next
+	mended.Epochs, mended.Archived = slices.Clone(next.Epochs), min(next.Archived, first)
+	copy(mended.Epochs[first:], counts)
+	open := next.Observed.Timeline[countTimed(next.Observed.Timeline):]
+	mended.Observed.merge(listings)
+	mended.Observed.Timeline = append(mended.Observed.Timeline, open...)
+	mended.completeEpochs()
+	if len(mended.holes) < len(next.holes) && mended.checkChain(first) == nil {
+		*next = mended
+		next.mending.next = time.Time{}
+	}
+}

@@ -1,0 +1,195 @@
+package register
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/parallel"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// This file is the one place that says which sites a period has, and which of their epochs. The register, the commands,
+// the report and the dossier all come here. Every site of the roster is in every period, unless its record shows that
+// it was not there. The roster's word alone leaves out only a site that has left and no longer answers.
+
+// judge leaves out any site whose view is nil. stale says why a view may be out of date, as [recount.Reading.Doubt]
+// does.
+func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time, stale func(*View) string) *Judgement {
+	edition := roster.Latest()
+	j := &Judgement{
+		RosterID: roster.ID().String(), Edition: len(roster), Digest: edition.Digest(), Roster: roster,
+		Views: map[string]*View{}, Others: map[string]*View{},
+	}
+	q := question{p, now, now.Round(0)}
+	for _, v := range views {
+		if v == nil || stale(v) != "" {
+			continue
+		}
+		if present := v.present(now); !present.IsZero() && present.Before(q.today) {
+			q.today = present
+		}
+	}
+	judged := make([]*standing.Site, len(views))
+	parallel.Each(views, func(i int, v *View) {
+		if v != nil {
+			judged[i] = v.judge(edition.Sites[i], q, stale(v))
+		}
+	})
+	var sites []standing.Site
+	for i, s := range judged {
+		if s != nil {
+			sites, j.Views[s.Name] = append(sites, *s), views[i]
+		} else if views[i] != nil {
+			j.Others[edition.Sites[i].Name] = views[i]
+		}
+	}
+	j.AllSites = standing.AssessSites(sites)
+	return j
+}
+
+// A question is a span, and when it was asked about.
+type question struct {
+	recount.Span
+	now time.Time // by the reader's clock
+
+	// today is the earliest date that the reader's clock or any running site's shows. Only dates can tell how long ago a
+	// silent site was last heard, and no one clock that is fast may push its violation out of a period.
+	today time.Time
+}
+
+// present returns what the site's clocks show at the reader's time now, or zero if it has never been read.
+func (v *View) present(now time.Time) time.Time {
+	t := v.Observed.Timeline
+	if len(t) == 0 {
+		return time.Time{}
+	} else if v.Testified {
+		return t[len(t)-1].End
+	}
+	return t[len(t)-1].End.Add(now.Sub(v.Observed.At))
+}
+
+// judge returns a site's part in the standing of a period, or nil if it was not there then.
+func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
+	period := v.Period(q.Span, q.now)
+	if stale != "" {
+		period = v.Period(q.Span, q.today)
+	}
+	if v.unknown == nil && len(v.Replaced) == 0 {
+		if v.hadNotJoined(s, q, period) {
+			return nil
+		}
+		if s.HasLeft() {
+			last := v.lastEpoch(s)
+			if v.hadLeft(s, last, q, period, stale != "") {
+				return nil
+			}
+			if v.isFinished(last) {
+				stale = ""
+				if !period.Ended || period.Last > last {
+					period.Ended, period.Last = true, last
+				}
+			}
+		}
+	}
+	if v.Accord == nil {
+		return new(standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)))
+	}
+	if v.unknown != nil {
+		stale = strings.TrimSpace(fmt.Sprintf("What the office has kept of this site cannot be read: %v. %s", v.unknown, stale))
+	}
+	if len(v.Replaced) > 0 {
+		stale = strings.TrimSpace(twoHistories + " " + stale)
+	}
+	site := v.assess(s, v.Reading, period, stale, v.uninspected(s, q, period))
+	for _, r := range v.Replaced {
+		if earlier := v.assess(s, r, r.Period(q.Span, q.today), stale, ""); earlier.Overall == standing.NotCompliant {
+			return earlier
+		}
+	}
+	return site
+}
+
+const twoHistories = "This site's replicas have signed two histories, so it can pass only under a successor accord."
+
+func (v *View) assess(s evidence.Site, r *recount.Reading, p standing.Period, stale, doubt string) *standing.Site {
+	site := &standing.Site{
+		Name: s.Name, Standing: r.Assess(v.Accord, p, strings.TrimSpace(stale+" "+doubt)), Silent: stale != "",
+		Accord: v.Accord, Epochs: p.Of(r.Epochs),
+	}
+	if n := len(site.Epochs); n > 0 {
+		site.Age = r.Timeline().Age(site.Epochs[n-1].Epoch)
+	}
+	return site
+}
+
+// hadNotJoined reports whether both the roster and the site's record begin after a period.
+func (v *View) hadNotJoined(s evidence.Site, q question, p standing.Period) bool {
+	return p.Ended && p.Last == 0 && !q.To.After(s.Joined) && v.Accord.Loss() == nil
+}
+
+// uninspected returns a sentence if a period has some time in which the site was in the roster, but its inspection had
+// not begun. The parties' clocks may differ from the site's by as much as those of two sites.
+func (v *View) uninspected(s evidence.Site, q question, p standing.Period) string {
+	first := v.Observed.Timeline.At(1)
+	if first == nil || !p.Includes(1) || s.Joined.IsZero() || first.Start.Sub(s.Joined) <= standing.ClockSpread ||
+		!q.Start(v.present(q.now)).Before(first.Start) {
+		return ""
+	}
+	return fmt.Sprintf("This site joined the roster on %s UTC, but its inspection began only on %s UTC.",
+		s.Joined.UTC().Format(time.DateTime), first.Start.UTC().Format(time.DateTime))
+}
+
+// lastEpoch returns the last epoch that counts at a site which has left. That is the roster's, unless a later one was
+// over its budget for compute while the site was still in the roster.
+func (v *View) lastEpoch(s evidence.Site) uint64 {
+	last := s.LastEpoch
+	if v.Last() <= last {
+		return last
+	}
+	_, first := v.Observed.Timeline.Needs(v.Accord, standing.Period{First: last + 1})
+	epochs := standing.Period{First: first}.Of(v.Epochs)
+	if i := slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(s.Left) }); i >= 0 {
+		epochs = epochs[:i]
+	}
+	for _, over := range standing.ComputeFindings(v.Accord, epochs) {
+		last = max(last, over.LastEpoch)
+	}
+	return last
+}
+
+// hadLeft reports whether a site had stopped before a period, after its last epoch.
+func (v *View) hadLeft(s evidence.Site, last uint64, q question, p standing.Period, silent bool) bool {
+	switch {
+	case !silent: // The period's own epochs show it, so that a dossier of the period does too.
+		return p.First > last && !v.servedAfter(p.First-1)
+	case v.servedAfter(last):
+		return false
+	case v.isFinished(last):
+		return p.First > last
+	}
+	known := p.Of(v.Epochs)
+	return q.Start(q.today).After(s.Left) && (len(known) == 0 || known[0].Epoch > last)
+}
+
+// servedAfter reports whether any epoch after the given one is known to have had output, whether recorded or
+// concealed, or has a challenge that leaving must not undo. An epoch with no output can have follow-ups and credit.
+func (v *View) servedAfter(epoch uint64) bool {
+	matters := func(e *evidence.Summary) bool {
+		return e.Epoch > epoch && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
+	}
+	concealed := func(f *evidence.Finding) bool { return f.Epoch > epoch && f.Kind() == "concealment" }
+	unread := func(hole uint64) bool { return hole > epoch }
+	return slices.ContainsFunc(v.Epochs, matters) || slices.ContainsFunc(v.Findings, concealed) ||
+		slices.ContainsFunc(v.Holes(), unread)
+}
+
+// isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch
+// is final, and the next shows that it had stopped.
+func (v *View) isFinished(last uint64) bool {
+	next := v.Epoch(last + 1)
+	return v.Range.Skip+uint64(v.Archived) >= last && next != nil && !next.Unverified && !v.servedAfter(last)
+}
