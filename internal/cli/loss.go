@@ -202,7 +202,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s has no root that the office accepted, so nothing was signed: check --data; if the office has really accepted none, or its disk is lost too, add --nothing-accepted", self.Dir)
 	}
 	terms := *a.Latest()
-	terms.Nonce = wire.Hash(accord.NewSecret()) // gives the successor a new identity
+	terms.Nonce = accord.NewSuccessorNonce()
 	if err := replaceReplicas(&terms, c.Replace); err != nil {
 		return err
 	}

@@ -376,7 +376,9 @@ func (s *service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 		published := state.LastSealed()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), quorum.MaxBatch); last++ {
 			summary, err := s.bundler.summary(ctx, state, last+1)
-			if err != nil {
+			if errors.Is(err, errChapter) { // The caller sees the hole, and can still read the present.
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			summaries = append(summaries, wire.Marshal(summary))

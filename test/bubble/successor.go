@@ -12,7 +12,7 @@ func (c *Cluster) Succeed(changes ...Change) {
 	c.t.Helper()
 	a := c.Accord()
 	terms := changed(a, changes)
-	terms.Nonce = wire.Hash(accord.NewSecret())
+	terms.Nonce = accord.NewSuccessorNonce()
 	successor, err := wire.NewAccord(terms)
 	c.check(err)
 	loss := &wire.Loss{Predecessor: a.ID(), Earlier: a.Loss().Ended()}

@@ -195,3 +195,22 @@ func TestDamagedTimesheetsMoveNoViolationIntoACleanPeriod(t *testing.T) {
 		}
 	})
 }
+
+func TestADossierCannotLeaveASuccessorsLossOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, nil)
+		c := p.sites[0]
+		c.WaitClosed(1)
+		c.Wipe("replica")
+		c.Succeed()
+		c.Switch(c.Names()...)
+		c.WaitClosed(1)
+		p.publish(func(e *evidence.Edition) { e.Sites = append(e.Sites, evidence.SiteOf("next", c.Accord(), time.Now())) })
+		s, parts := p.export(recount.Span{Last: time.Hour})
+		must(p.verify(s, parts...))
+		s.Sites[1].Accord = must(evidence.ParseAccord(evidence.MarshalAccord(c.Accord())))
+		if _, err := p.verify(s, parts...); err == nil {
+			t.Error("it verifies without the loss")
+		}
+	})
+}

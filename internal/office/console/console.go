@@ -303,10 +303,9 @@ func (q *query) answer(v view) (any, *refusal) {
 	return nil, &refusal{http.StatusServiceUnavailable, "The office cannot get valid evidence from the replicas just now. Try again shortly."}
 }
 
-// stale reports whether the page should warn that it is out of date. There is no warning if the reading
-// of the ledger began long ago but has only just completed.
+// stale reports whether the page should warn that it is out of date. A reading from too few replicas renews nothing.
 func (q *query) stale() bool {
-	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > recount.StaleAfter
+	return q.now.Sub(cmp.Or(q.snapshot.Complete, q.snapshot.Read)) > recount.StaleAfter
 }
 
 // number returns the numeric parameter with the given name. The argument otherwise is the default, for
@@ -445,7 +444,7 @@ type pageData struct {
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip,
+	f := pageData{name, q.accord, cmp.Or(q.snapshot.Complete, q.snapshot.Read), q.now, q.stale(), q.snapshot.Range.Skip,
 		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)

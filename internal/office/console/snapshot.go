@@ -30,6 +30,10 @@ const (
 	slowRefresh = 5 * time.Second // the longest pause
 )
 
+// ViolationsFile is in the office's data folder. A [recount.Keeper] has in it every violation that the console has
+// verified, so that they outlast the replicas.
+const ViolationsFile = "violations.v5"
+
 // A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
 type snapshot struct {
 	*recount.Reading
@@ -65,6 +69,8 @@ func (c *console) publish(reading *recount.Reading, filed ...wire.Fact) *snapsho
 // It reads the newest epochs first. Between later readings it works back to the first epoch, in place of a pause.
 func (c *console) watch(ctx context.Context) {
 	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v4"))
+	violations := recount.NewKeeper(c.self.Accord(), filepath.Join(c.self.Dir, ViolationsFile))
+	_, _ = violations.Recall() // If that fails, they are only written again.
 	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
@@ -74,8 +80,9 @@ func (c *console) watch(ctx context.Context) {
 			pause = 0
 			batch, err = c.readEarlier(ctx, reader, batch)
 		}
+		err = errors.Join(err, violations.KeepViolations(c.snapshot.Load().Reading))
 		if err != nil && !failing && ctx.Err() == nil {
-			c.self.Log.Warn("the console cannot read the ledger", "error", err)
+			c.self.Log.Warn("the console cannot read the ledger, or keep its violations", "error", err)
 		}
 		failing = err != nil
 		if failing {

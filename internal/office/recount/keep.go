@@ -131,6 +131,16 @@ func (k *Keeper) Keep(r *Reading) error {
 	return err
 }
 
+// KeepViolations is like [Keeper.Keep], but only for what proves a violation. The reading may be of any range. When
+// the file is recalled, the other epochs are holes.
+func (k *Keeper) KeepViolations(r *Reading) error {
+	proof := &Reading{Epochs: r.Failed()}
+	if slices.ContainsFunc(r.Findings, func(f *evidence.Finding) bool { return f.Kind() == "concealment" }) {
+		proof.incidents = r.incidents
+	}
+	return k.Keep(proof)
+}
+
 func hasOnlyGrown(was, is fs.FileInfo) bool {
 	return was == nil || is != nil && os.SameFile(was, is) && is.Size() >= was.Size()
 }

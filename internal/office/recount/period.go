@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -50,10 +51,7 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	start.deriveFindings(new(Reading), listings, r.quorum())
 
 	// Guess from the policy how many epochs the period has, and double that until the timesheets reach back far enough.
-	omitted, err := r.omission(ctx, to, archived)
-	if err != nil {
-		return nil, err
-	}
+	omitted := r.omission(ctx, to, archived)
 	last, length := archived, time.Since(from)
 	if omitted.First > 0 {
 		last, length = omitted.First-1, to.Sub(from)
@@ -89,9 +87,9 @@ const leastOmission = 16
 
 // omission returns the archived epochs that a period which ends at a date does not need. One honest replica's answer is
 // enough, since a liar cannot forge a later timesheet with an early date.
-func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) (evidence.Omission, error) {
+func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) evidence.Omission {
 	if to.IsZero() || archived < leastOmission {
-		return evidence.Omission{}, nil
+		return evidence.Omission{}
 	}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		l.observations, err = r.ledger.Pinned(l.replica).TimesheetsBy(ctx, to)
@@ -105,10 +103,36 @@ func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) (e
 			}
 		}
 	}
-	if len(listings) < r.quorum() || o.First+leastOmission > o.Last {
-		return evidence.Omission{}, err
+	if err != nil || len(listings) < r.quorum() { // as when the date is in a chapter that they have lost
+		return evidence.Omission{}
 	}
-	return o, nil
+	return r.afterNextReports(ctx, o)
+}
+
+// afterNextReports returns what is worth omitting after each checker's first report in an omission. Without that
+// report, the checker's process would seem to have stopped in the period, with some probes unreported.
+func (r *Reader) afterNextReports(ctx context.Context, o evidence.Omission) evidence.Omission {
+	awaited := slices.Clone(r.self.Accord().At(o.First).Names(wire.Checker))
+	for n := uint64(1); o.First+leastOmission <= o.Last; n *= 2 {
+		if len(awaited) == 0 {
+			return o
+		}
+		next := ledger.EpochRange{Skip: o.First - 1, Through: o.First - 1 + n}
+		listings, err := r.askMajority(ctx, func(ctx context.Context, l *listing) (err error) {
+			l.observations, _, err = r.ledger.Pinned(l.replica).Observations(ctx, next, 0)
+			return err
+		})
+		if err != nil {
+			break
+		}
+		for _, l := range listings {
+			for _, report := range l.observations.Reports {
+				awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == report.Signer })
+			}
+		}
+		o.First += n
+	}
+	return evidence.Omission{}
 }
 
 // Earlier returns a copy of a reading with up to n more of the epochs before it. Any that it cannot verify are holes.

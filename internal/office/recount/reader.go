@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -327,6 +328,9 @@ func (r *Reading) StandingBetween(a *wire.Accord, from, to time.Time, doubt stri
 
 // Assess is like [Reading.Standing], for a range of epochs.
 func (r *Reading) Assess(a *wire.Accord, p standing.Period, doubt string) standing.Standing {
+	if err := accord.CheckHasItsLoss(a); err != nil {
+		doubt += " Nothing is claimed, since " + err.Error() + "."
+	}
 	doubt = strings.TrimSpace(doubt + " " + r.holeDoubt(a, p))
 	coverage := standing.AssessCoverage(a, standing.CoverageEvidence{
 		Period: p, Timeline: r.Timeline(), Reports: r.Observed.Reports, Findings: r.Findings, Undated: r.undated,

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 )
@@ -172,11 +173,13 @@ func ReadSnapshot(trusted evidence.Roster, from io.Reader) (*Snapshot, error) {
 }
 
 func (p *Checkpoint) verify(site evidence.Site) error {
-	if p.Accord != nil && p.Accord.ID() != site.Accord {
+	if p.Accord == nil {
+		return nil
+	} else if p.Accord.ID() != site.Accord {
 		return errors.New("it has another accord than in the roster")
 	}
-	if len(p.Cosignatures) == 0 {
-		return nil
+	if err := accord.CheckHasItsLoss(p.Accord); err != nil || len(p.Cosignatures) == 0 {
+		return err
 	}
 	return p.Accord.CheckCosigned(p.Cosignatures[0].Epoch, p.Cosignatures[0].LogRoot, p.Cosignatures)
 }
