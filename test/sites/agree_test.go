@@ -128,7 +128,9 @@ func TestASiteOfTheRosterIsNotLeftOutBecauseItsRecordBeginsLater(t *testing.T) {
 		before := recount.Span{To: time.Now()}
 		time.Sleep(2 * time.Second)
 		p.sites = append(p.sites, late)
-		p.publish(func(e *evidence.Edition) { e.Sites = append(e.Sites, evidence.SiteOf("late", late.Accord(), time.Now())) })
+		p.publish(func(e *evidence.Edition) {
+			e.Sites = append(e.Sites, evidence.SiteOf("late", late.Accord(), time.Now()))
+		})
 		time.Sleep(time.Second)
 		listed := recount.Span{To: time.Now()}
 		for _, name := range late.Names() {

@@ -32,7 +32,7 @@ func TestALostChapterFailsOnlyThePeriodsThatNeedIt(t *testing.T) {
 	for _, lost := range []string{"0000000001*.facts", "0000000003*.bundles"} {
 		t.Run(lost, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := bubble.Start(t, slices.Concat(smallCluster, []string{"--epoch=2s", "--policy=receipt_window=2s"})...)
+				c := bubble.Start(t, slices.Concat(smallCluster, []string{"--epoch=2s"})...)
 				c.Chat(20)
 				fileAt := func(replica string) string {
 					names, _ := c.Disk(replica).List()
@@ -60,7 +60,7 @@ func TestALostChapterFailsOnlyThePeriodsThatNeedIt(t *testing.T) {
 				c.Chat(150)
 				c.WaitSealed(c.Progress().Sealed + 2)
 
-				reader := c.Reader()
+				reader := recount.NewReader(c.As("office-0"), "") // which has no cache of them
 				r := next(t, reader, new(recount.Reading))
 				if s := r.Standing(c.Accord(), from, ""); s.Grade != standing.AnswersOnly {
 					t.Errorf("a later period: %s", s.Because)
