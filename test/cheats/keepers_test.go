@@ -26,7 +26,7 @@ func keepersOf(c *bubble.Cluster) map[uint32][]string {
 
 func TestAFailedSampleIsAsSafeAsTextFromItsVerdictOn(t *testing.T) {
 	for racks, want := range map[int]int{0: 4, 3: 5} {
-		bubble.Test(t, func(t *testing.T) {
+		test := func(t *testing.T) {
 			c := bubble.Start(t, "--vaults=9", fmt.Sprint("--racks=", racks), "--epoch=3s", "--samples=6",
 				"--policy=probe=1000h", "--cheat=other-model=1")
 			c.Chat(8)
@@ -37,7 +37,8 @@ func TestAFailedSampleIsAsSafeAsTextFromItsVerdictOn(t *testing.T) {
 					t.Errorf("with %d racks, challenge %d is only on %v", racks, index, keepers[index])
 				}
 			}
-		})
+		}
+		t.Run(fmt.Sprint(racks), func(t *testing.T) { bubble.Test(t, test) })
 	}
 }
 

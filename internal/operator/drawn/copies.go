@@ -88,8 +88,9 @@ func (s *Store) KeepCopy(file []byte) error {
 	s.mu.Lock()
 	for _, e := range s.files {
 		lacks := func(ch Challenge) bool { return !e.has(ch.Index) }
-		held = held || e.epoch == k.Epoch && !e.unreadable && !slices.ContainsFunc(k.Challenges, lacks)
-		if !e.failed() {
+		if e.epoch == k.Epoch && !e.unreadable && !slices.ContainsFunc(k.Challenges, lacks) {
+			held = held || len(k.Posted) == 0 || !e.waits()
+		} else if !e.failed() {
 			taken += e.size
 		}
 	}

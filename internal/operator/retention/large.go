@@ -195,6 +195,9 @@ func (l *largeWrite) writeRecipe(id tenant.ID) *recipeWrite {
 		}
 	}
 	plan := chunk.NewPlan(text, chunks, places, l.segmentName(shard.Shared, l.last))
+	for _, source := range plan.Sources {
+		born = max(born, source.Born) // Its gateway may have heard of an epoch sooner.
+	}
 	sizes := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(answer.Text))), uint64(len(answer.Metadata)))
 	request.Prompt, answer.Text, answer.Metadata = nil, nil, nil
 

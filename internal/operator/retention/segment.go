@@ -43,11 +43,10 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Policy().Epoch.Duration/4)
 	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
 	r := c.currentRing() // A placement is unusable as soon as the gateway knows that too many of its vaults are retired.
-	otherRacks := r.racked() && e.placement.recorded.Ring != r.number
-	if e.blocks >= segmentBlocks || !e.placement.usable() || otherRacks {
+	if e.blocks >= segmentBlocks || !e.placement.usable() || e.placement.recorded.Ring != r.number {
 		return true
 	}
-	if r.coded(e.placement).shape.Data < e.placement.shape.Data && e.placement.recorded.Ring == r.number {
+	if r.coded(e.placement).shape.Data < e.placement.shape.Data {
 		return true // One of its vaults has gone, so later blocks need a sturdier code.
 	}
 	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.

@@ -27,6 +27,7 @@ type Rings struct {
 	vaults []string     // of the current ring
 	racks  Racks        // likewise
 	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
+	from   uint64       // the epoch of the amendment that began the latest ring, or 0 if that is unknown
 	before *Rings       // the history without its latest ring, or nil
 }
 
@@ -52,7 +53,11 @@ func (c *RingsCache) Of(a *wire.Accord) *Rings {
 func RingsOf(a *wire.Accord) *Rings {
 	r := new(Rings)
 	for _, terms := range slices.Backward(slices.Collect(a.Since(0))) {
-		r = r.Next(terms.Names(wire.Vault), RacksOf(terms))
+		next := r.Next(terms.Names(wire.Vault), RacksOf(terms))
+		if m := terms.LastAmendment(); m != nil && next != r {
+			next.from = m.From
+		}
+		r = next
 	}
 	return r
 }
@@ -108,6 +113,15 @@ func rehome(homes, vaults, added []string, racks Racks) []string {
 
 // Current returns the number of the latest ring.
 func (r *Rings) Current() uint32 { return uint32(len(r.homes) - 1) }
+
+// EndedBefore reports whether gateways had left a ring before an epoch began. They do so as soon as they hear of an
+// amendment, which is before it applies.
+func (r *Rings) EndedBefore(ring uint32, epoch uint64) bool {
+	for r.Current() > ring+1 {
+		r = r.before
+	}
+	return r.Current() > ring && r.from != 0 && r.from < epoch
+}
 
 // Vaults returns the latest ring. The caller must not change it.
 func (r *Rings) Vaults() []string { return r.vaults }

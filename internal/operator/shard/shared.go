@@ -8,14 +8,14 @@ import (
 // This file has the rules by which requests share text, which an agent sends again with each of its calls.
 //
 // A segment of the kind [Shared] has one block. It holds chunks of a prompt that were new, and perhaps a recipe, which
-// says how to put the prompt together from those and from the chunks of other such segments, its sources. A source has
-// the recipe's placement and shape, so the two always have the same homes. It may be of any lane, and may outlive its
+// says how to put the prompt together from those and from the chunks of other such segments, its sources. A source is
+// born no later, and has the recipe's placement and shape, so the two always have the same homes. It may be of any lane, and may outlive its
 // own exchange. Nobody counts references. Three rules keep a source for as long as a draw can need a recipe that uses
 // it:
 //
 //  1. A vault's shard of a recipe counts towards the quorum only if the vault then holds its shard of every source.
-//  2. A vault keeps each shared segment that was born at or above its floor. The floor is at most the [Horizon], and at
-//     most the Needs of each recipe that it holds and that a draw may need.
+//  2. A vault keeps each shared segment that was born at or above its floor, which is at most the [Horizon]. For each
+//     recipe that it holds and that a draw may need, it also keeps those born from that one's Needs to its Born.
 //  3. If a vault's floor falls, because it has got a recipe that it lacked, repair starts over, and rebuilds the
 //     sources.
 //
@@ -30,8 +30,8 @@ const (
 	MaxLife = 4
 )
 
-// Horizon returns the lowest Born of a source that a new recipe may use, given the oldest epoch that can still be
-// opened and the length of an epoch.
+// Horizon returns the lowest Born of a source that a new recipe may use, given the oldest epoch that is not
+// settled and the length of an epoch.
 func Horizon(oldest uint64, epoch time.Duration) uint64 {
 	life := min(uint64((usefulLife+epoch-1)/epoch), MaxLife)
 	return max(oldest, life) - life

@@ -78,7 +78,7 @@ func (w *epochWork) deliver(ctx context.Context) {
 			continue
 		}
 		slow = max(slow-1, 0)
-		w.keepPosted(held[:len(blobs)], encrypted)
+		w.keepPosted(ctx, held[:len(blobs)], encrypted)
 		w.noteHandedIn(held[:len(blobs)])
 		if len(blobs) == len(held) || size <= callBytes {
 			sleep.For(ctx, deliverEvery)

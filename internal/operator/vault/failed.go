@@ -24,7 +24,8 @@ import (
 // shards, by the same three rules:
 //
 //   - Placement. A case's keepers are the first homes of a stripe, and one more than that stripe can lose.
-//   - Writing. The vault that opens a sample gives the others their copies before it hands the opening in.
+//   - Writing. The vault that opens a sample gives the others their copies before it hands the opening in,
+//     and again with what the tap has encrypted.
 //   - Repair. A keeper fetches what it lacks from whoever has it, and is not caught up until it has done so.
 //
 // Erasures spread with the repair.
@@ -93,7 +94,7 @@ func (r *revealer) copyTo(ctx context.Context, vault string, request *vaultpb.Ke
 
 // Keep stores a copy of a case that the caller is revealing.
 func (s server) Keep(_ context.Context, request *vaultpb.KeepRequest) (*vaultpb.KeepReply, error) {
-	size := int64(len(request.File))
+	size := max(int64(len(request.File)), mostUnkept/256) // Even a small one takes a sync.
 	defer s.copiesUnkept.Add(-size)
 	if s.copiesUnkept.Add(size) > mostUnkept {
 		return nil, errSlowDisk

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -85,14 +87,22 @@ func (w *epochWork) keep(ctx context.Context, opened map[*task]*link.Opening) (k
 	return kept
 }
 
-// keepPosted adds to the cases of some postings what a tap has encrypted of them.
-func (w *epochWork) keepPosted(postings []posting, encrypted map[uint32][]byte) {
+// keepPosted adds to the cases of some postings what a tap has encrypted of them, here and on their keepers.
+func (w *epochWork) keepPosted(ctx context.Context, postings []posting, encrypted map[uint32][]byte) {
 	for _, p := range postings {
 		for _, t := range p.tasks {
 			if blob := encrypted[t.Index]; blob != nil && p.kept != nil {
-				w.inBackground(&w.unkept, int64(len(blob)), func() error {
+				added := w.inBackground(&w.unkept, int64(len(blob)), func() error {
 					<-p.kept
 					return w.drawn.AddPosted(w.epoch, t.Index, blob)
+				})
+				w.inBackground(&w.uncopied, 2*int64(len(blob)), func() error {
+					<-added
+					file, _ := w.drawn.File(w.epoch, t.Index) // It may have matched already.
+					if k, _, unreadable := drawn.Decrypt(w.self.Secrets, file); unreadable == nil {
+						w.spread(context.WithoutCancel(ctx), k)
+					}
+					return nil
 				})
 			}
 		}
@@ -142,15 +152,31 @@ func (v *Vault) followVerdicts(ctx context.Context) {
 	if v.drawn.Upgraded() {
 		_ = disk.WriteUnsynced(nodedisk.Of(v.self), checksumsMarker, nil) // The next start tries again.
 	}
+	// A disk that hangs on a write must not stop lost openings from being restored.
+	verdicts := make(chan map[uint64][]evidence.Reason)
+	var recording sync.WaitGroup
+	defer recording.Wait()
+	defer close(verdicts)
+	recording.Go(func() { v.recordVerdicts(verdicts) })
 	// One tap may lag another.
-	for client, failing := ledger.New(v.self), false; sleep.Beat(ctx, time.Second); client.AskAnother() {
+	for client := ledger.New(v.self); sleep.Beat(ctx, time.Second); client.AskAnother() {
 		epochs := v.drawn.Unjudged()
 		if len(epochs) == 0 {
 			continue
 		}
 		judgments, _ := client.Judgments(ctx, epochs...) // After a failure, the next round asks again.
 		v.restore(ctx, judgments)
-		err := v.drawn.Judge(judgments.Verdicts)
+		select {
+		case verdicts <- judgments.Verdicts:
+		default:
+		}
+	}
+}
+
+func (v *Vault) recordVerdicts(rounds <-chan map[uint64][]evidence.Reason) {
+	var failing bool
+	for verdicts := range rounds {
+		err := v.drawn.Judge(verdicts)
 		if err != nil && !failing {
 			v.self.Log.Warn("cannot record verdicts; retrying", "err", err)
 		}

@@ -25,6 +25,7 @@ type localStore struct {
 	runID       uint64      // tells inventory cursors of this run from those of earlier runs
 	losses      uint64      // the store's count of losses, as noteRound last saw it
 	watermarks  watermarks
+	filesEpoch  uint64 // the oldest unsettled epoch, when the active files were last finished
 	// uninformed is set from the start of the process until it has read the settled seals from the ledger. Watermarks
 	// are kept only in memory, so until then they do not account for what an earlier run pruned. Peers are told of
 	// this flag, so that they do not mistake pruned data for lost data.
@@ -108,10 +109,19 @@ func (l *localStore) Floor() (floor, swept uint64) {
 	return stats.Floor, max(stats.HighestFloor, cmp.Or(l.sweptEarlier.Load(), l.watermarks.oldestEpoch()))
 }
 
+// Pins implements [repair.Store].
+func (l *localStore) Pins(born uint64) bool { return l.store.Keeps(born) }
+
 // prune removes what no draw can need, given the length of an epoch. Its results are those of [store.Store.Prune].
 // Before it removes anything, it calls note with what the next run should take for sweptEarlier.
 func (l *localStore) prune(epoch time.Duration, note func(swept uint64)) (all bool, err error) {
 	l.store.Outlive(l.watermarks.outlivedEpoch())
+	if oldest := l.watermarks.oldestEpoch(); oldest != l.filesEpoch { // A file stays for as long as its newest text.
+		if l.filesEpoch != 0 {
+			l.store.FinishFiles()
+		}
+		l.filesEpoch = oldest
+	}
 	informed := !l.uninformed.Load()
 	horizon := shard.Horizon(l.watermarks.oldestEpoch(), epoch)
 	if informed {

@@ -46,13 +46,13 @@ func TestTheSimulationCatchesPlantedFaultsInSharing(t *testing.T) {
 		{"2 raise the floor above a recipe", "store/floor.go", "if len(span.needs) == 0", "if true"},
 		{"2 ignore a recipe below the floor", "store/floor.go", "if h.Needs < l.born {", "if false {"},
 		{"3 overlook a fall of the floor", "repair/planner.go", " && c.Falls == other.Falls", ""},
-		{"3 rebuild no expired source", "repair/planner.go", "|| h.Born < p.floor)", "|| true)"},
-		{"list no expired source", "store/inventory.go", "shared && h.Born >= floor", "floor < 0"},
+		{"3 rebuild no expired source", "repair/planner.go", "|| p.belowFloor(h.Born))", "|| true)"},
+		{"list no expired source", "store/inventory.go", "shared && s.floor.keeps(births{h.Born, h.Born})", "false"},
 		{"take a pruned pack for lost", "repair/planner.go", "h.Born < p.pages[home].GetSwept() || ", ""},
 		{"take an end mark for its pack", "store/inventory.go", " || !blocks.has(block)", " || len(blocks) < 0"},
 		{"believe a refused recipe", "repair/sources.go", "return e.End != 0 ||", "return true ||"},
 		{"read no recipe", "sources.go", "if !open {", "if !open || true {"},
-		{"never free a pack", "store/prune.go", " && span.born >= s.floor.born", ""},
+		{"never free a pack", "store/prune.go", " && s.floor.keeps(births{span.firstBorn, span.born})", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()

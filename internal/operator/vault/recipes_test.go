@@ -45,6 +45,7 @@ func (w *world) writeRecipe() {
 		if source.header.Placement == header.Placement && source.header.Shape == header.Shape {
 			sources, names = append(sources, source), append(names, source.header.Segment)
 			header.Needs = min(cmp.Or(header.Needs, source.header.Born), source.header.Born)
+			header.Born = max(header.Born, source.header.Born)
 		}
 	}
 	encoded := shard.NewCoder([]byte("key"), header.Segment).Split(header, make([]byte, header.Shape.Data*12<<10))

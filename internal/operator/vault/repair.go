@@ -85,7 +85,7 @@ func (r *repairer) run(ctx context.Context) {
 		r.noteRound(r.conditions(), r.report())
 		r.began = time.Now() // before the taps' word is read
 		committed := r.committed.current(&r.watermarks)
-		committed.Uninformed = r.uninformed.Load()
+		committed.Uninformed, committed.Audited = r.uninformed.Load(), r.audited.oldest
 		r.checkKeys(committed.Extents)
 		r.planner.SetCommitted(committed)
 		r.readInventories(ctx, r.planner.Begin(r.began, r.conditions()))
@@ -284,7 +284,7 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 func (v *Vault) conditions() repair.Conditions {
 	stats := v.store.Stats()
 	c := repair.Conditions{
-		Rings: v.rings.Of(v.self.Accord()), Losses: stats.Losses, Falls: stats.Falls,
+		Rings: v.rings.Of(v.self.Accord()), Losses: stats.Losses, Falls: stats.Falls, Outlived: v.watermarks.outlivedEpoch(),
 		Resumed: v.pauses.check(time.Now()), Unfit: v.unfit(stats.Unverified),
 	}
 	if v.lacksCases() {

@@ -97,6 +97,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 		if published.Unheld != nil {
 			v.Settled(&published.Unheld.Seal)
 		}
+		v.audited.advance(&published.Seal)
 		v.watermarks.noteSettled(published.Seal.Epoch)
 		if published.Seal.Epoch >= max(first.Frozen, prunedBefore) {
 			v.uninformed.Store(false)

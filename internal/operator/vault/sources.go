@@ -15,6 +15,7 @@ const roundEntries, roundRecipes = 4096, 64
 // repair/sources.go). The zero value is ready to use.
 type sourceSearch struct {
 	doubts uint64 // the planner's count, when the search began
+	end    uint64 // the files below this one were there then
 	next   store.Position
 	unread []*shard.Entry
 }
@@ -25,11 +26,15 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 	if !open {
 		return
 	} else if doubts != s.doubts {
-		*s = sourceSearch{doubts: doubts, next: store.Position{File: store.FirstLarge}}
+		*s = sourceSearch{doubts: doubts, end: own.NextLarge(), next: store.Position{File: store.FirstLarge}}
 	}
 	unwanted := func(e *shard.Entry) bool { return !p.WantsSources(e) }
 	s.unread = slices.DeleteFunc(s.unread, unwanted)
-	for taken, more := 0, true; more && taken < roundEntries && len(s.unread) < roundRecipes; {
+	more := true
+	for taken := 0; more && taken < roundEntries && len(s.unread) < roundRecipes; {
+		if s.next.File >= s.end && len(s.unread) > 0 && p.RecipesUnread() {
+			break // Newer recipes must not keep that search from ending.
+		}
 		var entries []*shard.Entry
 		next, unfinished, err := own.Inventory(s.next, func(e *shard.Entry) { entries = append(entries, e.Clone()) })
 		if err != nil {
@@ -46,5 +51,8 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 		} else {
 			s.unread = append(s.unread, e)
 		}
+	}
+	if len(s.unread) == 0 && (!more || s.next.File >= s.end) {
+		p.RecipesRead()
 	}
 }

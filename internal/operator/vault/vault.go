@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -74,6 +75,7 @@ type Vault struct {
 	repairState atomic.Pointer[repair.State] // what repair last found
 
 	committed            committed
+	audited              watermarks // as they would be with no hold
 	earlier              earlierFrames
 	vetted               atomic.Bool // see noteVetted; set from the start if the vault does not follow the taps
 	saver                committedSaver
@@ -140,7 +142,12 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	self.Gauge("vault_pruned_epoch", "The last epoch whose files were dropped.", func() float64 { return float64(v.pruned.Load()) })
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.space.Load()) })
 	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",
-		func() float64 { return float64(v.report().Margin) })
+		func() float64 {
+			if v.retiring() { // It shares no stripe.
+				return math.NaN()
+			}
+			return float64(v.report().Margin)
+		})
 	self.Gauge("vault_full_loss_margin", "That margin while all vaults are well.", func() float64 {
 		rings := v.conditions().Rings
 		return float64(rings.Shape(shard.Placement{Ring: rings.Current()}).Parity)
@@ -165,9 +172,8 @@ func (v *Vault) Serve(ctx context.Context) error {
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
 
-	retiring := func() bool { _, retired := v.self.Accord().Retirement(v.self.Name); return retired }
 	v.self.SetReady(func() error {
-		if retiring() { // The others count it as holding nothing, so their readiness is what must hold up an upgrade.
+		if v.retiring() { // The others count it as holding nothing, so their readiness is what must hold up an upgrade.
 			return nil
 		}
 		if v.ledgerLacksAmendment.Load() {
@@ -188,7 +194,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 	})
 	v.self.SetDetails(node.Details{
 		Note: func() string {
-			if retiring() {
+			if v.retiring() {
 				return "retiring: it takes no writes, and will exit once no draw can need its shards"
 			}
 			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults, not counting the last few seconds' writes", v.report().Margin)
@@ -202,6 +208,11 @@ func (v *Vault) Serve(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", v.self.Dir, errFolderSwapped)
 	}
 	return err
+}
+
+func (v *Vault) retiring() bool {
+	_, retired := v.self.Accord().Retirement(v.self.Name)
+	return retired
 }
 
 // maintain prunes, saves indexes and checks the free space, until ctx ends. It fails if the data folder is swapped, since

@@ -103,8 +103,9 @@ func (w *watermarks) codeOutlived(c *canon.Coder) {
 	})
 }
 
-// oldestEpoch returns the oldest epoch that can still be opened.
-func (w *watermarks) oldestEpoch() uint64 { return w.epoch.Load() + 1 }
+// oldestEpoch returns the oldest epoch that is not settled. It dates shared segments, so it must not stand still while a
+// hold grows.
+func (w *watermarks) oldestEpoch() uint64 { return w.settled.Load() + 1 }
 
 // oldest returns a lane's watermark.
 func (w *watermarks) oldest(lane wire.LaneID) uint64 {

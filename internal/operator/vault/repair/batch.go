@@ -44,6 +44,7 @@ type repairItem struct {
 	// These come from the taps: see committed.go.
 	confirmed   uint64 // an extent covers the blocks below this one
 	needed      uint64 // of that extent
+	retried     bool   // this is not the first attempt, so its shards have had time to arrive
 	exact       bool   // only an extent or an end mark shows that a block was confirmed
 	uncommitted uint64 // no draw can need the blocks from this one on, unless they have an end mark
 
@@ -268,7 +269,10 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 			o.short = append(o.short, block)
 			number, possible := item.header.Segment.Start+uint64(block), distinct(stripe)+absent
 			confirmed := item.wasConfirmed(number)
-			if possible >= item.header.Shape.Data && (confirmed || number < item.uncommitted) {
+			// No tap can dismiss a shared segment. But one that cannot have had a quorum is only doubted: see sources.go.
+			noQuorum := item.retried && item.header.Segment.Stream.Kind == shard.Shared &&
+				possible+b.refilling < item.header.Shape.LeastQuorum()
+			if possible >= item.header.Shape.Data && (confirmed || number < item.uncommitted && !noQuorum) {
 				continue
 			}
 			o.unrecoverable++

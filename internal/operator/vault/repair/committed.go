@@ -20,6 +20,12 @@ type Committed struct {
 	Complete map[wire.LaneID]bool
 	// Uninformed means that this vault does not yet know what it has pruned.
 	Uninformed bool
+	// Audited, if it is set, returns the lowest exchange of a lane that a draw may need, follow-ups aside.
+	Audited func(wire.LaneID) uint64
+}
+
+func (c Committed) isAudited(segment shard.Segment, limit uint64) bool {
+	return c.Audited != nil && limit <= c.Audited(segment.Stream.Conn.Lane)
 }
 
 // SetCommitted gives the planner the taps' word for this round. It must have been heard before Begin.
@@ -62,8 +68,9 @@ func (p *Planner) addExtents() {
 func (p *Planner) applyCommitted(item *repairItem) {
 	stream := item.header.Segment.Stream
 	item.exact, item.uncommitted = p.committed.Complete[stream.Conn.Lane], math.MaxUint64
+	item.retried = p.incomplete[item.header.Segment] != nil
 	dismissible := stream.Kind != shard.Copies && stream.Kind != shard.Shared
-	if item.exact && dismissible && p.incomplete[item.header.Segment] != nil {
+	if item.exact && dismissible && item.retried {
 		item.uncommitted = p.committedBelow[stream]
 	}
 }

@@ -50,6 +50,8 @@ type Store interface {
 	// Floor returns the epoch from which shared segments are kept even if they are prunable. The vault has pruned none
 	// that was born in the epoch swept or later.
 	Floor() (floor, swept uint64)
+	// Pins reports whether the shared segments that were born in an epoch below the floor are kept too.
+	Pins(born uint64) bool
 	// Refilling reports whether the vault began with an empty disk or has lost shards, and has not caught up since.
 	Refilling() bool
 }
@@ -60,6 +62,8 @@ type Conditions struct {
 	Rings  *shard.Rings
 	Losses uint64 // counts the times that the vault's disk lost shards
 	Falls  uint64 // counts the times that its floor fell, so that it needs shared segments which it had no use for
+	// Outlived is an epoch such that no draw can need an exchange that was admitted before its cut.
+	Outlived uint64
 	// Resumed is when the vault's process last resumed from a pause, during which it may have missed writes.
 	Resumed time.Time
 	// Unfit, if it is not nil, says why the vault cannot be counted on, whatever its index lists.
@@ -86,16 +90,17 @@ type Planner struct {
 	self  string
 	store Store
 
-	conditions   Conditions
-	peers        []string
-	cursors      map[string]*vaultpb.Cursor    // how far each peer's inventory has been read
-	incomplete   map[shard.Segment]*repairItem // the segments that could not be rebuilt in full
-	overflowed   bool                          // since the cursors were reset, some segment did not fit in incomplete
-	sawLaterRing bool                          // since the cursors were reset, a peer has listed a ring that is unknown here
-	oldSegments  map[oldStream]shard.Shard     // the header of each oldStream's latest segment, until that is prunable
-	retried      time.Time                     // when the incomplete segments were last retried
-	state        State
-	doubts       uint64 // see Doubts
+	conditions    Conditions
+	peers         []string
+	cursors       map[string]*vaultpb.Cursor    // how far each peer's inventory has been read
+	incomplete    map[shard.Segment]*repairItem // the segments that could not be rebuilt in full
+	overflowed    bool                          // since the cursors were reset, some segment did not fit in incomplete
+	sawLaterRing  bool                          // since the cursors were reset, a peer has listed a ring that is unknown here
+	oldSegments   map[oldStream]shard.Shard     // the header of each oldStream's latest segment, until that is prunable
+	retried       time.Time                     // when the incomplete segments were last retried
+	state         State
+	doubts        uint64 // see Doubts
+	recipesUnread bool   // see RecipesRead
 
 	// These cover the doubted segments, and those of them that Finish has forgotten.
 	doubtedBorn, forgottenBorn highestBorn
@@ -128,6 +133,10 @@ func New(self string, store Store) *Planner {
 
 // Begin starts a round, and returns the peers to ask.
 func (p *Planner) Begin(now time.Time, c Conditions) (peers []string) {
+	if p.conditions.Rings == nil || c.Losses != p.conditions.Losses {
+		p.recipesUnread, p.doubts = true, p.doubts+1
+	}
+	p.conditions.Outlived = c.Outlived
 	if !c.same(p.conditions) {
 		p.conditions, p.peers = c, c.Rings.Peers(p.self)
 		p.state.caughtUpAt, p.state.behind = time.Time{}, errComparing
@@ -268,8 +277,10 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 // prunable reports whether this vault or a peer knows that no draw can need the item's segment.
 func (p *Planner) prunable(item *repairItem) bool {
 	h := &item.header // Only this vault's own floor counts, since a peer may lack the recipe that needs the segment.
-	return p.expired(h.Segment, h.Limit) && (h.Segment.Stream.Kind != shard.Shared || h.Born < p.floor)
+	return p.expired(h.Segment, h.Limit) && (h.Segment.Stream.Kind != shard.Shared || p.belowFloor(h.Born))
 }
+
+func (p *Planner) belowFloor(born uint64) bool { return born < p.floor && !p.store.Pins(born) }
 
 // noteSwept gives an expired shared segment a bit in swept for each shard whose absence is no proof of a loss. Floors
 // differ, and keep more than recipes need, so those are the shards whose homes may rightly have pruned them. They are
@@ -324,7 +335,7 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(item.blocks)
 			p.state.Tried = p.state.Tried || len(item.blocks) > 0
 			item.record(b.outcomes[i], b.answered)
-			p.state.Stuck, p.state.Missing = p.state.Stuck || item.stuck(), p.state.Missing || item.missing > 0 && item.certain()
+			p.noteShort(item)
 		} else {
 			item.waiting = true
 		}
@@ -351,6 +362,17 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 	}
 }
 
+// noteShort adds an item to [State.Stuck] and [State.Missing], unless it has been audited and is only held.
+func (p *Planner) noteShort(item *repairItem) {
+	audited := p.committed.isAudited(item.header.Segment, item.header.Limit)
+	for recipe, limit := range item.users {
+		audited = audited && p.committed.isAudited(recipe, limit)
+	}
+	if s := &p.state; !audited {
+		s.Stuck, s.Missing = s.Stuck || item.stuck(), s.Missing || item.missing > 0 && item.certain()
+	}
+}
+
 // End ends the round and updates the state. It reports whether the round was thorough: it read the whole inventory
 // of every peer that answered, and no segment had to be left for another pass.
 func (p *Planner) End() (thorough bool) {
@@ -372,7 +394,7 @@ func (p *Planner) End() (thorough bool) {
 		if item.torn() {
 			s.Unconfirmed++
 		}
-		s.Stuck, s.Missing = s.Stuck || item.stuck(), s.Missing || item.missing > 0 && item.certain()
+		p.noteShort(item)
 		lost := min(item.lost, len(item.blocks))
 		s.lost += lost
 		if lost > 0 && item.certain() {
@@ -449,12 +471,12 @@ func (p *Planner) whyBehind() error {
 // vaults than that, so it can be hidden only if all the others have lost their shards, and those would be refilling.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
-	// An old placement may be in use without this vault having heard of it, so every ring counts.
+	// An old placement may be in use without this vault having heard of it, so every ring counts until it is outlived.
 	rings := p.conditions.Rings
 	for placement := range rings.Placements() {
 		shape := rings.Shape(placement)
 		homes, unheard, refilling := rings.Homes(placement, shape), 0, 0
-		if !slices.Contains(homes, p.self) {
+		if !slices.Contains(homes, p.self) || rings.EndedBefore(placement.Ring, p.conditions.Outlived) {
 			continue
 		}
 		for _, name := range homes {

@@ -17,6 +17,7 @@ func (disk) Held(shard.Segment, int) ([]uint32, bool) { return nil, false }
 func (disk) Covers(*shard.Entry) bool                 { return false }
 func (disk) Prunable(shard.Segment, uint64) bool      { return false }
 func (d disk) Floor() (uint64, uint64)                { return 0, 0 }
+func (d disk) Pins(uint64) bool                       { return false }
 func (d disk) Refilling() bool                        { return d.refilling }
 
 var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}, nil)}

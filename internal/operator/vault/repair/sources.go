@@ -11,6 +11,9 @@ import (
 // This file brings in what the recipes know. A shared segment is doubted if it cannot be rebuilt, and yet may have been
 // pruned, or never confirmed (see noteSwept). The vault then reads the recipes that could name it. One that was
 // confirmed, and that a draw may need, proves that its sources were confirmed and are needed too.
+//
+// A segment that is gone from every vault is listed by none, and so is never doubted. The vault therefore also reads all
+// its recipes once, after its start and after each loss on its disk.
 
 // highestBorn has the highest Born of some doubted segments, for each placement.
 type highestBorn map[shard.Placement]uint64
@@ -31,12 +34,17 @@ func (p *Planner) doubt(item *repairItem) {
 
 // Doubts reports whether any segment is doubted, and counts those that ever were. Whenever the count grows, the vault
 // should go through its recipes again, and pass to AddSources those that WantsSources picks.
-func (p *Planner) Doubts() (count uint64, open bool) { return p.doubts, len(p.doubtedBorn) > 0 }
+func (p *Planner) Doubts() (count uint64, open bool) {
+	return p.doubts, len(p.doubtedBorn) > 0 || p.recipesUnread && p.state.behind == nil
+}
+
+// RecipesRead tells the planner that the vault has been through the recipes that it had when the count last grew.
+func (p *Planner) RecipesRead() { p.recipesUnread = false }
 
 // WantsSources reports whether an entry of the vault's own index is of a recipe that could settle a doubt.
 func (p *Planner) WantsSources(e *shard.Entry) bool {
 	h := &e.Header
-	if h.Needs == 0 || h.Needs > p.doubtedBorn[h.Placement] || p.expired(h.Segment, h.Limit) {
+	if h.Needs == 0 || h.Needs > p.doubtedBorn[h.Placement] && !p.recipesUnread || p.expired(h.Segment, h.Limit) {
 		return false
 	}
 	// A recipe that the vaults refused can be read too, and may name what was rightly pruned.
@@ -73,7 +81,7 @@ func (p *Planner) AddSources(e *shard.Entry, sources []shard.Segment) {
 
 // expireUsers forgets the recipes that no draw can need any more, and the doubts that have ended.
 func (p *Planner) expireUsers() {
-	maps.DeleteFunc(p.forgottenBorn, func(_ shard.Placement, born uint64) bool { return born < p.floor })
+	maps.DeleteFunc(p.forgottenBorn, func(_ shard.Placement, born uint64) bool { return p.belowFloor(born) })
 	p.doubtedBorn = maps.Clone(p.forgottenBorn)
 	for segment, item := range p.incomplete {
 		p.doubtedBorn.cover(item)
@@ -90,3 +98,6 @@ func (p *Planner) expireUsers() {
 		}
 	}
 }
+
+// RecipesUnread reports whether [Planner.RecipesRead] is still awaited.
+func (p *Planner) RecipesUnread() bool { return p.recipesUnread }

@@ -45,7 +45,7 @@ type State struct {
 
 	// Tried means that repair has attempted to rebuild some block since the start, or has found none to rebuild. Stuck means
 	// that some block which may be needed has too few shards, although most peers answer. Missing means that one which was
-	// confirmed for certain has too few, whatever the others hold.
+	// confirmed for certain has too few, whatever the others hold. Neither counts what has been audited.
 	Tried, Stuck, Missing bool
 	Began                 time.Time // of the last round that ended
 

@@ -88,6 +88,13 @@ func (s *Store) Put(encoded ...[]byte) (outcome error) {
 	return outcome
 }
 
+// FinishFiles makes the next appends start new files.
+func (s *Store) FinishFiles() {
+	for which := range seriesCount {
+		s.finishActive(which)
+	}
+}
+
 // finishActive finishes an active file. The next append starts a new file.
 func (s *Store) finishActive(which series) {
 	a := s.appenders[which]

@@ -55,14 +55,14 @@ func (s *Store) Inventory(from Position, visit func(*shard.Entry)) (next Positio
 func (s *Store) listSection(f *file, name sectionName, from uint32, visit func(*shard.Entry)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	below, floor, shared := s.dropped[name.stream], s.floor.born, name.stream.Kind == shard.Shared
+	below, shared := s.dropped[name.stream], name.stream.Kind == shard.Shared
 	if name.number < below/sectionBlocks && !shared {
 		return nil
 	}
 	entries, err := s.section(f, name)
 	var e shard.Entry
 	for _, h := range entries {
-		if h.Newest >= from && (h.Start >= below || shared && h.Born >= floor) {
+		if h.Newest >= from && (h.Start >= below || shared && s.floor.keeps(births{h.Born, h.Born})) {
 			first, _ := slices.BinarySearch(h.Offsets, from)
 			e = shard.Entry{Header: headerOf(name.stream, h), Blocks: h.Blocks[first:], End: h.End}
 			visit(&e)
@@ -127,3 +127,13 @@ type blockSet [sectionBlocks / 64]uint64
 
 func (b *blockSet) add(block uint64)      { b[block%sectionBlocks/64] |= 1 << (block % 64) }
 func (b *blockSet) has(block uint64) bool { return b[block%sectionBlocks/64]&(1<<(block%64)) != 0 }
+
+// NextLarge returns a number that is above those of all the files of large requests so far.
+func (s *Store) NextLarge() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.files) == 0 {
+		return FirstLarge
+	}
+	return max(s.files[len(s.files)-1].number+1, FirstLarge)
+}

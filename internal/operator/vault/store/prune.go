@@ -174,7 +174,7 @@ func (s *Store) shouldFinish(f *file) bool {
 // expired reports whether every segment in a file has expired. The caller holds mu.
 func (s *Store) expired(f *file) bool {
 	for stream, span := range f.spans {
-		if span.last >= s.dropped[stream] || stream.Kind == shard.Shared && span.born >= s.floor.born {
+		if span.last >= s.dropped[stream] || stream.Kind == shard.Shared && s.floor.keeps(births{span.firstBorn, span.born}) {
 			return false
 		}
 	}

@@ -20,10 +20,10 @@ type span struct {
 	// limit, while the limit in an ordinary shard is a generous guess. The first mark often belongs to a segment that
 	// began in earlier files, and lets those files be pruned sooner.
 	firstEnd, lastEnd endMark
-	// Of shared segments: the highest Born, and each Needs that is not 0, in rising order. With only the lowest, a
+	// Of shared segments: the lowest and highest Born, and each Needs that is not 0, in rising order. With only the lowest, a
 	// recipe that had expired would keep its sources for as long as later ones came to its file.
-	born  uint64
-	needs []need
+	firstBorn, born uint64
+	needs           []need
 }
 
 // A need is a value of Needs, and the highest limit of the recipes that have it.
@@ -65,7 +65,7 @@ func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
 	s, ok := m[stream]
 	switch {
 	case !ok:
-		s = span{first: h.Start, last: h.Start, limit: h.Limit}
+		s = span{first: h.Start, last: h.Start, limit: h.Limit, firstBorn: h.Born}
 	case h.Start > s.last:
 		s.last, s.limit = h.Start, h.Limit
 	case h.Start == s.last:
@@ -79,7 +79,7 @@ func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
 			s.firstEnd = e
 		}
 	}
-	s.first, s.born = min(s.first, h.Start), max(s.born, h.Born)
+	s.first, s.firstBorn, s.born = min(s.first, h.Start), min(s.firstBorn, h.Born), max(s.born, h.Born)
 	if h.Needs > 0 {
 		s.needs = withNeed(s.needs, need{h.Needs, h.Limit})
 	}

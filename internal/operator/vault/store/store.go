@@ -128,6 +128,7 @@ func Open(d disk.Disk) (*Store, error) {
 			return nil, err
 		}
 	}
+	s.dropOrphanIndexes(numbers)
 	if err := errors.Join(d.SyncNames(), d.SyncParent()); err != nil {
 		return nil, err
 	}
@@ -135,6 +136,20 @@ func Open(d disk.Disk) (*Store, error) {
 		s.appenders[which] = &appender{Store: s, series: which}
 	}
 	return s, nil
+}
+
+// dropOrphanIndexes counts each index whose file is gone as a loss, and removes it. Nothing else ever would, and a later
+// file may get its number. If that fails, the next start tries again.
+func (s *Store) dropOrphanIndexes(files []uint64) {
+	names, _ := s.disk.List()
+	for _, name := range names {
+		digits, isIndex := strings.CutSuffix(name, indexSuffix)
+		number, err := strconv.ParseUint(digits, 10, 63)
+		if _, held := slices.BinarySearch(files, number); isIndex && err == nil && !held {
+			s.losses++
+			_ = s.disk.Remove(name)
+		}
+	}
 }
 
 // adopt adds a file that Open has found. It uses the saved index, until [Store.Verify], if that is for a file of the

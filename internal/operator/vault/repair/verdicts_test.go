@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// An emptyStore holds nothing, and has lost nothing.
+type emptyStore struct{}
+
+func (emptyStore) Held(shard.Segment, int) ([]uint32, bool) { return nil, false }
+func (emptyStore) Covers(*shard.Entry) bool                 { return false }
+func (emptyStore) Prunable(shard.Segment, uint64) bool      { return false }
+func (emptyStore) Floor() (floor, swept uint64)             { return 0, 0 }
+func (emptyStore) Pins(uint64) bool                         { return false }
+func (emptyStore) Refilling() bool                          { return false }
+
+var letters = strings.Split("abcdefghi", "")
+
+// runRounds gives vault a some rounds in which all but the silent peers answer, with the shards that they hold.
+func runRounds(p *Planner, c Conditions, silent string, held map[string]shard.Shard) Report {
+	now := p.began
+	for range 3 {
+		now = now.Add(time.Minute)
+		for _, peer := range p.Begin(now, c) {
+			var listing shard.Listing
+			if s, ok := held[peer]; ok {
+				s.Data = nil
+				listing.Add(&shard.Entry{Header: s, Blocks: []uint32{0}})
+			}
+			if !strings.Contains(silent, peer) {
+				page := &vaultpb.InventoryPage{Listing: listing.Bytes, Ring: c.Rings.Current(), Informed: true}
+				p.AddPage(peer, page)
+			}
+		}
+		for _, b := range p.Plan(now) {
+			for _, peer := range b.Sources {
+				if s, ok := held[peer]; ok {
+					b.Add(peer, [][]byte{s.Append(nil)}, true)
+				}
+				b.Add(peer, nil, !strings.Contains(silent, peer))
+			}
+			b.Rebuild()
+			p.Finish(b, true)
+		}
+		p.End()
+	}
+	return p.State().Report(now, c)
+}
+
+func sharedShard(rings *shard.Rings, start uint64) shard.Shard {
+	segment := shard.Segment{Stream: shard.Stream{Kind: shard.Shared}, Start: start}
+	return shard.Shard{Segment: segment, Block: start, Limit: 5, Born: 1, Shape: rings.Shape(shard.Placement{})}
+}
+
+func TestAPackThatNeverHadAQuorumDoesNotWaitForALostRack(t *testing.T) {
+	racks := shard.Racks{}
+	for i, name := range letters {
+		racks[name] = fmt.Sprint(i % 3)
+	}
+	c, held := Conditions{Rings: new(shard.Rings).Next(letters, racks)}, map[string]shard.Shard{}
+	for _, index := range []int{1, 4, 7} {
+		s := sharedShard(c.Rings, 0)
+		s.Index, s.Data = index, []byte{1}
+		held[letters[index]] = s
+	}
+	p := New("a", emptyStore{})
+	if r := runRounds(p, c, "cfi", held); r.Behind != nil || p.State().Unconfirmed != 1 {
+		t.Errorf("with three shards: %v", r.Behind)
+	}
+	recipe := &shard.Entry{Header: sharedShard(c.Rings, 1), End: 2}
+	p.AddSources(recipe, []shard.Segment{held["b"].Segment})
+	if r := runRounds(p, c, "cfi", held); r.Behind != errWaiting {
+		t.Errorf("once a recipe names it: %v", r.Behind)
+	}
+}
+
+func TestAPackThatIsGoneFromEveryVaultIsMissedAfterAStart(t *testing.T) {
+	c, p := Conditions{Rings: new(shard.Rings).Next(letters, nil)}, New("a", emptyStore{})
+	runRounds(p, c, "", nil)
+	recipe := &shard.Entry{Header: sharedShard(c.Rings, 1), End: 2}
+	recipe.Header.Needs = 1
+	if _, open := p.Doubts(); !open || !p.WantsSources(recipe) {
+		t.Fatal("it does not read its recipes")
+	}
+	p.AddSources(recipe, []shard.Segment{sharedShard(c.Rings, 0).Segment})
+	p.RecipesRead()
+	if r := runRounds(p, c, "", nil); r.Lost == 0 || r.Guessed {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
+func TestLostDataStopsWritesOnlyUntilItIsAudited(t *testing.T) {
+	c, p := Conditions{Rings: new(shard.Rings).Next(letters, nil)}, New("a", emptyStore{})
+	lost := []shard.Extent{{Header: shard.Shard{Limit: 5, Shape: shard.ShapeFor(9)}, Needed: 5}}
+	for _, oldest := range []uint64{4, 5} {
+		p.SetCommitted(Committed{Extents: lost, Audited: func(wire.LaneID) uint64 { return oldest }})
+		if r := runRounds(p, c, "", nil); r.Lost == 0 || p.State().Missing != (oldest < 5) {
+			t.Errorf("audited below %d: %d blocks are lost, and Missing is %t", oldest, r.Lost, p.State().Missing)
+		}
+	}
+}
+
+func TestASmallFirstRingCountsOnlyUntilItIsOutlived(t *testing.T) {
+	grown := nodetest.New(t, nodetest.Counts{wire.Vault: 3}).Amend(func(terms *wire.Terms) {
+		for i := byte(3); i < 9; i++ {
+			name := fmt.Sprint("vault-", i)
+			terms.Nodes = append(terms.Nodes, wire.Node{Name: name, Role: wire.Vault, Addr: name + ":1", Key: wire.Key{i}})
+		}
+	})
+	for later, want := range []error{errComparing, nil} {
+		c := Conditions{Rings: shard.RingsOf(grown), Outlived: grown.LastAmendment().From + uint64(later)}
+		if r := runRounds(New("vault-0", emptyStore{}), c, "vault-1", nil); r.Behind != want {
+			t.Errorf("%d epochs after the amendment's: %v", later, r.Behind)
+		}
+	}
+}

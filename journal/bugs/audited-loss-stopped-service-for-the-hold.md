@@ -1,0 +1,13 @@
+# Losing audited data stopped all service for the whole hold
+
+**Found by** an independent test of the operator's storage.
+
+**How it showed.** Every request got 503 for 40 epochs, though no challenge was pending.
+
+**Cause.** A new vault confirmed no writes while anything unpruned was missing, and the hold had made unpruned mean more than unaudited.
+
+**Fix.** The vault keeps a second set of watermarks, of the settled seal, and withholds only for what is above those. It still reports the loss.
+
+**Cost.** A follow-up of the lost epochs is missed, as it would have been. That gains a cheat nothing.
+
+**Test.** `TestLostDataStopsWritesOnlyUntilItIsAudited`.
