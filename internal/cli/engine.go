@@ -117,6 +117,9 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if err := checkCache(ctx, server, m); err != nil {
+		return err
+	}
 	m.Template = cmp.Or(reported.Template, m.Template) // The file has passed, but its hash may differ by a line break.
 	if err := c.save(m); err != nil {
 		return err
@@ -126,6 +129,23 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "The profile works, but does not tell checkers all that they must set up. --weights, --template, --flags and --hardware do.")
 	}
 	return nil
+}
+
+// checkCache returns an error if a server answers long conversations otherwise from its cache than afresh. Known answers
+// are too short to show that.
+func checkCache(ctx context.Context, s *engine.Server, m *wire.Model) error {
+	if slices.Contains(m.Accepts, wire.NoChat) {
+		return nil
+	}
+	const conversations = 3
+	report, err := soak.Run(ctx, soak.Config{
+		Model: m, Serve: s, Replay: s, Cases: soak.LongConversation, Requests: conversations, Concurrency: conversations,
+	})
+	if report.Count("")[soak.Differed] > 0 {
+		return Failed(fmt.Errorf("the engine at %s does not repeat its answers to long conversations, "+
+			"so its cache or its batches change them; docs/engines.md says how to build and start it", s))
+	}
+	return err
 }
 
 // save writes the model to its own file, or into a file of terms.
@@ -139,7 +159,8 @@ func (c engineProfileCmd) save(m *wire.Model) error {
 type engineCheckCmd struct {
 	Serve         string        `required:"" placeholder:"URL" help:"The server to keep busy, set up as the operator's."`
 	Replay        string        `required:"" placeholder:"URL" help:"The server to replay on, set up as a checker's."`
-	Requests      int           `default:"1000" help:"How many requests to send. Send thousands before you rely on an engine."`
+	Model         string        `placeholder:"NAME" help:"Check only this one of the servers' models (default: each that the replay engine has, adapters too)."`
+	Requests      int           `default:"1000" help:"How many requests to send for each model. Send thousands before you rely on an engine."`
 	Concurrency   int           `default:"16" help:"How many to serve at once. It should fill the server's batches."`
 	Seed          *uint64       `help:"Chooses the prompts (default: at random)."`
 	Accord        string        `type:"existingfile" placeholder:"FILE" help:"The accord whose rate of sampling a pass is weighed against (default: 200 samples in 10s)."`
@@ -177,12 +198,32 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	if run.Replay, err = connect(c.Replay, c.ReplayKeyFile, c.Timeout); err != nil {
 		return err
 	}
-	if run.Model, err = describeServer(ctx, run.Replay, "the replay engine's model"); err != nil {
+	names, err := run.Replay.Models(ctx, c.Model)
+	if err != nil {
 		return err
+	}
+	var replayed, declined int
+	for _, name := range names {
+		report, err := checkModel(ctx, run, name)
+		if err != nil {
+			return err
+		}
+		n := report.Count("")
+		replayed, declined = replayed+n[soak.Replayed], declined+n[soak.Refused]
+	}
+	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", replayed, declined)
+	fmt.Println(remainingRisk(replayed, &policy))
+	return nil
+}
+
+// checkModel soaks one of the servers' models, and returns an error unless it passes.
+func checkModel(ctx context.Context, run soak.Config, name string) (_ soak.Report, err error) {
+	if run.Model, err = describeServer(ctx, run.Replay, name); err != nil {
+		return nil, err
 	}
 	run.Serve.DropMissingTasks(ctx, run.Model)
 	m := run.Model
-	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, run.Seed)
+	fmt.Printf("Replaying %q on %s %s, with a context of %d tokens. The seed is %d.\n", name, m.Engine, m.Build, m.Context, run.Seed)
 	unusable := false
 	for _, e := range []struct {
 		*engine.Server
@@ -192,36 +233,34 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 			fmt.Printf("A %s would not use the %s engine: %v.\n", e.user, e.name, err)
 			unusable = true
 		} else if err != nil {
-			return fmt.Errorf("the %s engine: %w", e.name, engine.Explain(err))
+			return nil, fmt.Errorf("the %s engine: %w", e.name, engine.Explain(err))
 		}
 	}
 	report, err := soak.Run(ctx, run)
 	if run.Serve.JoinsTokens() || run.Replay.JoinsTokens() {
-		return Failed(errors.New("FAILED: an engine joins several tokens into one event when it is busy, so its text can depend on its load, " +
+		return nil, Failed(errors.New("FAILED: an engine joins several tokens into one event when it is busy, so its text can depend on its load, " +
 			"and nodes will stop using it. docs/engines.md says how to prevent that"))
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := printSoak(report); err != nil {
-		return err
+		return nil, err
 	}
 	n := report.Count("")
 	switch {
 	case n[soak.Differed] == 0 && unusable:
-		return Failed(errors.New("FAILED: nodes would not use these engines, for the reason at the top"))
+		return nil, Failed(errors.New("FAILED: nodes would not use these engines, for the reason at the top"))
 	case n[soak.Differed] > 0:
-		return Failed(fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator. %s",
+		return nil, Failed(fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator. %s",
 			n[soak.Replayed], n[soak.Differed], cause(report)))
 	case n[soak.Unreplayed] > 0:
-		return Failed(fmt.Errorf("FAILED: no answer differed, but the replay engine failed on %d, which would get no verdict; see its log", n[soak.Unreplayed]))
+		return nil, Failed(fmt.Errorf("FAILED: no answer differed, but the replay engine failed on %d, which would get no verdict; see its log", n[soak.Unreplayed]))
 	case !report.Passed():
-		return fmt.Errorf("INCOMPLETE: no answer differed, and %d replayed, but %d requests failed on the serving engine; that accuses nobody, but see its log",
+		return nil, fmt.Errorf("INCOMPLETE: no answer differed, and %d replayed, but %d requests failed on the serving engine; that accuses nobody, but see its log",
 			n[soak.Replayed], n[soak.Failed])
 	}
-	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", n[soak.Replayed], n[soak.Refused])
-	fmt.Println(remainingRisk(n[soak.Replayed], &policy))
-	return nil
+	return report, nil
 }
 
 // cause says whether the answers that differed did so because of the batch.
@@ -236,7 +275,7 @@ func cause(report soak.Report) string {
 	case alone[soak.Differed] > 0:
 		return fmt.Sprintf("The batch is not the cause, or not the only one: %d differed again when tried alone. Compare the engines' weights, builds, flags and processors", alone[soak.Differed])
 	case alone[soak.Replayed] > 0:
-		return fmt.Sprintf("The batch is the cause: %d replayed when tried again alone, with no cached prompt. Use a batch-invariant mode, or batches of one; see docs/engines.md", alone[soak.Replayed])
+		return fmt.Sprintf("The batch is the cause: %d replayed when tried again alone, with no cached prompt. Use a batch-invariant mode, or batches of one and no prefix cache; see docs/engines.md", alone[soak.Replayed])
 	}
 	return "Compare the engines' weights, builds, flags and processors"
 }
@@ -258,6 +297,7 @@ func printSoak(report soak.Report) error {
 		n := report.Count(kind)
 		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d", kind, n[soak.Replayed], n[soak.Refused], n[soak.Differed], n[soak.Unreplayed], n[soak.Failed])
 	})
+	fmt.Printf("%d tokens of these prompts came from the serving engine's cache.\n", report.Cached())
 	problems := report.Problems()
 	for _, r := range problems[:min(len(problems), problemsShown)] {
 		fmt.Printf("request %d (%s): %s\n", r.Number, r.Case.Kind, r.Detail)

@@ -80,6 +80,8 @@ type dialect struct {
 	choosesGrammarLibrary bool
 	// byInput matches the errors that depend on the input alone. See [refusal].
 	byInput *regexp.Regexp
+	// usualStops is how many stop strings the engine takes unless its environment says otherwise, or 0 if it has no limit.
+	usualStops int
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
@@ -100,7 +102,7 @@ var dialects = map[string]*dialect{
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
 		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: vllmByInput,
-		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true,
+		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {

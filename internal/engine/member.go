@@ -194,7 +194,7 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	} else if !suspect {
 		return nil
 	}
-	t := &target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID, run: st.run}
+	t := &target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID, run: st.run, loaded: st.loaded}
 	t.unread = func() int {
 		load := p.fleet.placements.LoadOfOthers(m.placed)
 		return max(0, load.Bytes()-load.Exchanges()*usualChat)

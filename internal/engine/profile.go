@@ -50,6 +50,10 @@ var rarePrompts = []string{
 	`{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`,
 }
 
+// mostStopsPrompt has as many stop strings as a tap admits. As a known answer, it keeps out a server that takes fewer.
+const mostStopsPrompt = `{"stop":["#0","#1","#2","#3","#4","#5","#6","#7","#8","#9","#a","#b","#c","#d","#e","#f"],` +
+	`"messages":[{"role":"user","content":"What is an end?"}]}`
+
 // greyPNG is a grey square of 32 by 32 pixels.
 const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAAYRhWMKhhVMFIVAABCAAAfN5c2AAAAAABJRU5ErkJggg=="
 
@@ -57,6 +61,9 @@ const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAA
 // its flags, and none its hardware. The plugin for vLLM tells the hash of its weights. Other weights are hashed only if
 // they are one file on this machine.
 func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error) {
+	if _, err := s.Models(ctx, name); err != nil {
+		return nil, err
+	}
 	st, err := s.status(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
@@ -119,6 +126,13 @@ func (s *Server) addChats(ctx context.Context, m *wire.Model) error {
 	for _, prompt := range rarePrompts {
 		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil && !IsRejection(err) {
 			return fmt.Errorf("trying a rare kind of message on the engine at %s: %w", s, Explain(err))
+		}
+	}
+	if dialects[m.Engine].usualStops > 0 {
+		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: mostStopsPrompt}); IsRejection(err) {
+			return fmt.Errorf("no node would use the engine at %s: %w: %s", s, inference.ErrWrongAnswer, fewStops)
+		} else if err != nil {
+			return fmt.Errorf("trying stop strings on the engine at %s: %w", s, Explain(err))
 		}
 	}
 	return s.addTextTasks(ctx, m)

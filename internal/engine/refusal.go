@@ -124,6 +124,10 @@ var (
 	// Engines put words of their own before the message of an exception, so this shows at the end of any error.
 	outOfMemory = regexp.MustCompile(`(std::bad_alloc|MemoryError|maximum recursion depth exceeded[\w ]*)\s*$`)
 
+	// vLLM says the first of a request that does not fit its API, and the second if it is too slow for a regular expression.
+	invalidRequest = regexp.MustCompile(`^\d+ validation error`)
+	slowRegex      = regexp.MustCompile(`^Failed to transform (json schema|regex) into a grammar: Regex compilation timed out`)
+
 	// These errors come from code that looks only at the request, or at the text that the model has given for it. An error can
 	// quote the request, so only its start counts.
 	llamaCppByInput = regexp.MustCompile(`^(got exception: |Failed to initialize samplers: |Unable to generate parser for this template\. ` +
@@ -143,6 +147,21 @@ const (
 	unparsedGrammar = "Failed to initialize samplers: failed to parse grammar"
 	smallGrammar    = 256 << 10 // as [guard] measures it
 )
+
+const fewStops = "it takes fewer stop strings than clients may send; restart it with VLLM_MAX_STOP_STRINGS=16"
+
+// weigh settles whether a replay's rejection is the input's, where the wording alone does not show that.
+func (t *target) weigh(r *refusal, x *link.Exchange) {
+	limit := dialects[t.model.Engine].usualStops
+	limitIsKnown := slices.ContainsFunc(t.model.KnownAnswers, func(k wire.KnownAnswer) bool { return k.Prompt == mostStopsPrompt })
+	switch {
+	case r.detail == unparsedGrammar:
+		size, err := guard(x.Prompt, latestRules)
+		r.byInput = err == nil && size <= smallGrammar
+	case limit > 0 && !limitIsKnown && len(stopsOf(x.Prompt)) > limit && invalidRequest.MatchString(r.detail):
+		r.byInput, r.what = false, r.what+", and perhaps "+fewStops
+	}
+}
 
 // llama.cpp says this, with status 500, of an input to embed or rerank.
 const tooLargeToPool = "is too large to process. increase the physical batch size"
@@ -190,7 +209,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 		return &refusal{reason: wire.ContextTooLong, what: "an input does not fit in the engine's batch", detail: detail}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusNotImplemented, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
-		known := !overLimit && d.byInput.MatchString(detail)
+		known := !overLimit && d.byInput.MatchString(detail) && !slowRegex.MatchString(detail)
 		return &refusal{
 			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
 			byInput: known, doubtful: !known && status == http.StatusInternalServerError,

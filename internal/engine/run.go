@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 )
 
@@ -13,6 +15,11 @@ import (
 //
 // So a pool checks such a run once, and needs none of the watching of sight.go.
 const runHeader = "Tapseal-Run"
+
+// loadedHeader has checksums of what a server has loaded, one for each of its models, with spaces between. The plugin for
+// vLLM and our build of llama.cpp put it in every response. Unlike a run, it is the same for all equal servers. So it
+// shows a wrong one behind a load balancer, before any of its text is passed on.
+const loadedHeader = "Tapseal-Loaded"
 
 var errOtherRun = errors.New("the engine has been restarted since it was checked")
 
@@ -54,25 +61,25 @@ func (l *runLog) only() string {
 	return *l.latest
 }
 
-// send is [Server.send], but returns only a response from the run in which the target was checked, or a proxy's error.
+// send is [Server.send], but returns only a response from such a server as was checked, or a proxy's error.
 func (t *target) send(ctx context.Context, method, path string, h http.Header, body []byte) (*http.Response, error) {
-	if t.run == "" {
-		return t.Server.send(ctx, method, path, h, body)
+	if t.run != "" {
+		pinned := http.Header{runHeader: {t.run}}
+		maps.Copy(pinned, h)
+		h = pinned
 	}
-	pinned := http.Header{runHeader: {t.run}}
-	maps.Copy(pinned, h)
-	response, err := t.Server.send(ctx, method, path, pinned, body)
+	response, err := t.Server.send(ctx, method, path, h, body)
 	if err != nil {
 		return nil, err
 	}
-	switch run := response.Header.Get(runHeader); {
-	case run == t.run, run == "" && response.StatusCode != http.StatusOK:
+	run, loaded := response.Header.Get(runHeader), strings.Fields(response.Header.Get(loadedHeader))
+	ofProxy := run == "" && len(loaded) == 0 && response.StatusCode != http.StatusOK
+	if ofProxy || (t.run == "" || run == t.run) && (t.loaded == "" || slices.Contains(loaded, t.loaded)) {
 		return response, nil
-	case response.StatusCode == http.StatusPreconditionFailed:
-		err = errOtherRun
-	default:
-		err = errMayNotBegin
 	}
 	response.Body.Close()
-	return nil, err
+	if response.StatusCode == http.StatusPreconditionFailed {
+		return nil, errOtherRun
+	}
+	return nil, errMayNotBegin
 }

@@ -158,22 +158,27 @@ func (s *Server) ownHeader() http.Header {
 
 // get decodes the JSON at one of the server's paths.
 func (s *Server) get(ctx context.Context, path string, into any) error {
+	_, err := s.getWithHeader(ctx, path, into)
+	return err
+}
+
+func (s *Server) getWithHeader(ctx context.Context, path string, into any) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(s.timeout, statusTimeout))
 	defer cancel()
 	response, err := s.send(ctx, http.MethodGet, path, s.ownHeader(), nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusUnauthorized {
-		return errUnauthorized
+		return nil, errUnauthorized
 	} else if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s%s answers with status %d", s, path, response.StatusCode)
+		return nil, fmt.Errorf("%s%s answers with status %d", s, path, response.StatusCode)
 	}
 	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxMessage), into, lenient); err != nil {
-		return fmt.Errorf("%s%s: %w", s, path, err)
+		return nil, fmt.Errorf("%s%s: %w", s, path, err)
 	}
-	return nil
+	return response.Header, nil
 }
 
 func (s *Server) send(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
@@ -198,6 +203,7 @@ type target struct {
 	digest    wire.Hash // of the model's profile
 	modelID   string    // the server's name for it
 	run       string    // the only one that may answer, or "" for any; see run.go
+	loaded    string    // what each response must name in loadedHeader, if anything
 	replaying bool      // the target is a checker's, or is being asked for known answers
 
 	unread func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
@@ -249,9 +255,8 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		}
 		err = t.complete(ctx, d, body, header, a)
 		r, refused := errors.AsType[*refusal](err)
-		if refused && t.replaying && r.detail == unparsedGrammar {
-			size, err := guard(x.Prompt, latestRules)
-			r.byInput = err == nil && size <= smallGrammar
+		if refused && t.replaying {
+			t.weigh(r, x)
 		}
 		if d.path == completionsPath { // There, no limit means 16 tokens.
 			return err

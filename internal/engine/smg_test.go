@@ -25,7 +25,11 @@ func routerBefore(t *testing.T, worker *Server) *Server {
 
 func TestARouterHasTheProfileOfItsWorker(t *testing.T) {
 	worker := withAdapter(t, wire.Hash{1}, wire.Hash{2})
-	router, m := routerBefore(t, worker), describe(t, worker)
+	router := routerBefore(t, worker)
+	m, err := worker.Describe(t.Context(), "base")
+	if err != nil {
+		t.Fatal(err)
+	}
 	if routed := describe(t, router); routed.Digest() != m.Digest() {
 		t.Errorf("its profile is %+v, want %+v", routed, m)
 	}

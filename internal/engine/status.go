@@ -24,6 +24,8 @@ type status struct {
 
 	routed  bool      // the rest is what a router's worker says; see smg.go
 	run     string    // see run.go
+	loaded  string    // the model's checksum in loadedHeader
+	size    uint64    // of the weights; only llama.cpp gives it
 	weights wire.Hash // of what it has loaded; only the plugin for vLLM gives it
 	parent  string    // the base model's name, if the model is a LoRA adapter
 
@@ -48,44 +50,92 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 		return status{}, err
 	}
 	behind, err := worker.ownStatus(ctx, st.modelID)
-	behind.modelID, behind.routed, behind.run = st.modelID, true, ""
+	behind.modelID, behind.routed, behind.run, behind.loaded = st.modelID, true, "", ""
 	return behind, err
 }
 
-// ownStatus is like status, but does not look behind a router.
-func (s *Server) ownStatus(ctx context.Context, name string) (status, error) {
+// A listedModel is an entry of a server's /v1/models.
+type listedModel struct {
+	ID          string `json:"id"`
+	OwnedBy     string `json:"owned_by"`
+	MaxModelLen uint32 `json:"max_model_len"` // vLLM and SGLang
+	Meta        struct {
+		Context uint32 `json:"n_ctx"`
+		Size    uint64 `json:"size"`
+	} `json:"meta"` // llama.cpp
+	Root    string    `json:"root"` // where its weights came from
+	Parent  string    `json:"parent"`
+	Weights wire.Hash `json:"tapseal_weights"`
+
+	loaded string // see status
+}
+
+// list returns the server's models, of which there is at least one.
+func (s *Server) list(ctx context.Context) ([]listedModel, error) {
 	var list struct {
-		Data []struct {
-			ID          string `json:"id"`
-			OwnedBy     string `json:"owned_by"`
-			MaxModelLen uint32 `json:"max_model_len"` // vLLM and SGLang
-			Meta        struct {
-				Context uint32 `json:"n_ctx"` // llama.cpp
-			} `json:"meta"`
-			Parent  string    `json:"parent"`
-			Weights wire.Hash `json:"tapseal_weights"`
-		} `json:"data"`
+		Data []listedModel `json:"data"`
 	}
-	if err := s.get(ctx, "/v1/models", &list); err != nil {
+	header, err := s.getWithHeader(ctx, "/v1/models", &list)
+	if err != nil {
 		if ctx.Err() == nil {
 			s.joinsTokens.Store(false) // It may be restarting, with other flags.
 			s.doubted.Clear()
 		}
-		return status{}, err
+		return nil, err
 	}
 	if len(list.Data) == 0 {
-		return status{}, fmt.Errorf("the engine at %s has no model", s)
+		return nil, fmt.Errorf("the engine at %s has no model", s)
 	}
-	m := list.Data[0]
-	for _, other := range list.Data {
+	if checksums := strings.Fields(header.Get(loadedHeader)); len(checksums) == len(list.Data) {
+		for i, checksum := range checksums {
+			list.Data[i].loaded = checksum
+		}
+	}
+	return list.Data, nil
+}
+
+// Models returns one name for each of the server's models, such as a base model and its adapters. Given a name, it returns
+// just that, unless the server has several models and does not know it.
+func (s *Server) Models(ctx context.Context, only string) ([]string, error) {
+	list, err := s.list(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
+	}
+	var names []string
+	for i, m := range list {
+		same := func(other listedModel) bool { return m.Root != "" && other.Root == m.Root }
+		if m.ID == only {
+			return []string{only}, nil
+		} else if m.Parent != "" || !slices.ContainsFunc(list[:i], same) {
+			names = append(names, m.ID)
+		}
+	}
+	switch {
+	case only == "":
+		return names, nil
+	case len(names) > 1:
+		return nil, fmt.Errorf("the engine at %s has the models %q, and none is called %q; "+
+			"use one of those names, or restart it with this one", s, names, only)
+	}
+	return []string{only}, nil
+}
+
+// ownStatus is like status, but does not look behind a router.
+func (s *Server) ownStatus(ctx context.Context, name string) (status, error) {
+	list, err := s.list(ctx)
+	if err != nil {
+		return status{}, err
+	}
+	m := list[0]
+	for _, other := range list {
 		if other.ID == cmp.Or(s.model, name) {
 			m = other
 		}
 	}
 	st := status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}
-	st.weights, st.parent, st.run = m.Weights, m.Parent, s.runs.only()
+	st.weights, st.parent, st.run, st.loaded, st.size = m.Weights, m.Parent, s.runs.only(), m.loaded, m.Meta.Size
 	st.routed = st.context == 0 && slices.Contains(smgOwners, m.OwnedBy)
-	for _, other := range list.Data {
+	for _, other := range list {
 		if other.ID == m.Parent {
 			st.context = cmp.Or(st.context, other.MaxModelLen)
 		}

@@ -139,7 +139,11 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	idler := gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))
+	workers, err := f.gatewayWorkers(self, hooks.IdleWorkers)
+	if err != nil {
+		return err
+	}
+	idler := gateway.NewIdler(watching, self, workers)
 	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Starting: engine.Starting, Seeds: idler}
 	engines.SeedsFail, engines.Fleet = idler.Fails, engine.Service()
 	if len(f.Engine) > 0 {

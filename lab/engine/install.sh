@@ -28,15 +28,40 @@ git -c advice.detachedHead=false clone --quiet package/llama/gitRelease.bundle l
 [[ -n ${STOCK:-} ]] || sed -i 's/^    if (n < 2)$/    if (n < 1)/' llama.cpp/ggml/src/ggml-cpu/llamafile/sgemm.cpp
 
 # The second: a request with a cache_salt shares the cache with just those that have the same, whatever cache_prompt is.
-# Embeddings and scores take no salt, so they read nothing from the cache.
+# But --no-cache-prompt holds. Embeddings and scores take no salt, so they read nothing from the cache.
 server=llama.cpp/tools/server/server
 sed -i '/^struct server_tokens {$/a std::string salt;' $server-common.h
 sed -i -e '/^size_t server_tokens::get_common_prefix(/a if (salt != b.salt) return 0;' \
   -e '/^    res.tokens   = tokens;$/a res.salt = salt;' $server-common.cpp
 sed -i -e '/ task.id_slot = json_value(data, /a task.tokens.salt = json_value(data, "cache_salt", std::string());' \
-  -e '/ task.id_slot = json_value(data, /a task.params.cache_prompt |= !task.tokens.salt.empty();' \
+  -e '/ task.id_slot = json_value(data, /a task.params.cache_prompt |= params.cache_prompt \&\& !task.tokens.salt.empty();' \
   -e 's/if (slot.task->params.cache_prompt) {/if (slot.task->params.cache_prompt \&\& slot.task->need_sampling()) {/' \
   -e '/ slot.prompt.tokens.keep_first(n_past);$/a slot.prompt.tokens.salt = input_tokens.salt;' $server-context.cpp
+
+# The third: a cached prompt gives the same bits as a fresh one. Attention adds up the cache's cells in their order, so a
+# layer with a sliding window keeps each token in its own cell, in a saved state too. Recurrent layers reuse no prefix.
+if [[ -z ${STOCK:-} ]]; then
+  sed -i 's/^\(    bool swa_full *=\) false;/\1 true;/' llama.cpp/common/common.h
+  sed -i 's/ add_cell = !is_masked;$/ GGML_UNUSED(is_masked);/' llama.cpp/src/llama-kv-cache.cpp
+  sed -i 's/if (slot.task->params.cache_prompt &&/& !llama_model_is_recurrent(model_tgt) \&\& !llama_model_is_hybrid(model_tgt) \&\&/' \
+    $server-context.cpp
+fi
+
+# The fourth: every response has a checksum of the weights in memory and of the chat template, in Tapseal-Loaded.
+sed -i '/^struct common_params;$/a extern std::atomic<size_t> tapseal_loaded;' $server-http.h
+echo 'std::atomic<size_t> tapseal_loaded;' >>$server-http.cpp
+sed -i '/ if (!middleware_validate_api_key(req, res)) {$/i res.set_header("Tapseal-Loaded", std::to_string(tapseal_loaded));' $server-http.cpp
+sed -i -f - $server-context.cpp <<'END'
+/^#include "server-http.h"$/a\
+const std::vector<std::pair<std::string, ggml_tensor *>> & llama_internal_get_tensor_map(const llama_model *);
+/ chat_templates = common_chat_templates_init(model_tgt, /a\
+std::string all = common_chat_templates_source(chat_templates.get(), "");\
+for (const auto & [name, t] : llama_internal_get_tensor_map(model_tgt)) {\
+    const size_t size = t->buffer && ggml_backend_buffer_is_host(t->buffer) ? ggml_nbytes(t) : 0;\
+    all += name + ggml_type_name(t->type) + std::to_string(std::hash<std::string_view>()({(const char *) t->data, size}));\
+}\
+tapseal_loaded = std::hash<std::string>()(all);
+END
 
 options=(
   -DCMAKE_BUILD_TYPE=Release -DCMAKE_BUILD_RPATH_USE_ORIGIN=ON

@@ -22,14 +22,24 @@ type Case struct {
 	CutAfter int
 	// MayNotFit says that the prompt may be longer than the context.
 	MayNotFit bool
+	// Later are the user's next messages. Each is sent after the answer to the one before, and the last answer is judged.
+	Later []string
 }
 
 // NewCase returns the case with the given number. It depends only on its arguments, and cases with different
 // seeds or numbers have different prompts. It uses only the features that the model accepts.
 func NewCase(m *wire.Model, seed uint64, number int) *Case {
-	b := &builder{Rand: rand.New(rand.NewPCG(seed, uint64(number))), context: int(m.Context)}
 	usable := slices.DeleteFunc(slices.Concat(kinds, taskKinds), func(k kind) bool { return !k.suits(m) })
-	k := usable[number%len(usable)]
+	return usable[number%len(usable)].newCase(m, seed, number)
+}
+
+// LongConversation is like [NewCase], but makes only the cases that try the cache of prompts hardest.
+func LongConversation(m *wire.Model, seed uint64, number int) *Case {
+	return kind{conversation, nil, func(b *builder) { b.conversation(); b.lengthen() }}.newCase(m, seed, number)
+}
+
+func (k kind) newCase(m *wire.Model, seed uint64, number int) *Case {
+	b := &builder{Rand: rand.New(rand.NewPCG(seed, uint64(number))), context: int(m.Context)}
 	b.Case = Case{Kind: k.name, Request: link.Request{
 		Model: m.Name, MaxTokens: 8 + b.Uint32N(88), Temperature: pick(b, float32(0.5), 0.8, 1), TopP: 1, Stream: b.IntN(2) == 0,
 	}}
@@ -79,6 +89,7 @@ var kinds = []kind{
 		shared := builder{Rand: rand.New(rand.NewPCG(b.Uint64N(2), 0))}
 		b.before = message("system", shared.words(min(b.context/16, 100))) + ","
 	}},
+	{conversation, nil, (*builder).conversation},
 	{"json schema", needs(wire.ResponseFormat), (*builder).schema},
 	{"stop string", needs(wire.StopStrings), func(b *builder) {
 		b.options = `"stop":` + pick(b, `["."]`, `[" the"," of"]`, `["e"]`, `[" a z","n t","\n"]`, `["é","世"]`, `[" ","A","T"]`, `["<|im_end|>","\u0000"]`) + ","
@@ -128,6 +139,31 @@ var kinds = []kind{
 const tools = `"tools":[` +
 	`{"type":"function","function":{"name":"get_weather","description":"Get the weather in a city.","parameters":{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}}},` +
 	`{"type":"function","function":{"name":"look_up","description":"Look up a word.","parameters":{"required":["word"],"properties":{"word":{"type":"string"}},"type":"object"}}}],`
+
+const conversation = "conversation"
+
+// longestHistory is about the most tokens that a conversation begins with. It is more than any usual sliding window.
+const longestHistory = 8192
+
+// conversation makes a chat whose earlier turns, the model's own too, are in the serving engine's cache. Half are long,
+// since a layer with a sliding window treats only those in another way.
+func (b *builder) conversation() {
+	b.MaxTokens, b.MayNotFit = 8+b.Uint32N(24), true
+	for range 3 + b.IntN(3) {
+		b.Later = append(b.Later, "What is a "+b.word()+"?")
+	}
+	if b.IntN(2) == 0 {
+		b.lengthen()
+	}
+}
+
+// lengthen gives the chat a history of up to three quarters of the context.
+func (b *builder) lengthen() {
+	tokens := min(b.context*3/4, longestHistory)
+	words := strings.Fields(b.words(tokens/16) + strings.Repeat(" the", tokens/2+b.IntN(tokens/4+1)))
+	b.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+	b.before = message("system", strings.Join(words, " ")) + ","
+}
 
 func (b *builder) toolCall() {
 	b.options = tools + pick(b, "", "", `"tool_choice":"required",`, `"tool_choice":"none",`, `"parallel_tool_calls":false,`,

@@ -34,6 +34,8 @@ type Config struct {
 	Requests      int
 	Concurrency   int
 	Seed          uint64
+	// Cases makes the requests. The default is [NewCase].
+	Cases func(m *wire.Model, seed uint64, number int) *Case
 	// Enough is after how many answers that differ the soak ends early, or 0 if it never does.
 	Enough int
 	Log    *slog.Logger // is told why the serving engine failed a request
@@ -56,6 +58,7 @@ type Result struct {
 	Number  int
 	Case    *Case
 	Outcome Outcome
+	Cached  int    // how many of the prompt's tokens the serving engine says that it had in its cache
 	Detail  string // what differed or failed
 	// Alone is the outcome of a second try with both engines idle, for the first few cases that differed. If that
 	// replays, the batch was the cause.
@@ -88,6 +91,14 @@ func (r Report) Kinds() (kinds []string) {
 	return kinds
 }
 
+// Cached returns how many tokens of the judged prompts came from the serving engine's cache.
+func (r Report) Cached() (tokens int) {
+	for _, result := range r {
+		tokens += result.Cached
+	}
+	return tokens
+}
+
 // Problems returns the cases that were neither replayed nor refused.
 func (r Report) Problems() Report {
 	return slices.DeleteFunc(slices.Clone(r), func(result Result) bool { return result.Outcome < Differed })
@@ -100,6 +111,9 @@ func (r Report) Passed() bool { return r.Count("")[Replayed] > 0 && len(r.Proble
 func Run(ctx context.Context, c Config) (Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if c.Cases == nil {
+		c.Cases = NewCase
+	}
 	pool := engine.NewPool(ctx, engine.PoolConfig{
 		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		Model: c.Model,
@@ -127,12 +141,13 @@ func Run(ctx context.Context, c Config) (Report, error) {
 	serving.SetLimit(c.Concurrency)
 	for i := 0; i < c.Requests && !ended(); i++ {
 		serving.Go(func() error {
-			q := NewCase(c.Model, c.Seed, i)
+			q := c.Cases(c.Model, c.Seed, i)
+			c.converse(ctx, pool, i, q)
 			x := c.exchange(i, q)
 			answer, extents := serve(ctx, pool, x, q.CutAfter)
 			answered <- func() {
 				outcome, detail := judge(ctx, c.Replay.Replayer(c.Model), q, x, answer, extents)
-				report[i] = Result{Number: i, Case: q, Outcome: outcome, Detail: detail}
+				report[i] = Result{Number: i, Case: q, Outcome: outcome, Cached: int(answer.Cached), Detail: detail}
 				if outcome == Differed {
 					differed.Add(1)
 				}
@@ -160,7 +175,23 @@ const triesAlone = 10
 func (c *Config) exchange(number int, q *Case) *link.Exchange {
 	x := &link.Exchange{Number: uint64(number + 1), Date: link.DateOf(time.Now()), Request: q.Request, Headers: link.Headers{link.Authorization: c.Serve.Authorization()}}
 	x.TextSalt = sha256.Sum256(fmt.Append(nil, c.Seed, number)) // it seeds a case that has no seed, so a soak can be repeated
+	x.Cache.Salt = fmt.Append(nil, c.Seed)                      // so that all share one cache
 	return x
+}
+
+// converse has a case's turns answered up to the last, and leaves the whole conversation in its prompt.
+func (c *Config) converse(ctx context.Context, e inference.Engine, number int, q *Case) {
+	for _, next := range q.Later {
+		answer, _ := serve(ctx, e, c.exchange(number, q), 0)
+		var said []byte
+		for event := range new(link.Decoder).Events(answer.Text) {
+			if event.Kind == link.Content {
+				said = append(said, event.Text...)
+			}
+		}
+		q.Prompt = fmt.Appendf(nil, "%s,%s,%s]}", bytes.TrimSuffix(q.Prompt, []byte("]}")),
+			message("assistant", string(said)), message("user", next))
+	}
 }
 
 // tryAlone serves and replays a case again, while the engines have nothing else to do. Their caches still have what they computed
@@ -222,6 +253,7 @@ func compare(ctx context.Context, r inference.Replayer, x *link.Exchange, answer
 		recorder = recorder{Replayer: r}
 		job      = inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	)
+	job.Exchange.Cache.Salt = []byte(rand.Text()) // A checker's engine has not seen the earlier requests.
 	hashes, _, err := job.Run(ctx, &accord, &recorder)
 	if errors.Is(err, inference.ErrImpossible) {
 		return Differed, fmt.Sprintf("the replay did not get as far: %v", engine.Explain(err))

@@ -143,9 +143,32 @@ class Fixes(unittest.TestCase):
         with mock.patch.object(ops, "onednn_mm", arithmetic.stock_product):
             self.want_variant()
 
+    def test_the_self_test_finds_a_kernel_that_changes_few_rows(self) -> None:
+        stock_step = selftest.Bench.step
+
+        def step(bench: selftest.Bench, *spans: selftest.Span) -> torch.Tensor:
+            """One token of all those compared has other bits, and only in a step of five."""
+            rows, odd = stock_step(bench, *spans), bench.end - 7
+            return rows + 1 if len(rows) == 5 and spans[0].start <= odd < spans[0].end else rows
+
+        with mock.patch.object(selftest.Bench, "step", step):
+            self.assertRaises(selftest.NotInvariant, self.self_test)
+
     def test_attention_must_be_replaced(self) -> None:
         with mock.patch.object(ops, "cpu_attention_with_kv_cache", arithmetic.stock_attention):
             self.want_variant()
+
+
+class Processors(unittest.TestCase):
+    def test_amx_is_switched_off_and_other_processors_are_left_alone(self) -> None:
+        for has_amx, limit in (True, "AVX512_CORE_BF16"), (False, None):
+            with (
+                mock.patch.dict(os.environ),
+                mock.patch.object(torch.cpu, "_is_amx_tile_supported", return_value=has_amx),
+            ):
+                os.environ.pop("ONEDNN_MAX_CPU_ISA", None)
+                arithmetic.install()
+                self.assertEqual(os.environ.get("ONEDNN_MAX_CPU_ISA"), limit)
 
 
 class Filters(unittest.TestCase):

@@ -3,6 +3,8 @@
 Those results are part of every profile that is made with the plugin. A change to them makes honest answers mismatch.
 """
 
+import os
+
 import torch
 from torch._inductor import config as compiler
 from vllm import _custom_ops as ops
@@ -19,6 +21,7 @@ stock_attention = ops.cpu_attention_with_kv_cache
 
 def install() -> None:
     """Puts the replacements in place, for the whole process."""
+    avoid_amx()
     ops.onednn_mm = product
     ops.cpu_attention_with_kv_cache = attention.attend
     cpu_attn._get_attn_isa = attention.plain_layout
@@ -26,6 +29,12 @@ def install() -> None:
     topk_topp_sampler.apply_top_k_top_p = filter_each_row
     # If torch's own probe fails, as it can on a busy machine, it silently compiles scalar code, which has other bits.
     compiler.cpp.vec_isa_ok = True
+
+
+def avoid_amx() -> None:
+    """With AMX, a product's bits change with its number of rows. oneDNN reads this limit when it is first used."""
+    if torch.cpu._is_amx_tile_supported():
+        os.environ.setdefault("ONEDNN_MAX_CPU_ISA", "AVX512_CORE_BF16")
 
 
 def multiply(handler: torch.Tensor, width: int, x: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:

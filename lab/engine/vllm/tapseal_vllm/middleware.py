@@ -4,6 +4,7 @@ A run is one start of the engine. Its weights and flags cannot change, so a node
 """
 
 import asyncio
+import hashlib
 import secrets
 from typing import Any
 
@@ -13,14 +14,22 @@ from starlette.middleware.errors import ServerErrorMiddleware
 from starlette.requests import Request
 from starlette.responses import JSONResponse, PlainTextResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
+from vllm import envs
+from vllm.entrypoints.serve.middleware.authenticate import AuthenticationMiddleware
 
 import one_token_at_a_time  # noqa: F401 (importing it is what installs it)
 
 from . import idle, loop
 
 RUN = "Tapseal-Run"
+LOADED = "Tapseal-Loaded"  # a checksum of the weights and chat template of each entry of /v1/models, in order
 LONGEST_TASK = 1024  # in bytes
 MOST_TASKS = 512  # that wait at once
+
+
+def checksum(*parts: object) -> str:
+    """It is short, since a server may have hundreds of adapters, and it need only show mistakes."""
+    return hashlib.sha256(repr(parts).encode()).hexdigest()[:8]
 
 
 async def do_idle_work(request: Request) -> Response:
@@ -49,14 +58,15 @@ class Middleware:
 
     def __init__(self, app: ASGIApp) -> None:
         self.app = app
-        self.run = ""
+        self.run = self.loaded = ""
+        self.keys: AuthenticationMiddleware | None = None  # vLLM's own guards only the paths that it knows
         self.idles = loop.tick() is not None
         self.places = asyncio.Semaphore(MOST_TASKS)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_with_run(message: Message) -> None:
             if message["type"] == "http.response.start":
-                MutableHeaders(scope=message)[RUN] = self.run
+                MutableHeaders(scope=message).update({RUN: self.run, LOADED: self.loaded})
             await send(message)
 
         app = self.app
@@ -69,7 +79,9 @@ class Middleware:
         elif Headers(scope=scope).get(RUN, self.run) != self.run:
             app = JSONResponse({"error": {"message": "This is another run of the engine.", "code": 412}}, 412)
         elif self.idles and (scope.get("method"), scope["path"]) == ("POST", "/idle"):
-            if self.places.locked():
+            if self.keys and not self.keys.verify_token(Headers(scope=scope)):
+                app = PlainTextResponse("this needs the engine's API key, from the gateway's --engine-key-file", 401)
+            elif self.places.locked():
                 app = PlainTextResponse(f"{MOST_TASKS} tasks are waiting; lower the gateways' --idle-parallel", 429)
             else:
                 async with self.places:
@@ -90,5 +102,10 @@ class Middleware:
             return listed
 
         models.show_available_models = list_with_weights
+        template = server.state.openai_serving_chat.chat_template or models.renderer.get_tokenizer().chat_template
+        listed = (await list_with_weights()).data
+        self.loaded = " ".join(checksum(model.tapseal_weights, template) for model in listed)
+        if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
+            self.keys = AuthenticationMiddleware(self.app, keys)
         # The response to an uncaught exception would otherwise be written outside every middleware.
         self.app = ServerErrorMiddleware(self.app, handler=server.exception_handlers.get(Exception))

@@ -122,9 +122,12 @@ def run(worker: CPUWorker) -> None:
         raise NotInvariant("its results are not finite, so they would hide any difference")
 
     for rows in sizes(most_rows):
-        for own in sorted({1, min(rows, TOKENS)}):  # as a token that is being generated, and as a chunk of a prompt
+        # A token that is being generated, and then all the tokens as chunks of a prompt. Rounding hides nearly every
+        # change in the order of a sum, so a few rows could pass by luck.
+        chunk = min(rows, TOKENS)
+        for at, own in (0, 1), *((min(at, TOKENS - chunk), chunk) for at in range(0, TOKENS, chunk)):
             mates = bench.mates(rows - own, limits.max_num_seqs - 1)
-            if not same_bits(bench.step(Span(Role.PROBE, first, first + own), *mates), alone[:own]):
+            if not same_bits(bench.step(Span(Role.PROBE, first + at, first + at + own), *mates), alone[at : at + own]):
                 raise NotInvariant(f"a request with {own} of a step's {rows} tokens gets other bits than alone")
 
     with torch.inference_mode():

@@ -1,0 +1,13 @@
+# The plugin for vLLM did not start with AMX, and its self-test could pass by luck
+
+**Found by** an independent test of engines and fleets.
+
+**How it showed.** On a Xeon with AMX the self-test stopped the server. With steps of 8 tokens it passed, though 18 of 24 answers then depended on their batch.
+
+**Cause.** With AMX, two kernels change with the number of rows. Rounding hides all but one difference in 10,000, and small steps compared only their first few rows.
+
+**Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. **The fix itself was not run on a processor with AMX.**
+
+**Cost.** AMX is not used, and the self-test takes about 90 more steps.
+
+**Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.
