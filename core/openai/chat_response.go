@@ -140,6 +140,9 @@ func (e *ChatEncoder) Part(b []byte, p link.Piece) []byte {
 // appendChunks appends the chunks for part of one choice.
 func (e *ChatEncoder) appendChunks(b []byte, p link.Piece) []byte {
 	if e.logprobs {
+		if !e.begun { // OpenAI's library for Python counts those of a choice's first chunk twice.
+			b = e.closeChunk(append(e.openDelta(b), moreToCome...), p.Usage)
+		}
 		e.steps = logprobsIn(p.Text)
 	}
 	open := false // whether the last event's delta is still open

@@ -170,10 +170,10 @@ func (e *messagesEncoder) appendStop(b []byte, finish wire.FinishReason) []byte 
 	reason := "end_turn"
 	if finish == wire.Length {
 		reason = "max_tokens"
-	} else if e.hasCalls {
-		reason = "tool_use"
 	} else if e.stop != nil {
 		return append(append(b, `"stop_reason":"stop_sequence","stop_sequence":`...), e.stop...)
+	} else if e.hasCalls {
+		reason = "tool_use"
 	}
 	return append(AppendString(append(b, `"stop_reason":`...), reason), `,"stop_sequence":null`...)
 }

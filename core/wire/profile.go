@@ -94,6 +94,10 @@ const (
 	NoChat Feature = "no_chat"
 	// LateNonce marks a model that reads the tap's nonce after the prompt, which may then come from a cache.
 	LateNonce Feature = "late_nonce"
+	// CheckedNonce marks a model whose answers are refused unless its engine shows that the nonce is in what it reads.
+	CheckedNonce Feature = "checked_nonce"
+	// ShortCallIDs marks a model that is given each id of a tool's call as nine letters and digits.
+	ShortCallIDs Feature = "short_call_ids"
 	// Numbers is followed by the fastest of the formats in [Rates] in which the model multiplies.
 	Numbers Feature = "numbers."
 
@@ -110,7 +114,7 @@ var TaskFeatures = []Feature{
 	Completions, Suffix, PromptLogprobs, Logprobs, SeveralChoices, LogitBias, MinTokens, Regex, CountTokens, Rerank,
 }
 
-var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|no_chat|late_nonce)$`)
+var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|no_chat|late_nonce|checked_nonce|short_call_ids)$`)
 
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
@@ -217,8 +221,8 @@ func (m *Model) Check() error {
 		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
 			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %sSIZE, one %sFORMAT, and any other %sNAME",
-			f, named, NoChat, LateNonce, Embeddings, Numbers, TemplateKwarg)
+			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, one %sFORMAT, and any other %sNAME",
+			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")

@@ -160,7 +160,7 @@ type engineCheckCmd struct {
 	Serve         string        `required:"" placeholder:"URL" help:"The server to keep busy, set up as the operator's."`
 	Replay        string        `required:"" placeholder:"URL" help:"The server to replay on, set up as a checker's."`
 	Model         string        `placeholder:"NAME" help:"Check only this one of the servers' models (default: each that the replay engine has, adapters too)."`
-	Requests      int           `default:"1000" help:"How many requests to send for each model. Send thousands before you rely on an engine."`
+	Requests      int           `default:"1000" help:"How many requests to send, for all the models together. Send thousands before you rely on an engine."`
 	Concurrency   int           `default:"16" help:"How many to serve at once. It should fill the server's batches."`
 	Seed          *uint64       `help:"Chooses the prompts (default: at random)."`
 	Accord        string        `type:"existingfile" placeholder:"FILE" help:"The accord whose rate of sampling a pass is weighed against (default: 200 samples in 10s)."`
@@ -203,6 +203,7 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	var replayed, declined int
+	run.Requests = (c.Requests + len(names) - 1) / len(names)
 	for _, name := range names {
 		report, err := checkModel(ctx, run, name)
 		if err != nil {

@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"io"
 	"math"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -88,6 +90,14 @@ type answer struct {
 	inEcho  bool            // the engine has yet to echo the input
 	awaited int             // how many vectors or scores the engine's next response must have
 
+	readWhole func(io.Reader) error  // reads the next response, if that is no stream
+	fits      func(text []byte) bool // if set, it must allow an answer that the model has ended
+	emitted   []byte                 // the text so far, if fits or recovers is set
+
+	stopsCalls, recovers bool // as the dialect says
+	spoken               int  // how many tokens it took to give the text so far
+	awaitsCount          bool // spoken may be too low
+
 	next      link.Piece // what has not been emitted yet
 	hasOutput bool       // some piece has been emitted
 	stopped   bool       // emit wants no more, or the answer has ended at a stop string
@@ -147,12 +157,16 @@ func (a *answer) add(c *chunk) error {
 		}
 	case "tool_calls":
 		a.finish = wire.Stop
+		if a.stopsCalls && choice.StopReason != nil {
+			a.stoppedAt = &choice.StopReason
+		}
 	case "length":
 		a.finish = wire.Length
 	default:
 		return errors.New("the engine gave up on the answer")
 	}
 	ok := a.addTokens(choice.Logprobs.Content)
+	a.noteProgress(c, delta.Content != "" || delta.ReasoningContent != "" || delta.Reasoning != "")
 	if reasoning := cmp.Or(delta.ReasoningContent, delta.Reasoning); reasoning != "" && !a.stops.found {
 		ok = ok && a.write(link.Content, a.stops.release()) && a.write(link.Reasoning, reasoning)
 	}
@@ -161,7 +175,7 @@ func (a *answer) add(c *chunk) error {
 		ok = ok && a.write(link.Content, echo+a.stops.pass(content))
 	}
 	for _, call := range delta.ToolCalls {
-		ok = ok && (a.stops.found || a.write(link.Content, a.stops.release()) && a.writeCall(call))
+		ok = ok && a.addCall(call)
 	}
 	if !ok || len(a.next.Text) > wire.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
 		return errUnfit
@@ -198,6 +212,11 @@ func (a *answer) beginCall() bool {
 	return a.encode(link.ToolCall, a.callName)
 }
 
+// addCall is writeCall, after any content that has been held back.
+func (a *answer) addCall(call toolCall) bool {
+	return a.stops.found || a.write(link.Content, a.stops.release()) && a.writeCall(call)
+}
+
 // writeCall adds a part of a call. Calls must come one after another, each with its name before its arguments.
 func (a *answer) writeCall(call toolCall) bool {
 	if call.Index != a.callIndex {
@@ -225,6 +244,10 @@ func (a *answer) complete() error {
 	if !a.write(link.Content, a.stops.release()) || !a.beginCall() {
 		return errUnfit
 	}
+	cut := a.finish == wire.Length || a.stops.found || a.stoppedAt != nil && a.stoppedAt.Kind() == '"'
+	if a.fits != nil && !cut && !a.fits(slices.Concat(a.emitted, a.next.Text)) {
+		return errBreaksSchema
+	}
 	if err := a.noteStop(); err != nil {
 		return err
 	}
@@ -251,6 +274,9 @@ func (a *answer) flush() error {
 		return errUnfit
 	}
 	a.hasOutput = true
+	if a.fits != nil || a.recovers {
+		a.emitted = append(a.emitted, a.next.Text...)
+	}
 	a.stopped = !a.emit(&a.next)
 	a.next = link.Piece{Text: a.next.Text[:0], Metadata: a.next.Metadata[:0]}
 	return nil

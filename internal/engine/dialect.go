@@ -18,17 +18,19 @@ import (
 
 // The values of [wire.Profile.Engine] that this package gives to new profiles.
 const (
-	LlamaCpp = "llama.cpp/2"
-	VLLM     = "vllm/2"
+	LlamaCpp = "llama.cpp/3"
+	VLLM     = "vllm/3"
 	SGLang   = "sglang/3"
 )
 
 // These are the engines of earlier profiles. Their answers keep the rules that they were declared with.
 const (
-	firstLlamaCpp = "llama.cpp"
-	firstVLLM     = "vllm"
-	firstSGLang   = "sglang"
-	secondSGLang  = "sglang/2"
+	firstLlamaCpp  = "llama.cpp"
+	firstVLLM      = "vllm"
+	firstSGLang    = "sglang"
+	secondLlamaCpp = "llama.cpp/2"
+	secondVLLM     = "vllm/2"
+	secondSGLang   = "sglang/2"
 )
 
 // Serves reports whether a profile's engine is one that this package speaks to.
@@ -39,11 +41,12 @@ func Serves(p *wire.Profile) bool { return dialects[p.Engine] != nil }
 // A dialect is a format. If a gateway and a replayer differed in what they send or reject, an honest answer would be a
 // mismatch. So never change one: add another under a new name, which a node with older programs neither serves nor replays.
 type dialect struct {
-	owner     string // what it calls itself in /v1/models
-	aboutPath string // where it gives its version
-	countPath string // where it counts a chat's tokens
-	path      string // where the request goes, if a task has changed that from chatPath
-	echoes    bool   // it can begin a completion with its input, and with that input's log-probabilities
+	owner      string // what it calls itself in /v1/models
+	aboutPath  string // where it gives its version
+	countPath  string // where it counts a chat's tokens
+	renderPath string // where it shows what its chat template makes of a request
+	path       string // where the request goes, if a task has changed that from chatPath
+	echoes     bool   // it can begin a completion with its input, and with that input's log-probabilities
 	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
 	// the server's flags or the model's files could otherwise switch on. It is a format for fmt, whose one %d is how many of the
 	// likeliest tokens to report.
@@ -82,6 +85,14 @@ type dialect struct {
 	byInput *regexp.Regexp
 	// usualStops is how many stop strings the engine takes unless its environment says otherwise, or 0 if it has no limit.
 	usualStops int
+	// holdsCalls says that the adapter asks again for what the engine's parser of calls has held back: see held.go.
+	holdsCalls bool
+	// continuesQuietly says that the engine is told not to repeat a last message from the assistant, which it continues.
+	continuesQuietly bool
+	// countsLackEffort says that a count must be given the template's variables that reasoning_effort sets in a chat.
+	countsLackEffort bool
+	// stopsCalls says that the adapter notes a stop string that has ended a call.
+	stopsCalls bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
@@ -90,7 +101,8 @@ var dialects = map[string]*dialect{
 	LlamaCpp: {
 		owner: "llamacpp", aboutPath: "/props", repetitionPenalty: "repeat_penalty",
 		rejectsWith500: true, ignoresNamedTool: true, rules: latestRules, ignoresJSONObject: true, dropsHeldText: true, byInput: llamaCppByInput,
-		replaysAsk: askForDrafts, countPath: chatPath + "/input_tokens",
+		replaysAsk: askForDrafts, countPath: chatPath + "/input_tokens", renderPath: "/apply-template",
+		holdsCalls: true, continuesQuietly: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -103,6 +115,7 @@ var dialects = map[string]*dialect{
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
 		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: vllmByInput,
 		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4,
+		renderPath: "/tokenize", holdsCalls: true, countsLackEffort: true, stopsCalls: true,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
@@ -115,11 +128,17 @@ var dialects = map[string]*dialect{
 func init() {
 	earlier := func(latest string, r rules) *dialect {
 		d := *dialects[latest]
-		d.gatewayRules, d.rules, d.dropsHeldText, d.morePinned = d.rules, r, false, ""
+		d.gatewayRules, d.rules, d.dropsHeldText, d.morePinned = max(d.rules, d.gatewayRules), r, false, ""
 		return &d
 	}
-	dialects[firstLlamaCpp] = earlier(LlamaCpp, firstRules)
-	dialects[firstVLLM] = earlier(VLLM, noRules)
+	for name, latest := range map[string]string{secondLlamaCpp: LlamaCpp, secondVLLM: VLLM} {
+		d := *dialects[latest]
+		d.gatewayRules, d.rules = d.rules, min(d.rules, secondRules)
+		d.holdsCalls, d.continuesQuietly, d.countsLackEffort, d.stopsCalls = false, false, false, false
+		dialects[name] = &d
+	}
+	dialects[firstLlamaCpp] = earlier(secondLlamaCpp, firstRules)
+	dialects[firstVLLM] = earlier(secondVLLM, noRules)
 	second := *dialects[SGLang]
 	second.noTopK, second.oneSampler = -1, false
 	dialects[secondSGLang] = &second
@@ -174,15 +193,45 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTo
 		temperature, topP, topK, x.MinP, x.FrequencyPenalty, x.PresencePenalty,
 		d.repetitionPenalty, cmp.Or(x.RepetitionPenalty, 1))
 
+	if d.continuesQuietly && d.path != completionsPath && continues(x.Prompt) {
+		body = append(body, `"continue_final_message":true,"add_generation_prompt":false,`...)
+	}
+
 	// Chat templates know today's date by these names. Some call strftime_now instead, which reads the server's
 	// clock. Hiding that function makes such a template fail at once, where it would have failed to replay tomorrow.
 	day := x.Date.Time()
 	body = fmt.Appendf(body, `"chat_template_kwargs":{"date_string":%q,"datetime":%q,"current_date":%q,"strftime_now":"hidden"`,
 		day.Format("02 Jan 2006"), day.Format("Jan 02 2006"), day.Format("2006-01-02"))
+	if d.countsLackEffort && d.counts() {
+		body = appendEffort(body, x.Prompt)
+	}
 	if clients, ok := bytes.CutPrefix(prompt, []byte(`{"chat_template_kwargs":{"`)); ok { // the client's variables join ours
 		return append(append(body, `,"`...), clients...), nil
 	}
 	return append(append(body, "},"...), prompt[1:]...), nil
+}
+
+// counts reports whether the request is for a count of tokens.
+func (d *dialect) counts() bool { return d.path != "" && d.path == d.countPath }
+
+// appendEffort appends the variables that vLLM gives a chat template for a prompt's reasoning_effort.
+func appendEffort(variables, prompt []byte) []byte {
+	var options struct {
+		Effort    jsontext.Value            `json:"reasoning_effort"`
+		Variables map[string]jsontext.Value `json:"chat_template_kwargs"`
+	}
+	if readOptions(prompt, &options) != nil || options.Effort == nil {
+		return variables
+	}
+	if options.Variables["enable_thinking"] == nil {
+		variables = fmt.Appendf(variables, `,"enable_thinking":%t`, string(options.Effort) != `"none"`)
+	}
+	return append(append(variables, `,"reasoning_effort":`...), options.Effort...)
+}
+
+// recovers reports whether the adapter looks for text that the stream of an exchange has left out.
+func (d *dialect) recovers(x *link.Exchange) bool {
+	return d.holdsCalls && hasOption(x.Prompt, `"tools":[`)
 }
 
 // prompt returns the exchange's prompt as the engine needs it. It is a JSON object with at least one member.
@@ -191,7 +240,7 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if _, err := guard(x.Prompt, d.rules); err != nil {
+	if _, err := guard(x.Prompt, d.rules); err != nil && (err != errContinuation || !d.counts()) {
 		return nil, err
 	}
 	prompt := x.Prompt
@@ -271,6 +320,7 @@ var lenient = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDu
 func (d *dialect) usageOptions(x *link.Exchange) string {
 	const atTheEnd = `"stream_options":{"include_usage":true}`
 	switch {
+	case d.owner == "llamacpp" && d.recovers(x):
 	case !d.countsEarly, !x.Stream:
 		return atTheEnd
 	case d.owner != "llamacpp":

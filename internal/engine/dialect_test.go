@@ -35,8 +35,9 @@ func TestWhatADialectSendsAndRejectsNeverChanges(t *testing.T) {
 		}
 	}
 	want := map[string]string{
-		firstLlamaCpp: "70f896107e116a95", LlamaCpp: "1624c40491ec5fd1", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
-		secondSGLang: "8480ddef90b23564", VLLM: "0e4b0496e1bcebab", SGLang: "471b9d7211e7414c",
+		firstLlamaCpp: "70f896107e116a95", secondLlamaCpp: "1624c40491ec5fd1", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
+		secondSGLang: "8480ddef90b23564", secondVLLM: "0e4b0496e1bcebab", SGLang: "471b9d7211e7414c",
+		LlamaCpp: "bb1f7085d8300cf1", VLLM: "0e4b0496e1bcebab",
 	}
 	for _, name := range slices.Sorted(maps.Keys(want)) {
 		sent, x := sha256.New(), exchange(true)
@@ -66,7 +67,7 @@ func TestAGrammarThatIsNotParsedCountsOnlyIfItIsSmall(t *testing.T) {
 	s, x := scripted(t, Options{}, respond(400, `{"error":{"code":400,"message":"`+unparsedGrammar+`"}}`)), exchange(true)
 	for length, want := range map[int]bool{1: true, 8000: false} {
 		x.Prompt = []byte(withSchema(`{"pattern":"^` + strings.Repeat("a", length) + `{1999}$"}`))
-		if err := replayError(t, s, declared(LlamaCpp), x); err == nil || errors.Is(err, inference.ErrImpossible) != want {
+		if err := replayError(t, s, declared(secondLlamaCpp), x); err == nil || errors.Is(err, inference.ErrImpossible) != want {
 			t.Errorf("with a pattern of %d bytes, got %v", length, err)
 		}
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"regexp"
 	"strings"
 )
 
@@ -15,6 +16,8 @@ const (
 	maxRepeats = 2000
 	// objectSymbols is about how many symbols of grammar an object needs, apart from its names and strings.
 	objectSymbols = 32
+	// symbolSize is how many bytes a symbol takes.
+	symbolSize = 8
 )
 
 const (
@@ -23,7 +26,10 @@ const (
 )
 
 // An expansion is how much one object of a schema comes to.
-type expansion struct{ objects, symbols int64 }
+type expansion struct {
+	objects, symbols int64
+	repeats          int64 // each becomes a rule, whose name has those of all the members around it
+}
 
 // checkExpansion applies the later rules to all of a schema's objects, which have passed the others. size is as for [guard].
 func checkExpansion(root any, all []*schema) (size int64, err error) {
@@ -55,6 +61,7 @@ func checkExpansion(root any, all []*schema) (size int64, err error) {
 				return 0, err
 			}
 			named[s.target], size = true, size+s.target.expanded.symbols
+			size += int64(len(s.members["$ref"].(string))) * s.target.expanded.repeats / symbolSize
 		}
 	}
 	return size, nil
@@ -69,7 +76,9 @@ func (s *schema) expand() error {
 	}
 	s.expanding = true
 	total, copied := expansion{objects: 1, symbols: objectSymbols}, []*schema(nil)
+	var longestName int64
 	for name, member := range s.members {
+		longestName = max(longestName, int64(len(name)))
 		// Definitions are used only through references. Among an object's properties, though, those are names like any other.
 		if s.listsSchemas || name != "$defs" && name != "definitions" {
 			total.symbols += int64(len(name)) + collect(member, &copied)
@@ -90,13 +99,16 @@ func (s *schema) expand() error {
 			}
 		}
 	}
-	total.symbols += s.repeatedSymbols()
+	pattern, _ := s.members["pattern"].(string)
+	total.repeats = s.repeats()
+	total.symbols += total.repeats * (objectSymbols + int64(len(pattern)))
 	for _, inner := range copied {
 		if err := inner.expand(); err != nil {
 			return err
 		}
 		total.objects += inner.expanded.objects
-		total.symbols = min(total.symbols+inner.expanded.symbols, math.MaxInt32)
+		total.repeats = min(total.repeats+inner.expanded.repeats, math.MaxInt32)
+		total.symbols = min(total.symbols+inner.expanded.symbols+longestName*inner.expanded.repeats/symbolSize, math.MaxInt32)
 	}
 	if total.objects > maxExpanded {
 		return errLargeSchema
@@ -133,19 +145,28 @@ func objectsIn(list any) (objects []*schema) {
 	return objects
 }
 
-// repeatedSymbols returns about how many symbols the repetitions in s can come to at most.
-func (s *schema) repeatedSymbols() (symbols int64) {
+// repeats returns how many copies the repetitions in s can make at most.
+func (s *schema) repeats() (n int64) {
 	for _, name := range []string{"minLength", "maxLength", "minItems", "maxItems"} {
-		if s.members[name] != nil {
-			symbols += maxRepeats * objectSymbols
+		if bound, ok := s.members[name].(float64); ok && 0 <= bound && bound < maxRepeats {
+			n += int64(bound)
+		} else if s.members[name] != nil {
+			n += maxRepeats
 		}
 	}
 	pattern, _ := s.members["pattern"].(string)
-	if braces := int64(strings.Count(pattern, "{")); braces > 0 {
-		symbols += maxRepeats * (int64(len(pattern)) + braces*objectSymbols)
+	for at := range occurrences([]byte(pattern), "{") {
+		n += maxRepeats
+		if bounds := smallBounds.FindStringSubmatch(pattern[at:min(at+len("{999,999}"), len(pattern))]); bounds != nil {
+			low, _ := leadingNumber(bounds[1])
+			high, _ := leadingNumber(bounds[2])
+			n += max(low, high) - maxRepeats
+		}
 	}
-	return symbols
+	return n
 }
+
+var smallBounds = regexp.MustCompile(`^\{(\d{0,3})(?:,(\d{0,3}))?\}`)
 
 // crossedBraces reports whether llama.cpp could read any part of a pattern as a repetition whose minimum is above its maximum.
 // It takes all from an opening brace to the next closing one, and reads a number at the start and after the comma.

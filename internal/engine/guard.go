@@ -19,51 +19,40 @@ const (
 	noRules   rules = iota
 	depthRule       // only the limit on the depth of arguments
 	firstRules
-	latestRules // also what schema.go marks as later rules
+	secondRules // also what schema.go marks as later rules
+	latestRules // also maxGrammar
 )
 
 // maxArgumentDepth is how deeply the arguments of an earlier tool call may nest. Every engine parses them by recursion, and
 // where that fails depends on such things as how the server was started.
 const maxArgumentDepth = 256
 
+// maxGrammar is the most symbols in a request's grammar, which is enough for 250 strings of up to 2,000 characters. Up to
+// there, a checker can find out whether its engine has the memory: see [target.weigh].
+const maxGrammar = 16 << 20
+
 const (
 	// The server continues such a message, and first feeds it to the answer's grammar. It aborts if the text has an end token.
 	errContinuation  = brokenRule("a request with tools or a response format ends with a message from the assistant")
+	errLargeGrammar  = brokenRule("the schemas of a request make too large a grammar")
 	errDeepArguments = brokenRule("the arguments of a tool call nest too deeply")
 )
 
 // guard returns an error if an engine must not be given a prompt. It takes time in proportion to the prompt's size. Under the
-// latest rules it also returns about how many symbols the prompt's grammar has at most.
+// later rules it also returns about how many symbols the prompt's grammar has at most.
 func guard(prompt []byte, r rules) (size int64, err error) {
 	if r == noRules {
 		return 0, nil
 	}
-	options, messages := split(prompt)
+	_, messages := split(prompt)
 	if err := checkArguments(messages); err != nil || r == depthRule || link.PlainPrompt(prompt) {
 		return 0, err
-	} else if len(messages) > 0 {
-		options = append(options, "[]}"...)
 	}
-	var members struct {
-		Tools []struct {
-			Function struct {
-				Parameters any `json:"parameters"`
-			} `json:"function"`
-		} `json:"tools"`
-		Format *struct {
-			JSONSchema struct {
-				Schema any `json:"schema"`
-			} `json:"json_schema"`
-		} `json:"response_format"`
+	members, err := definitionsOf(prompt)
+	if err != nil {
+		return 0, err
 	}
-	if json.Unmarshal(options, &members, lenient) != nil {
-		return 0, errBadPrompt
-	}
-	hasGrammar := len(members.Tools) > 0 || members.Format != nil
-	if hasGrammar && continues(messages) {
-		return 0, errContinuation
-	}
-	var schemas []any
+	var schemas []jsontext.Value
 	for _, tool := range members.Tools {
 		schemas = append(schemas, tool.Function.Parameters)
 	}
@@ -76,6 +65,11 @@ func guard(prompt []byte, r rules) (size int64, err error) {
 			return 0, err
 		}
 		size += symbols
+	}
+	if r >= latestRules && size > maxGrammar {
+		return 0, errLargeGrammar
+	} else if len(schemas) > 0 && continues(messages) { // This comes last, since a count of tokens ignores it.
+		return 0, errContinuation
 	}
 	return size, nil
 }

@@ -7,12 +7,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file lets an outside server's answers earn credit. The tap's nonce must then enter all of their arithmetic, and
@@ -36,7 +41,7 @@ func withNonce(x *link.Exchange, p *wire.Profile) (*link.Exchange, error) {
 	nonce, _ := x.Nonce()
 	changed := *x
 	var err error
-	if at := lastInput(x.Prompt); at >= 0 && slices.Contains(p.Accepts, wire.LateNonce) {
+	if at := link.LastInput(x.Prompt); at >= 0 && slices.Contains(p.Accepts, wire.LateNonce) {
 		changed.Prompt, err = appendLine(x.Prompt, at, nonce)
 	} else {
 		changed.Prompt, err = prependLine(x.Prompt, nonce)
@@ -44,35 +49,53 @@ func withNonce(x *link.Exchange, p *wire.Profile) (*link.Exchange, error) {
 	return &changed, err
 }
 
-// lastInput returns where the last message from a user or a tool begins in a canonical prompt, or -1. A message from
-// the assistant cannot take the line, since the engine may continue it. Many templates drop a late system message.
-func lastInput(prompt []byte) int {
-	const start = `{"role":"` // No string has this, since its quotes would be escaped.
-	for at := len(prompt); ; {
-		at = bytes.LastIndex(prompt[:at], []byte(start))
-		if at <= 0 {
-			return -1
-		}
-		if role, _, _ := bytes.Cut(prompt[at+len(start):], []byte(`"`)); string(role) == "user" || string(role) == "tool" {
-			return at
-		} else if prompt[at-1] == '[' { // That was the first message. Before it, a tool's schema could look like one.
-			return -1
-		}
-	}
-}
-
-// appendLine adds a line to the content of the message that begins at the given offset. An engine must compute the
-// line for every call, so it is short: ten letters, which have 47 bits. It is a comment, so that models pass over it.
-func appendLine(prompt []byte, at int, nonce wire.Salt) ([]byte, error) {
-	var letters [10]byte
+// lettersOf returns the ten letters of a late line, which have 47 bits.
+func lettersOf(nonce wire.Salt) []byte {
+	letters := make([]byte, 10)
 	n := binary.BigEndian.Uint64(nonce[8:]) // the first eight bytes are the sampling seed
 	for i := range letters {
 		letters[i], n = 'a'+byte(n%26), n/26
 	}
-	line := fmt.Appendf(nil, `\n<!--%s-->`, letters[:])
+	return letters
+}
+
+const errDroppedLine = brokenRule("its chat template drops the tap's line")
+
+// checkLine returns an error if x would earn credit, though the model would not read its line. No list of chats reaches
+// every branch of a template, so the server is asked what it makes of this one.
+func (t *target) checkLine(ctx context.Context, d dialect, x *link.Exchange, h http.Header) error {
+	if t.model.TokenWork == 0 || !slices.Contains(t.model.Accepts, wire.CheckedNonce) || !x.Earns() {
+		return nil
+	}
+	d.path = d.renderPath
+	body, err := t.prepare(ctx, &d, x, 1, 1)
+	if err != nil {
+		return err
+	}
+	body = slices.Insert(body, len("{"), []byte(`"return_token_strs":true,`)...)
+	return t.complete(ctx, &d, body, h, &answer{readWhole: func(response io.Reader) error {
+		var rendered struct {
+			Prompt string   `json:"prompt"`     // llama.cpp
+			Tokens []string `json:"token_strs"` // vLLM
+		}
+		err := json.UnmarshalRead(io.LimitReader(response, 8*maxMessage), &rendered, lenient)
+		nonce, text := x.TextSalt, rendered.Prompt+strings.Join(rendered.Tokens, "")
+		if err != nil || rendered.Prompt == "" && rendered.Tokens == nil {
+			return errors.New("the engine does not show what its chat template makes of a request")
+		} else if !strings.Contains(text, string(lettersOf(nonce))) && !strings.Contains(text, fmt.Sprintf("%x", nonce[8:16])) {
+			return errDroppedLine
+		}
+		return nil
+	}})
+}
+
+// appendLine adds a line to the content of the message that begins at the given offset. An engine must compute the
+// line for every call, so it is short. It is a comment, so that models pass over it.
+func appendLine(prompt []byte, at int, nonce wire.Salt) ([]byte, error) {
+	line := fmt.Appendf(nil, `\n<!--%s-->`, lettersOf(nonce))
 
 	message := jsontext.NewDecoder(bytes.NewBuffer(prompt[at:]), lenient)
-	message.ReadToken() // the brace that lastInput found
+	message.ReadToken() // the brace that LastInput found
 	for {
 		name, nameErr := message.ReadValue()
 		isContent := string(name) == `"content"`
@@ -118,6 +141,11 @@ func (s *Server) DeclareWork(ctx context.Context, m *wire.Model, tokenWork, prom
 	if promptWork == 0 {
 		m.Accepts = append(slices.Clip(m.Accepts), wire.LateNonce)
 	}
+	checked := *m
+	checked.Accepts = append(slices.Clip(m.Accepts), wire.CheckedNonce)
+	if dialects[m.Engine].renderPath != "" && !s.cannotRender(ctx, &checked) {
+		m.Accepts = checked.Accepts
+	}
 	err := s.checkNonceEnters(ctx, m)
 	if err == nil {
 		err = s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: plainPrompts[0], Salted: true})
@@ -126,6 +154,13 @@ func (s *Server) DeclareWork(ctx context.Context, m *wire.Model, tokenWork, prom
 		return fmt.Errorf("the answers of the engine at %s cannot earn credit: %w", s, Explain(err))
 	}
 	return nil
+}
+
+// cannotRender reports whether the server lacks what [wire.CheckedNonce] needs, as a router may.
+func (s *Server) cannotRender(ctx context.Context, m *wire.Model) bool {
+	k := wire.KnownAnswer{Prompt: plainPrompts[0], MaxTokens: 1, Temperature: 1, Salted: true}
+	_, err := inference.HashKnownAnswer(ctx, s.Replayer(m), m.Name, &k)
+	return err != errDroppedLine && lacksTask(err)
 }
 
 // checkNonceEnters returns an error if the chat template leaves out the line, for some way in which a chat can end. An
@@ -155,7 +190,7 @@ func (s *Server) checkNonceEnters(ctx context.Context, m *wire.Model) error {
 		{"a result of no call", user + "," + result},
 		{"the assistant's message", user + "," + assistant},
 		{"a late system message", user + "," + system},
-		{"its system message", system},
+		{"a user's message after two system messages", system + "," + system + "," + user},
 		{"a result in JSON", user + "," + call + "," + `{"role":"tool","tool_call_id":"call00000","content":"{}"}`},
 	} {
 		for _, with := range []struct{ words, members string }{{}, {" and offers a tool", tools}} {
@@ -176,7 +211,7 @@ func (s *Server) tryNonces(ctx context.Context, m *wire.Model, prompt string) er
 			state = append(state, p.Metadata...)
 			return true
 		})
-		if reason := refusalIn(err); reason != wire.Open && !slices.Contains(busy, reason) {
+		if reason := refusalIn(err); reason != wire.Open && !slices.Contains(busy, reason) && err != errDroppedLine {
 			return state, nil
 		}
 		return state, err
@@ -186,7 +221,7 @@ func (s *Server) tryNonces(ctx context.Context, m *wire.Model, prompt string) er
 	if err := cmp.Or(firstErr, secondErr); err != nil || !bytes.Equal(first, second) {
 		return err
 	} else if len(first) > len(wire.Hash{}) { // A chat that is refused, or whose answer commits no token, earns nothing.
-		return errors.New("its chat template drops the tap's line")
+		return errDroppedLine
 	}
 	withoutLine, err := state(0, new(uint64))
 	if len(first) == 0 && len(withoutLine) > 0 && slices.Contains(m.Accepts, wire.LateNonce) {

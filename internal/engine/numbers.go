@@ -40,7 +40,7 @@ type inputResult struct {
 
 // fetchNumbers is generate for such a task.
 func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Task, h http.Header, a *answer) error {
-	a.task, a.finish, a.usage = task, wire.Stop, new(wire.Usage)
+	a.task, a.finish, a.usage, a.readWhole = task, wire.Stop, new(wire.Usage), a.readNumbers
 	if task.Kind == link.Count {
 		chat := *a.x
 		chat.Prompt, chat.Seed, d.path = task.Rest, new(uint64), d.countPath
@@ -64,6 +64,7 @@ func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Ta
 		if err := t.complete(ctx, &d, d.withCacheSalt(body, a.x.Cache.Salt), h, a); err != nil {
 			return err
 		}
+		h = t.onceAdmitted(h)
 	}
 	return a.complete()
 }

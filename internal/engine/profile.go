@@ -42,13 +42,8 @@ var featurePrompts = map[wire.Feature]string{
 		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
 }
 
-// rarePrompts become known answers if the server answers them. They bring out parts of a chat template, and flags, that the
-// others do not: how a tool's result is written, and whether a last message from the assistant is continued.
-var rarePrompts = []string{
-	`{"messages":[{"role":"user","content":"What is the weather in Oslo?"},{"role":"assistant","content":"","tool_calls":[{"id":"call00001",` +
-		`"type":"function","function":{"name":"get_weather","arguments":"{\"city\":\"Oslo\"}"}}]},{"role":"tool","content":"12 degrees","tool_call_id":"call00001"}]}`,
-	`{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`,
-}
+// continuedPrompt shows whether a last message from the assistant is continued, which can depend on a flag.
+const continuedPrompt = `{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`
 
 // mostStopsPrompt has as many stop strings as a tap admits. As a known answer, it keeps out a server that takes fewer.
 const mostStopsPrompt = `{"stop":["#0","#1","#2","#3","#4","#5","#6","#7","#8","#9","#a","#b","#c","#d","#e","#f"],` +
@@ -123,8 +118,8 @@ func (s *Server) addChats(ctx context.Context, m *wire.Model) error {
 			return fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
 		}
 	}
-	for _, prompt := range rarePrompts {
-		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil && !IsRejection(err) {
+	for _, err := range []error{s.addResult(ctx, m), s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: continuedPrompt})} {
+		if err != nil && !IsRejection(err) {
 			return fmt.Errorf("trying a rare kind of message on the engine at %s: %w", s, Explain(err))
 		}
 	}

@@ -3,6 +3,10 @@ package engine
 import (
 	"bytes"
 	"iter"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // This file finds the parts of a canonical prompt without parsing it. Quotes are escaped within a string, so what it
@@ -34,6 +38,18 @@ func occurrences(text []byte, s string) iter.Seq[int] {
 
 // hasOption reports whether the members before a prompt's messages contain a string.
 func hasOption(prompt []byte, s string) bool {
+	if link.PlainPrompt(prompt) {
+		return false
+	}
 	options, _ := split(prompt)
 	return bytes.Contains(options, []byte(s))
+}
+
+// readOptions decodes a prompt as if it had no messages.
+func readOptions(prompt []byte, into any) error {
+	options, messages := split(prompt)
+	if len(messages) > 0 {
+		options = append(options, "[]}"...)
+	}
+	return json.Unmarshal(options, into, lenient)
 }

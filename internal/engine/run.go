@@ -16,10 +16,20 @@ import (
 // So a pool checks such a run once, and needs none of the watching of sight.go.
 const runHeader = "Tapseal-Run"
 
-// loadedHeader has checksums of what a server has loaded, one for each of its models, with spaces between. The plugin for
-// vLLM and our build of llama.cpp put it in every response. Unlike a run, it is the same for all equal servers. So it
-// shows a wrong one behind a load balancer, before any of its text is passed on.
-const loadedHeader = "Tapseal-Loaded"
+// readRun returns the run that a response names, if any, and the checksums of the models that its server has loaded.
+// The plugin for vLLM ends runHeader with those, and our build of llama.cpp gives only them. Unlike a run, they are the
+// same for all equal servers. So they show a wrong one behind a load balancer, before any of its text is passed on.
+func readRun(h http.Header) (run string, loaded []string) {
+	run = h.Get(runHeader)
+	name, checksums, found := strings.Cut(run, "loaded=")
+	if found {
+		loaded = strings.Split(checksums, ",")
+	}
+	if name == "" {
+		run = ""
+	}
+	return run, loaded
+}
 
 var errOtherRun = errors.New("the engine has been restarted since it was checked")
 
@@ -37,7 +47,7 @@ type runLog struct {
 
 // note takes in a response. Errors are left out, since a proxy may have made them.
 func (l *runLog) note(r *http.Response) {
-	run := r.Header.Get(runHeader)
+	run, _ := readRun(r.Header)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if run == "" && r.StatusCode != http.StatusOK || l.balanced || l.latest != nil && *l.latest == run {
@@ -72,7 +82,7 @@ func (t *target) send(ctx context.Context, method, path string, h http.Header, b
 	if err != nil {
 		return nil, err
 	}
-	run, loaded := response.Header.Get(runHeader), strings.Fields(response.Header.Get(loadedHeader))
+	run, loaded := readRun(response.Header)
 	ofProxy := run == "" && len(loaded) == 0 && response.StatusCode != http.StatusOK
 	if ofProxy || (t.run == "" || run == t.run) && (t.loaded == "" || slices.Contains(loaded, t.loaded)) {
 		return response, nil

@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // This file keeps some kinds of schema away from llama.cpp. Each stops the whole server, and not only its own request.
@@ -43,25 +47,33 @@ var repetition = regexp.MustCompile(`\{\s*\+?(\d+)[^,{}]*,\s*(?:\+|-)?(\d+)[^,{}
 // A schema is one object in a JSON schema. Every object counts, since a reference can make a schema of it.
 type schema struct {
 	members map[string]any // as decoded, but with each object replaced by its *schema
+	names   []string       // of its members, in order
 	inner   []*schema      // the objects in its members, and its target
 	target  *schema        // what its $ref names, or nil
-	rivals  int            // by how much its unions multiply the ways
+	fork    fork           // of its unions
 	ways    int            // the most ways in which it has been reached at once
+
+	opening  opening // zero unless it has a required property
+	tagValue string
 
 	listsSchemas bool      // llama.cpp reads each of its values as a schema, whatever their names
 	expanding    bool      // expand is working on it
 	expanded     expansion // zero until expand has finished with it
 }
 
-// checkSchema returns an error if a decoded JSON schema is of one of those kinds. It changes its argument. size is as for [guard].
-func checkSchema(decoded any, r rules) (size int64, err error) {
+// checkSchema returns an error if a JSON schema is of one of those kinds. size is as for [guard].
+func checkSchema(text jsontext.Value, r rules) (size int64, err error) {
+	if len(text) == 0 {
+		return 0, nil
+	}
 	var all []*schema
-	document := schema{rivals: 1}
-	root := document.adopt(decoded, &all)
-	if len(all) > maxObjects {
-		return 0, errLargeSchema
+	document := schema{fork: fork{1, 1}}
+	root, err := document.read(jsontext.NewDecoder(bytes.NewBuffer(text), lenient), &all)
+	if err != nil {
+		return 0, err
 	}
 	for _, s := range all {
+		s.findOpening()
 		if err := s.checkMembers(); err != nil {
 			return 0, err
 		}
@@ -78,30 +90,47 @@ func checkSchema(decoded any, r rules) (size int64, err error) {
 				return 0, errAliases
 			}
 		}
-		s.rivals = max(rivals(s.members["anyOf"]), rivals(s.members["oneOf"]), rivals(s.members["type"]))
+		for _, name := range []string{"anyOf", "oneOf", "type"} {
+			f := forkOf(s.members[name])
+			s.fork = fork{max(s.fork.atFirst, f.atFirst), max(s.fork.lasting, f.lasting)}
+		}
 	}
-	if err := document.reach(1); err != nil || r < latestRules {
+	if err := document.reach(1); err != nil || r < secondRules {
 		return 0, err
 	}
 	return checkExpansion(root, all)
 }
 
-// adopt replaces the objects in one of s's values by schemas, which it appends to all, and returns that value.
-func (s *schema) adopt(value any, all *[]*schema) any {
-	switch value := value.(type) {
-	case []any:
-		for i, item := range value {
-			value[i] = s.adopt(item, all)
+// read decodes one of s's values, with a schema for each object. It appends those to all, and stops as soon as they are
+// too many, since each takes a hundred times its size.
+func (s *schema) read(d *jsontext.Decoder, all *[]*schema) (value any, err error) {
+	switch d.PeekKind() {
+	case '[':
+		items := []any{}
+		for d.ReadToken(); err == nil && d.PeekKind() != ']'; items = append(items, value) {
+			value, err = s.read(d, all)
 		}
-	case map[string]any:
-		child := &schema{members: value}
-		s.inner, *all = append(s.inner, child), append(*all, child)
-		for name, member := range value {
-			value[name] = child.adopt(member, all)
+		value = items
+	case '{':
+		if len(*all) == maxObjects {
+			return nil, errLargeSchema
 		}
-		return child
+		child := &schema{members: map[string]any{}}
+		s.inner, *all, value = append(s.inner, child), append(*all, child), child
+		for d.ReadToken(); err == nil && d.PeekKind() == '"'; {
+			token, _ := d.ReadToken() // The whole has been read once before.
+			name := token.String()
+			child.names = append(child.names, name)
+			child.members[name], err = child.read(d, all)
+		}
+	default:
+		if json.UnmarshalDecode(d, &value) != nil {
+			err = errBadPrompt
+		}
+		return value, err
 	}
-	return value
+	d.ReadToken() // the closing bracket
+	return value, err
 }
 
 // checkMembers checks what shows in one object alone.
@@ -129,42 +158,15 @@ func (s *schema) reach(ways int) error {
 		return nil
 	}
 	s.ways = ways
-	if ways*s.rivals > maxWays {
+	if ways*s.fork.atFirst > maxWays {
 		return errAmbiguous
 	}
 	for _, inner := range s.inner {
-		if err := inner.reach(ways * s.rivals); err != nil {
+		if err := inner.reach(ways * s.fork.lasting); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// rivals returns how many of a union's alternatives could open with the same bracket, and at least 1. It does not
-// work out whether their members tell them apart, so it also counts some unions that do no harm.
-func rivals(union any) int {
-	alternatives, _ := union.([]any)
-	var arrays, objects int
-	for _, alternative := range alternatives {
-		kind, _ := alternative.(string) // in a list of types
-		s, _ := alternative.(*schema)
-		if s != nil && s.target != nil {
-			s = s.target
-		}
-		if s != nil && s.members["$ref"] == nil && s.members["anyOf"] == nil && s.members["oneOf"] == nil && s.members["allOf"] == nil {
-			kind, _ = s.members["type"].(string)
-			if s.members["const"] != nil || s.members["enum"] != nil {
-				continue
-			}
-		}
-		if kind == "array" || kind == "" {
-			arrays++
-		}
-		if kind == "object" || kind == "" {
-			objects++
-		}
-	}
-	return max(arrays, objects, 1)
 }
 
 // lookUp returns the object that a reference such as #/$defs/a names, or nil. plain is false if the reference has an index

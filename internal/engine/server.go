@@ -35,6 +35,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/tenant"
 )
 
 const (
@@ -51,7 +52,7 @@ const (
 // Options say how to reach a server.
 type Options struct {
 	// Key is the server's API key, if it has one. It is used for replays and for our own checks. A client's
-	// request carries the client's own credentials, and never this key.
+	// exchange must first be admitted with the client's own credentials: see [target.onceAdmitted].
 	Key string
 	// Timeout is how long the server may take over a token. The first after a long prompt gets more: see queue.go.
 	Timeout time.Duration
@@ -203,10 +204,25 @@ type target struct {
 	digest    wire.Hash // of the model's profile
 	modelID   string    // the server's name for it
 	run       string    // the only one that may answer, or "" for any; see run.go
-	loaded    string    // what each response must name in loadedHeader, if anything
+	loaded    string    // the checksum that each response must have, if any; see readRun
+	vetted    bool      // it has given known answers, so it takes our own key
 	replaying bool      // the target is a checker's, or is being asked for known answers
 
 	unread func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
+}
+
+// onceAdmitted returns the headers for an exchange's other requests than the one which admits it. They bear our own key
+// in place of the client's, so that an API gateway counts the exchange once against the client's quota.
+func (t *target) onceAdmitted(clients http.Header) http.Header {
+	if !t.vetted {
+		return clients
+	}
+	header := clients.Clone()
+	for _, name := range tenant.Credentials {
+		header.Del(name)
+	}
+	maps.Copy(header, t.ownHeader())
+	return header
 }
 
 var errTimeout = errors.New("the engine has sent no token for too long; if it is only slow, raise --engine-timeout")
@@ -237,9 +253,15 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		}
 	}
 	if d.dropsHeldText {
-		a.stops = stops{words: stopsOf(x.Prompt), echo: continues(x.Prompt)}
+		a.stops = stops{words: stopsOf(x.Prompt), echo: !d.continuesQuietly && continues(x.Prompt)}
 	}
-	a.state.withRunnerUp = earns(x, &t.model.Profile)
+	a.recovers, a.stopsCalls, a.state.withRunnerUp = d.recovers(x), d.stopsCalls, earns(x, &t.model.Profile)
+	if !t.replaying && promisesSchema(x.Prompt) {
+		a.fits = func(text []byte) bool { return fits(x.Prompt, text, d.owner == "llamacpp") }
+	}
+	if err := t.checkLine(ctx, *d, x, t.onceAdmitted(header)); err != nil {
+		return err
+	}
 	// An engine that refuses a max_tokens which does not fit is given none. It then stops at the end of its context, which is sooner.
 	maxTokens := min(x.MaxTokens, t.model.Context)
 	if maxTokens == t.model.Context && d.owner == "sglang" { // It would refuse, after reading the whole prompt.
@@ -253,10 +275,14 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		if t.replaying {
 			body = slices.Insert(body, len("{"), []byte(d.replaysAsk)...)
 		}
+		began := time.Now()
 		err = t.complete(ctx, d, body, header, a)
+		if err == errHeldBack {
+			return t.recoverHeld(ctx, d, x, maxTokens, header, a, time.Since(began))
+		}
 		r, refused := errors.AsType[*refusal](err)
 		if refused && t.replaying {
-			t.weigh(r, x)
+			t.weigh(ctx, r, x)
 		}
 		if d.path == completionsPath { // There, no limit means 16 tokens.
 			return err
@@ -308,7 +334,7 @@ func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, like
 			return nil, ctx.Err()
 		}
 	}
-	x, err := withNonce(x, &t.model.Profile)
+	x, err := withNonce(withShortIDs(x, &t.model.Profile), &t.model.Profile)
 	if err != nil {
 		return nil, err
 	}
@@ -342,8 +368,8 @@ func neverSent(err error) bool {
 // readStream feeds a stream of server-sent events to an answer. It calls progress for each event,
 // and not for the comments that a server goes on sending even when its model has hung.
 func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
-	if a.task != nil && !a.task.Generates() {
-		return a.readNumbers(stream)
+	if a.readWhole != nil {
+		return a.readWhole(stream)
 	}
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxMessage)
@@ -360,6 +386,9 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 			continue
 		}
 		if string(bytes.TrimSpace(data)) == "[DONE]" {
+			if a.mayHoldText() {
+				return errHeldBack
+			}
 			return a.complete()
 		}
 		var c chunk

@@ -24,7 +24,7 @@ type status struct {
 
 	routed  bool      // the rest is what a router's worker says; see smg.go
 	run     string    // see run.go
-	loaded  string    // the model's checksum in loadedHeader
+	loaded  string    // the model's checksum; see readRun
 	size    uint64    // of the weights; only llama.cpp gives it
 	weights wire.Hash // of what it has loaded; only the plugin for vLLM gives it
 	parent  string    // the base model's name, if the model is a LoRA adapter
@@ -86,7 +86,7 @@ func (s *Server) list(ctx context.Context) ([]listedModel, error) {
 	if len(list.Data) == 0 {
 		return nil, fmt.Errorf("the engine at %s has no model", s)
 	}
-	if checksums := strings.Fields(header.Get(loadedHeader)); len(checksums) == len(list.Data) {
+	if _, checksums := readRun(header); len(checksums) == len(list.Data) {
 		for i, checksum := range checksums {
 			list.Data[i].loaded = checksum
 		}
@@ -282,7 +282,7 @@ func confusable(p, q *wire.Profile) bool {
 	// A profile of the first dialect may have the hash of the template's file, and so two hashes may stand for one template.
 	unsure := p.Engine == firstLlamaCpp || q.Engine == firstLlamaCpp
 	flags := p.Engine == SGLang && q.Engine == SGLang && differ(version(p.Flags), version(q.Flags))
-	if builds || flags || p.Engine == LlamaCpp && !unsure && differ(p.Template, q.Template) {
+	if builds || flags || dialects[p.Engine].owner == "llamacpp" && !unsure && differ(p.Template, q.Template) {
 		return false
 	}
 	// What only one of them states may differ too.

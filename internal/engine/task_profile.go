@@ -73,6 +73,9 @@ func (s *Server) DropMissingTasks(ctx context.Context, m *wire.Model) {
 	if inference.CheckKnownAnswer(ctx, s.Replayer(m), m, 0) != nil {
 		return
 	}
+	if i := slices.Index(m.Accepts, wire.CheckedNonce); i >= 0 && s.cannotRender(ctx, m) {
+		m.Accepts = slices.Delete(m.Accepts, i, i+1)
+	}
 	for _, probe := range taskProbes {
 		i := slices.IndexFunc(m.KnownAnswers, func(k wire.KnownAnswer) bool { return k.Prompt == probe.prompt })
 		if i >= 0 && lacksTask(inference.CheckKnownAnswer(ctx, s.Replayer(m), m, i)) {

@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 )
 
-// credentials are the headers that say whose a request is. Tracing headers differ for each request, and are left out.
-var credentials = [...]string{"Authorization", "Api-Key", "X-Api-Key", "OpenAI-Organization", "OpenAI-Project"}
+// Credentials are the headers that say whose a request is. Tracing headers differ for each request, and are left out.
+var Credentials = [...]string{"Authorization", "Api-Key", "X-Api-Key", "OpenAI-Organization", "OpenAI-Project"}
 
 // keyHeaders is how many of those, from the first, hold a key.
 const keyHeaders = 3
@@ -24,7 +24,7 @@ type ID [sha256.Size]byte
 func Of(h *link.Headers) ID {
 	b, some := make([]byte, 0, 512), false
 	for i, name := range &link.HeaderNames {
-		for _, credential := range &credentials {
+		for _, credential := range &Credentials {
 			if name == credential {
 				b, some = append(binary.AppendUvarint(b, uint64(len(h[i]))), h[i]...), some || h[i] != ""
 			}
@@ -41,7 +41,7 @@ func Of(h *link.Headers) ID {
 func KeyOf(h *link.Headers) ID {
 	var keys []string
 	for i, name := range &link.HeaderNames {
-		if words := strings.Fields(h[i]); len(words) > 0 && slices.Contains(credentials[:keyHeaders], name) {
+		if words := strings.Fields(h[i]); len(words) > 0 && slices.Contains(Credentials[:keyHeaders], name) {
 			keys = append(keys, words[len(words)-1]) // without "Bearer", which has many spellings
 		}
 	}

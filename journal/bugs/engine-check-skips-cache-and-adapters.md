@@ -8,6 +8,6 @@
 
 **Fix.** All requests share one cache, and some are conversations of four to six turns, up to three quarters of the context. Each replay starts from an empty cache, and the count of cached tokens is printed. Every model that the replay engine lists is checked, unless `--model` names one.
 
-**Cost.** A check takes longer, and once more for each adapter.
+**Cost.** A check takes longer, and the models share its requests.
 
 **Test.** `TestASoakFindsAServerThatDiffersOnlyAfterACachedPrefix` and `TestEngineCheckFailsServersWhoseAdaptersDiffer`.

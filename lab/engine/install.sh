@@ -47,10 +47,10 @@ if [[ -z ${STOCK:-} ]]; then
     $server-context.cpp
 fi
 
-# The fourth: every response has a checksum of the weights in memory and of the chat template, in Tapseal-Loaded.
+# The fourth: every response has a checksum of the weights in memory and of the chat template, in Tapseal-Run.
 sed -i '/^struct common_params;$/a extern std::atomic<size_t> tapseal_loaded;' $server-http.h
 echo 'std::atomic<size_t> tapseal_loaded;' >>$server-http.cpp
-sed -i '/ if (!middleware_validate_api_key(req, res)) {$/i res.set_header("Tapseal-Loaded", std::to_string(tapseal_loaded));' $server-http.cpp
+sed -i '/ if (!middleware_validate_api_key(req, res)) {$/i res.set_header("Tapseal-Run", "loaded=" + std::to_string(tapseal_loaded));' $server-http.cpp
 sed -i -f - $server-context.cpp <<'END'
 /^#include "server-http.h"$/a\
 const std::vector<std::pair<std::string, ggml_tensor *>> & llama_internal_get_tensor_map(const llama_model *);

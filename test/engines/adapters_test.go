@@ -38,7 +38,7 @@ func TestThePluginTakesIdleWorkOnlyWithTheEnginesKey(t *testing.T) {
 		request, _ := http.NewRequest(http.MethodPost, server.URL+"/idle", strings.NewReader(unit))
 		request.Header.Set("Authorization", "Bearer "+key)
 		response, err := http.DefaultClient.Do(request)
-		if err != nil || response.StatusCode != want || response.Header.Get("Tapseal-Loaded") == "" {
+		if err != nil || response.StatusCode != want || !strings.Contains(response.Header.Get("Tapseal-Run"), " loaded=") {
 			t.Fatalf("the key %q gets %v, %v", key, response, err)
 		}
 		response.Body.Close()

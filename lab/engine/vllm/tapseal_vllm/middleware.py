@@ -22,7 +22,6 @@ import one_token_at_a_time  # noqa: F401 (importing it is what installs it)
 from . import idle, loop
 
 RUN = "Tapseal-Run"
-LOADED = "Tapseal-Loaded"  # a checksum of the weights and chat template of each entry of /v1/models, in order
 LONGEST_TASK = 1024  # in bytes
 MOST_TASKS = 512  # that wait at once
 
@@ -58,7 +57,7 @@ class Middleware:
 
     def __init__(self, app: ASGIApp) -> None:
         self.app = app
-        self.run = self.loaded = ""
+        self.run = ""
         self.keys: AuthenticationMiddleware | None = None  # vLLM's own guards only the paths that it knows
         self.idles = loop.tick() is not None
         self.places = asyncio.Semaphore(MOST_TASKS)
@@ -66,7 +65,7 @@ class Middleware:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_with_run(message: Message) -> None:
             if message["type"] == "http.response.start":
-                MutableHeaders(scope=message).update({RUN: self.run, LOADED: self.loaded})
+                MutableHeaders(scope=message)[RUN] = self.run
             await send(message)
 
         app = self.app
@@ -91,7 +90,6 @@ class Middleware:
     async def start(self, server: Any) -> None:
         """Asks the worker what it has loaded, and adds that to each entry of /v1/models."""
         [identity] = await server.state.engine_client.collective_rpc("identity")
-        self.run = identity["run"]
         models = server.state.openai_serving_models
         stock_list = models.show_available_models
 
@@ -104,7 +102,7 @@ class Middleware:
         models.show_available_models = list_with_weights
         template = server.state.openai_serving_chat.chat_template or models.renderer.get_tokenizer().chat_template
         listed = (await list_with_weights()).data
-        self.loaded = " ".join(checksum(model.tapseal_weights, template) for model in listed)
+        self.run = identity["run"] + " loaded=" + ",".join(checksum(model.tapseal_weights, template) for model in listed)
         if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
             self.keys = AuthenticationMiddleware(self.app, keys)
         # The response to an uncaught exception would otherwise be written outside every middleware.
