@@ -16,6 +16,9 @@ const (
 	// has just ended may be sending its next request.
 	lastCall = time.Second
 
+	// downloadPause is how long a server waits for a sign that a client is still reading an answer that has ended.
+	downloadPause = 30 * time.Second
+
 	cutTimeout = 250 * time.Millisecond // how long a server waits for calls that were cut to get their errors
 )
 
@@ -65,7 +68,9 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 		s.leave()
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
-		if s.callPlaces.hasOldCall() {
+		if s.downloads.Load() > 0 {
+			owed, busy = now, now
+		} else if s.callPlaces.hasOldCall() {
 			owed = now
 		}
 		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
@@ -97,7 +102,7 @@ func (s *server) sendsAway(from *socket) bool {
 // been none for the given time.
 func (s *server) awaitIdle(deadline time.Time, quiet time.Duration) {
 	for busy := time.Now(); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if s.calls.Load() > 0 {
+		if s.calls.Load()+s.downloads.Load() > 0 {
 			busy = time.Now()
 		} else if s.conns.Load() == 0 || time.Since(busy) >= quiet {
 			return

@@ -76,6 +76,8 @@ type http2Conn struct {
 	dismissed bool   // the client has been told to leave; see [server.drain]
 	python    bool   // its library drops its open streams at a GOAWAY
 	finalID   uint32 // the highest that is still served
+	pinged    int64  // what sent was at the last ping; see holdDrain
+	arrived   int64  // and at the last that the client has answered
 }
 
 // serveHTTP2 serves a connection until it is closed, or ctx ends. Its first bytes have already been read, into unread.
@@ -113,6 +115,7 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.dismiss()
+		c.holdDrain()
 	})()
 	c.end(c.read(framer))
 	<-c.flushed
@@ -141,6 +144,9 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	if !ok || settings.IsAck() {
 		return errProtocol
 	}
+	streams, _ := settings.Value(http2.SettingMaxConcurrentStreams)
+	headers, _ := settings.Value(http2.SettingMaxHeaderListSize)
+	c.python = streams == 100 && headers == 64<<10 // httpx, whatever its program calls itself
 	var hello bytes.Buffer
 	ours := http2.NewFramer(&hello, nil)
 	_ = ours.WriteSettings(
@@ -245,6 +251,8 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 		if !f.IsAck() {
 			c.frame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
 			c.ringAtTick()
+		} else {
+			c.arrived = int64(binary.BigEndian.Uint64(f.Data[:]))
 		}
 	case *http2.PushPromiseFrame:
 		return errProtocol
@@ -383,6 +391,35 @@ func (c *http2Conn) dismiss() {
 	c.dismissed = true
 	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.finalID)<<32))
 	c.ringAtTick()
+}
+
+// holdDrain keeps a stopping server up until large answers have reached the client, which a ping shows. If the socket
+// closed sooner, the client's next frame would reset it, and lose all that is still in a kernel or a balancer. The
+// caller holds c.mu.
+func (c *http2Conn) holdDrain() {
+	s, sent := c.server, c.sent
+	if s.leaving.Err() == nil || c.closing || len(c.streams) > 0 || sent-c.pinged < defaultWindow || c.socket.late {
+		return
+	}
+	c.pinged = sent
+	c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(sent)))
+	c.ringAtTick()
+	s.downloads.Add(1)
+	go func() {
+		defer s.downloads.Add(-1)
+		// An idle client may answer no ping. One that is reading makes room now and then.
+		for window, moved := int64(0), time.Now(); time.Since(moved) < downloadPause; time.Sleep(cutTimeout) {
+			c.mu.Lock()
+			done := c.closing || c.arrived >= sent || c.pinged != sent
+			if c.window != window {
+				window, moved = c.window, time.Now()
+			}
+			c.mu.Unlock()
+			if done {
+				return
+			}
+		}
+	}()
 }
 
 // end is [http2Conn.goAway] for a caller that does not hold c.mu.

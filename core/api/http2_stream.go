@@ -71,7 +71,7 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path
-	c.python = strings.Contains(st.agent, "python") || strings.Contains(st.agent, "Python")
+	c.python = c.python || strings.Contains(st.agent, "python") || strings.Contains(st.agent, "Python")
 	c.dismiss()
 	if f.Truncated {
 		st.answer(nil, errHeaders)
@@ -356,5 +356,6 @@ func (st *stream) close(why wire.FinishReason) {
 	if len(c.streams) == 0 {
 		c.idle.Reset(idleTimeout)
 		c.dismiss()
+		c.holdDrain()
 	}
 }

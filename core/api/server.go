@@ -95,6 +95,7 @@ type server struct {
 	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	openBytes    atomic.Int64 // and MaxOpenBytes
+	downloads    atomic.Int64 // answers that have ended, but may not have arrived; see [http2Conn.holdDrain]
 	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
@@ -255,7 +256,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		server:       s,
 		socket:       socket,
 	}
-	if h.usage != "" {
+	if h.usage != "" && request.Task.Kind != link.Count { // A count runs no model.
 		call.meter = &meter{id: openai.IDOf(salt), model: model.Name}
 	}
 	call.keeper, _ = call.encoder.(*openai.ResponsesEncoder)

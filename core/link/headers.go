@@ -53,10 +53,12 @@ func (h *Headers) Code(c *canon.Coder) {
 type CacheHints struct {
 	Key  []byte // prompt_cache_key: requests that have the same should go to the same server
 	Salt []byte // cache_salt: only requests that have the same may share what is cached
+	User []byte // user, and fields like it: requests that differ in those share nothing
 }
 
 // Code describes the hints' encoding on the link.
 func (h *CacheHints) Code(c *canon.Coder) {
 	c.Bytes(&h.Key)
 	c.Bytes(&h.Salt)
+	c.Bytes(&h.User)
 }

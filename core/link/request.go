@@ -132,6 +132,8 @@ type Exchange struct {
 
 	// [Exchange.Code] leaves the headers out, so they are never hashed, stored in the vaults or shown to the checkers.
 	Headers Headers
+	// Admitted says that the operator has taken those credentials already, and that this only resumes its answer.
+	Admitted bool
 
 	// Hashed, if it is set, is the tap's result of [NewTranscript]. It spares a gateway hashing a large prompt again.
 	// Only a [Slice] carries it.
@@ -206,6 +208,7 @@ func (o *RequestBatch) Code(c *canon.Coder) {
 		canon.ListUpTo(c, wire.MaxProfiles-1, &(*x).OtherProfiles, (*wire.Hash).Code)
 		(*x).Headers.Code(c)
 		(*x).Cache.Code(c)
+		c.Bool(&(*x).Admitted)
 	})
 	canon.List(c, &o.Cancel, func(number *uint64, c *canon.Coder) { c.U64(number) })
 	canon.List(c, &o.Closed, func(e *ClosedConn, c *canon.Coder) {

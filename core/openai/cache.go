@@ -11,3 +11,11 @@ func (r *Reader) cacheHint() []byte {
 	sum := sha256.Sum256(text)
 	return sum[:]
 }
+
+// addUser takes in a value that tells the users of one key apart.
+func (q *Request) addUser(value []byte) {
+	if len(value) > 0 {
+		sum := sha256.Sum256(append(q.Cache.User, value...))
+		q.Cache.User = sum[:]
+	}
+}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -52,6 +55,12 @@ func (d Messages) readRequest(r *Reader, q *Request) {
 			}
 		case "tool_choice":
 			readMessagesToolChoice(r, p)
+		case "metadata":
+			var metadata struct {
+				User jsontext.Value `json:"user_id"`
+			}
+			json.Unmarshal(r.value(), &metadata) // Anything else names no user.
+			q.addUser(metadata.User)
 		case "output_config":
 			readOutputConfig(r, p)
 		default:

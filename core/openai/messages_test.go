@@ -30,7 +30,7 @@ var messagesTranslations = [][2]string{
 	{with(`"system":"Be brief."`), saying(`{"role":"system","content":"Be brief."},` + userItem)},
 	{
 		with(`"system":[{"type":"text","text":"x-anthropic-billing-header: cch=1;"},{"type":"text","text":"a"},` +
-			`{"type":"text","text":"b","cache_control":{"type":"ephemeral"}}],"metadata":{"user_id":"u"},` +
+			`{"type":"text","text":"b","cache_control":{"type":"ephemeral"}}],"metadata":{"a":"u"},` +
 			`"context_management":{"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]}`),
 		saying(`{"role":"system","content":"a\nb"},` + userItem),
 	},

@@ -86,6 +86,8 @@ func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 		q.Cache.Key = r.cacheHint()
 	case "cache_salt":
 		q.Cache.Salt = r.cacheHint()
+	case "user", "safety_identifier":
+		q.addUser(r.value())
 	case "seed":
 		if seed := r.Int(math.MinInt64, math.MaxInt64); seed != -1 { // which engines read as none
 			q.Seed = new(uint64(seed))

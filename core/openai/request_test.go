@@ -40,7 +40,7 @@ const hi = `"messages":[{"role":"user","content":"hi"}]}`
 
 var accepted = []string{
 	with(`"n":1,"top_p":1.0,"presence_penalty":0,"frequency_penalty":-0.0,"logprobs":false,"stop":[],"logit_bias":{ }`),
-	with(`"user":"u","metadata":{"a":["b"]},"store":true,"response_format":{ "type": "text" }`),
+	with(`"metadata":{"a":["b"]},"store":true,"response_format":{ "type": "text" }`),
 	with(`"temperature":null,"stop":null,"anything":null,"max_tokens":null`),
 	with(`"max_tokens":1048576,"max_completion_tokens":2000000,"temperature":1e0,"stream":false`),
 	with(`"tools":[],"tool_choice":"none","parallel_tool_calls":false,"presence_penalty":-1e-60`),
@@ -59,11 +59,11 @@ func TestEquivalentRequestsHaveOneForm(t *testing.T) {
 }
 
 func TestEverySettingReachesTheRequest(t *testing.T) {
-	got, usage, err := parseAny([]byte(`{"model":"org\/small","temperature":-0,"seed":-1,"stream":true,"ignore_eos":true,"top_p":0.5,
+	got, usage, err := parseAny([]byte(`{"model":"org\/small","temperature":-0,"seed":-2,"stream":true,"ignore_eos":true,"top_p":0.5,
 		"frequency_penalty":-2,"presence_penalty":0.25,"top_k":40,"min_p":0.5,"repetition_penalty":1.5,"stream_options":{"include_usage":true},"max_completion_tokens":7,`+hi), MaxTokens)
 	want := link.Request{
 		Model: "org/small", MaxTokens: 7, TopP: 0.5, FrequencyPenalty: -2, PresencePenalty: 0.25, TopK: 40, MinP: 0.5, RepetitionPenalty: 1.5,
-		Seed: new(uint64(math.MaxUint64)), Stream: true, IgnoreEOS: true, Prompt: link.UserPrompt("hi"),
+		Seed: new(uint64(math.MaxUint64 - 1)), Stream: true, IgnoreEOS: true, Prompt: link.UserPrompt("hi"),
 	}
 	if err != nil || !usage || !reflect.DeepEqual(got, want) || math.Signbit(float64(got.Temperature)) {
 		t.Errorf("got %+v, %v, %v", got, usage, err)

@@ -145,7 +145,7 @@ func TestResponsesShowEveryChoiceAndNumber(t *testing.T) {
 			`"finish_reason":"length"},{"index":1,"message"`, `"finish_reason":"tool_calls"}]`,
 		},
 		`chat "n":2,"logprobs":true,"stream":true`: {
-			`{"index":0,"logprobs":{"content":[`, `{"index":1,"delta":{"role":"assistant","tool_calls":[{"index":0,`,
+			`{"index":0,"logprobs":{"content":[`, `{"index":1,"delta":{"role":"assistant"}`, `{"index":1,"delta":{"tool_calls":[{"index":0,`,
 		},
 		`completions "prompt":"a","n":2,"logprobs":1`: {
 			`{"index":0,"text":"a`, `"token_logprobs":[null,-2],"text_offset":[0,1]`,

@@ -86,6 +86,7 @@ func (x *exchange) rewind() *link.Exchange {
 	}
 	request, models := *x.request, s.models()
 	if x.size > 0 {
+		request.Admitted = true
 		x.profiles = x.profiles[x.named:][:1]
 	}
 	x.profiles = slices.DeleteFunc(slices.Clone(x.profiles), func(profile wire.Hash) bool {

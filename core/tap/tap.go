@@ -403,7 +403,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	}
 	x.soFar.Preamble = call.Bind(a)
 	call.ReceiptSoFar, x.counts.model = x.receiptSoFar, &model.Profile
-	if _, fresh := request.Nonce(); fresh {
+	if request.Earns() {
 		x.earns = &model.Profile
 	}
 	if s.ticker != nil {

@@ -63,6 +63,7 @@ func Connect(addresses []Address, keyFile string, o Options) (Servers, error) {
 	}
 	o.Key = key
 	var servers Servers
+	queues := queues{}
 	for _, a := range addresses {
 		if a.IsList() {
 			return nil, fmt.Errorf("%s is a list of servers, which only --engine takes; give each server's own URL", a)
@@ -72,6 +73,7 @@ func Connect(addresses []Address, keyFile string, o Options) (Servers, error) {
 			return nil, err
 		}
 		s.model = a.Model
+		queues.share(s)
 		servers = append(servers, s)
 	}
 	return servers, nil

@@ -81,6 +81,7 @@ type answer struct {
 	digest    wire.Hash // of the profile
 	emit      func(*link.Piece) (more bool)
 	mayBegin  func() bool // if set, it is asked once, at the first event
+	siblings  *siblings   // nil for a replay
 	validator link.Validator
 	encoder   link.Encoder
 	state     state

@@ -101,7 +101,7 @@ func TestAStopStringThatEndsACallIsNoted(t *testing.T) {
 	s, x := scripted(t, Options{}, respond(200, call(0, "f", `{"city":"`)+end)), exchange(false)
 	x.Prompt = (&link.Task{MaxTokens: 16, NotesStop: true}).Prompt([]byte(`{"stop":["Oslo"],` + probeChat))
 	for engine, want := range map[string]bool{VLLM: true, secondVLLM: false} {
-		if got := serve(t, declared(engine), x, nil, s); bytes.HasSuffix(got.Text, link.AppendNote(nil, link.StopNote(0))) != want {
+		if got := serve(t, declared(engine), x, nil, s); bytes.Contains(got.Text, link.AppendNote(nil, link.StopNote(0))) != want {
 			t.Errorf("%s gives %q", engine, got.Text)
 		}
 	}

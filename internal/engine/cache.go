@@ -13,15 +13,30 @@ import (
 // This file keeps tenants apart in the servers' caches of prompts. Whoever shares a cache with another can read that
 // one's prompts piece by piece, since the count of cached tokens, or the time, shows whether a guess was right.
 
-// withTenantsSalt returns x with a salt that only the same tenant, with the same cache_salt, gets again. A request that
-// has neither could be anybody's, so it shares only with those that have the same first turn.
+// withTenantsSalt returns x with a salt that only the same tenant and user, with the same cache_salt, get again. Many
+// people may have one key, and can guess each other's names. So with no cache_salt they need the same first turn too.
 func withTenantsSalt(x *link.Exchange, client tenant.ID) *link.Exchange {
-	if client == (tenant.ID{}) && len(x.Cache.Salt) == 0 {
-		client = sha256.Sum256(placement.FirstTurn(x.Prompt))
+	scope := x.Cache.Salt
+	if len(scope) == 0 {
+		_, messages := split(x.Prompt) // A conversation's other members may change.
+		if len(messages) == 0 {
+			messages = x.Prompt
+		}
+		turn := sha256.Sum256(placement.FirstTurn(messages))
+		scope = append(turn[:], 0) // which no cache_salt hashes to
 	}
-	salted, salt := *x, sha256.Sum256(append(client[:], x.Cache.Salt...))
+	return withSalt(x, client, scope)
+}
+
+func withSalt(x *link.Exchange, client tenant.ID, scope []byte) *link.Exchange {
+	salted, salt := *x, sha256.Sum256(fmt.Appendf(nil, "%x %x %x", client, x.Cache.User, scope))
 	salted.Cache.Salt = salt[:]
 	return &salted
+}
+
+// fingerprintsOf returns fingerprints that cover the tenant, so that the choice of server betrays no prompt either.
+func fingerprintsOf(x *link.Exchange, client tenant.ID) placement.Fingerprints {
+	return placement.FingerprintsOf(&withSalt(x, client, x.Cache.Salt).Request)
 }
 
 // withCacheSalt returns the body of a request that may share a server's cache only with those that have the same salt.

@@ -46,7 +46,12 @@ func TestEveryRequestHasASaltOfItsTenantAndItsCacheSalt(t *testing.T) {
 				mu.Unlock()
 				answering(w, r)
 			}))
+			want := 0
 			for i, who := range strangers {
+				want++
+				if who.salt == "" { // Each prompt then has its own.
+					want += 2
+				}
 				for _, prompt := range []string{
 					"{" + probeChat,
 					`{"task":{"kind":"complete","n":2,"max_tokens":2},"inputs":["A"]}`,
@@ -56,7 +61,7 @@ func TestEveryRequestHasASaltOfItsTenantAndItsCacheSalt(t *testing.T) {
 					x.Prompt, x.Cache.Salt, x.MaxTokens = []byte(prompt), []byte(who.salt), 100
 					lastPiece(pool, x)
 				}
-				if salts[""] || len(salts) != i+1 || requests != 4*(i+1) {
+				if salts[""] || len(salts) != want || requests != 4*(i+1) {
 					t.Fatalf("after %v, %s has had %d requests with the salts %v", who, engine, requests, salts)
 				}
 			}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/engine/placement"
-	"github.com/tapseal/tapseal/internal/tenant"
 )
 
 // This file chooses the server for an exchange. journal/placement.md has the measurements behind its numbers.
@@ -30,50 +30,67 @@ type candidate struct {
 	load   placement.Load
 }
 
-// place chooses a server for a client's exchange, and counts the exchange there until [Pool.release]. It reports false
+// place returns the server for one of a job's choices, and counts that there until [Pool.release]. It reports false
 // if there is none.
-func (p *Pool) place(
-	fingerprints *placement.Fingerprints, client tenant.ID, except []*member, s *splice,
-) (candidate, bool) {
+func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*member) (candidate, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	all := p.candidates[:0]
-	for _, m := range p.members {
-		if t := m.inService.Load(); t != nil && !slices.Contains(except, m) {
-			all = append(all, candidate{m, t, m.placed.Load()})
-		}
-	}
-	p.candidates = all
-	var allowed []candidate
-	if s.lost == nil {
-		allowed = p.crashes.allowed(client, all, p.members)
-	} else {
-		allowed = p.crashes.heirs(client, s, all, p.members)
-	}
-	if len(allowed) == 0 {
+	if j.finish != wire.Open {
 		return candidate{}, false
 	}
-	c := choose(&p.fleet.placements, fingerprints, allowed)
+	if c := j.home; c.member == nil || c.inService.Load() != c.target || slices.Contains(except, c.member) {
+		if j.sent > 0 && !j.leave(c) {
+			return candidate{}, false
+		}
+		allowed := p.allowedFor(j, except)
+		if len(allowed) == 0 {
+			return candidate{}, false
+		}
+		j.setHome(choose(&p.fleet.placements, fingerprints, allowed))
+	}
+	c := j.home
 	p.fleet.placements.Begin(c.placed, fingerprints)
-	c.clients[client]++
+	j.sent++
+	c.clients[j.client]++
+	p.crashes.at(c.member).running[j]++
 	c.used = time.Now()
 	return c, true
 }
 
-// release undoes place, once the exchange has ended.
-func (p *Pool) release(m *member, fingerprints *placement.Fingerprints, client tenant.ID, answered bool) {
+// allowedFor returns the servers that may become a job's home. The caller holds p.mu.
+func (p *Pool) allowedFor(j *job, except []*member) []candidate {
+	all := p.candidates[:0]
+	for _, m := range p.members {
+		if t := m.inService.Load(); t != nil && m != j.lost.member && !slices.Contains(except, m) {
+			all = append(all, candidate{m, t, m.placed.Load()})
+		}
+	}
+	p.candidates = all
+	if j.lost.member == nil {
+		return p.crashes.allowed(j.client, all, p.members)
+	}
+	return p.crashes.heirs(j, all, p.members)
+}
+
+// release undoes place, once the choice has ended. read is false if the server never got it.
+func (p *Pool) release(j *job, c candidate, fingerprints *placement.Fingerprints, read bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.fleet.placements.End(m.placed, fingerprints)
-	m.clients[client]--
-	if m.clients[client] == 0 {
-		delete(m.clients, client)
+	p.fleet.placements.End(c.placed, fingerprints)
+	if !read && j.home.target == c.target {
+		j.sent--
 	}
-	m.used = time.Now()
-	if answered {
-		p.crashes.noteAnswer(client)
+	countDown(c.clients, j.client)
+	countDown(p.crashes.at(c.member).running, j)
+	c.used = time.Now()
+	c.stopIfDone()
+}
+
+func countDown[K comparable](counts map[K]int, key K) {
+	counts[key]--
+	if counts[key] == 0 {
+		delete(counts, key)
 	}
-	m.stopIfDone()
 }
 
 // choose returns the candidate that has the request's conversation, or else a request like it, unless that one is too

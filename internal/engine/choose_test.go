@@ -131,7 +131,7 @@ func TestManyGatewaysDoNotAllRushToTheSameServer(t *testing.T) {
 			time.Sleep(time.Second / perSecond)
 			marks := placement.FingerprintsOf(&asking("", fmt.Sprint(i)).Request)
 			marks.Leaves = nil // which saves memory
-			c, _ := pools[i%gateways].place(&marks, tenant.ID{}, nil, new(splice))
+			c, _ := pools[i%gateways].place(new(job), &marks, nil)
 			loads[c.placed.ID]++
 		}
 		if most := slices.Max(slices.Collect(maps.Values(loads))); overrun(most, mean) {
@@ -145,10 +145,10 @@ func TestManyGatewaysDoNotAllRushToTheSameServer(t *testing.T) {
 func TestAShortRequestDoesNotLeaveConversationsUnevenlyPlaced(t *testing.T) {
 	for try := range 10 {
 		p, loads := placing(4), map[placement.ServerID]int{}
-		p.place(new(placement.FingerprintsOf(&exchange(true).Request)), tenant.ID{}, nil, new(splice))
+		p.place(new(job), new(placement.FingerprintsOf(&exchange(true).Request)), nil)
 		for i := range 16 {
 			x := asking("", fmt.Sprint(try, i, strings.Repeat(" long", 100)))
-			c, _ := p.place(new(placement.FingerprintsOf(&x.Request)), tenant.ID{}, nil, new(splice))
+			c, _ := p.place(new(job), new(placement.FingerprintsOf(&x.Request)), nil)
 			loads[c.placed.ID]++
 		}
 		if slices.Max(slices.Collect(maps.Values(loads))) > 4 {
@@ -165,8 +165,9 @@ func BenchmarkPlace(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				x.Cache.Salt = fmt.Append(x.Cache.Salt[:0], i)
 				marks := placement.FingerprintsOf(&x.Request)
-				chosen, _ := p.place(&marks, tenant.ID{}, nil, new(splice))
-				p.release(chosen.member, &marks, tenant.ID{}, true)
+				j := new(job)
+				chosen, _ := p.place(j, &marks, nil)
+				p.release(j, chosen, &marks, true)
 			}
 		})
 	}

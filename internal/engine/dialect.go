@@ -193,7 +193,7 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTo
 		temperature, topP, topK, x.MinP, x.FrequencyPenalty, x.PresencePenalty,
 		d.repetitionPenalty, cmp.Or(x.RepetitionPenalty, 1))
 
-	if d.continuesQuietly && d.path != completionsPath && continues(x.Prompt) {
+	if d.continuesQuietly && d.path != completionsPath && continuesOne(x.Prompt) {
 		body = append(body, `"continue_final_message":true,"add_generation_prompt":false,`...)
 	}
 

@@ -63,6 +63,21 @@ func (d *Directory) open(ctx context.Context, addresses []Address) error {
 // Servers returns the servers that are listed now.
 func (d *Directory) Servers() Servers { return *d.servers.Load() }
 
+// byName groups some of the directory's servers by the name that they were given for. It has each such name, even if
+// its list is empty.
+func (d *Directory) byName(servers Servers) map[string]Servers {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	named := map[string]Servers{}
+	for a := range d.listed {
+		named[a.Model] = nil
+	}
+	for _, s := range servers {
+		named[s.model] = append(named[s.model], s)
+	}
+	return named
+}
+
 // Watch starts to follow the lists, until ctx ends.
 func (d *Directory) Watch(ctx context.Context, log *slog.Logger) {
 	d.mu.Lock()
@@ -103,8 +118,10 @@ func distinct(urls []string) []string { slices.Sort(urls); return slices.Compact
 // publish replaces the servers with those that are listed. One that stays is the same [Server]. The caller holds d.mu.
 func (d *Directory) publish() {
 	old, next := map[Address]*Server{}, map[Address]*Server{}
+	queues := queues{}
 	for _, s := range d.Servers() {
 		old[Address{s.model, s.url}] = s
+		queues.share(s)
 	}
 	for a, urls := range d.listed {
 		options := d.options
@@ -117,6 +134,7 @@ func (d *Directory) publish() {
 			if old[at] == nil {
 				old[at], _ = NewServer(url, options)
 				old[at].model = a.Model
+				queues.share(old[at])
 			}
 			old[at].weight.Store(&weight)
 			next[at] = old[at]

@@ -44,15 +44,15 @@ func definitionsOf(prompt []byte) (d definitions, err error) {
 	return d, err
 }
 
-// promisesSchema reports whether [fits] may have anything to check.
+// promisesSchema reports whether [Fits] may have anything to check.
 func promisesSchema(prompt []byte) bool {
 	return hasOption(prompt, `"json_schema":`) || hasOption(prompt, `"strict":true`)
 }
 
-// fits reports whether an answer that the model has ended obeys its prompt's response format and strict tools.
-// ignoresPatterns says that the engine ignores a pattern that it cannot compile.
-func fits(prompt, text []byte, ignoresPatterns bool) bool {
-	all, _ := definitionsOf(prompt) // An engine has read them.
+// Fits reports whether an answer that the model has ended obeys its prompt's response format and strict tools.
+func Fits(m *wire.Model, prompt, text []byte) bool {
+	ignoresPatterns := dialects[m.Engine].owner == "llamacpp" // The others refuse one that they cannot compile.
+	all, _ := definitionsOf(prompt)                           // An engine has read them.
 	content, calls := readText(text)
 	if len(calls) == 0 && all.Format != nil {
 		format := all.Format.JSONSchema

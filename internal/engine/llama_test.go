@@ -220,8 +220,11 @@ func TestAStopStringInTheContinuedMessageEndsNothing(t *testing.T) {
 	earlier.Engine, x.Temperature = firstLlamaCpp, 0
 	for _, stop := range []string{`\n`, " ", "a", "."} {
 		x.Prompt = []byte(`{"stop":["` + stop + `"],"messages":[` + question + `,{"role":"assistant","content":"Answer.\nA lake is"}]}`)
-		if got, want := replay(t, s, m, x), replay(t, s, &earlier, x); !bytes.Equal(got.Text, want.Text) || got.Usage != want.Usage {
-			t.Errorf("with %q, got %q, and the server alone gives %q", stop, got.Text, want.Text)
+		for engine, unsaid := range map[string]string{secondLlamaCpp: "", LlamaCpp: "Answer.\nA lake is"} {
+			m.Engine = engine
+			if got, want := replay(t, s, m, x), replay(t, s, &earlier, x); unsaid+string(got.Text) != string(want.Text) || got.Usage != want.Usage {
+				t.Errorf("with %q, %s gives %q, and the server alone gives %q", stop, engine, got.Text, want.Text)
+			}
 		}
 	}
 }

@@ -48,9 +48,10 @@ type member struct {
 	sight   sight
 	resting atomic.Bool // it is in service, and is polled too seldom to be in sight
 
-	// Guarded by Pool.mu.
+	// Guarded by fleet.mu.
 	clients   map[tenant.ID]int // how many exchanges of each are placed here
 	used      time.Time         // when one last began or ended
+	holds     int               // how many jobs have it as their home
 	crashed   *target           // the last whose crash has been recorded
 	mostTrust float64           // in any client that was running at that crash
 	removed   bool
@@ -58,6 +59,7 @@ type member struct {
 	// Only watch writes these, except that spotCheck may take the server out of service.
 	inService atomic.Pointer[target] // nil while it is out of service; see setService
 	excused   atomic.Bool            // it is in service, or clients may be the cause that it is not
+	served    atomic.Bool            // it has ever been in service
 	status    status                 // at the last poll; only watch reads it
 
 	woken     chan struct{} // makes watch poll at once
@@ -66,15 +68,16 @@ type member struct {
 }
 
 // stopIfDone stops watching a member that has left its pool, once its exchanges have ended. An answer needs the polls
-// until its first event. The caller holds Pool.mu.
+// until its first event. The caller holds fleet.mu.
 func (m *member) stopIfDone() {
-	if m.removed && len(m.clients) == 0 {
+	if m.removed && len(m.clients) == 0 && m.holds == 0 {
 		m.stop()
 	}
 }
 
 // setService puts a member into service, or takes it out if t is nil.
 func (p *Pool) setService(m *member, t *target) {
+	m.served.CompareAndSwap(false, t != nil)
 	if was := m.inService.Swap(t); was == nil && t != nil {
 		p.fleet.inService.Add(1)
 	} else if was != nil && t == nil {
@@ -116,7 +119,11 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	lastWorked := m.server.created // It may have crashed just before the gateway started.
 	for logged, worked := "nothing", false; ; {
 		rechecked := m.takeSuspicion()
-		err := p.poll(ctx, m, rechecked != nil)
+		var settle func() // tells those that wait
+		if rechecked != nil {
+			settle = sync.OnceFunc(func() { close(rechecked) })
+		}
+		err := p.poll(ctx, m, settle)
 		if ctx.Err() != nil {
 			return
 		}
@@ -137,8 +144,8 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 				close(meanwhile)
 			}
 		}
-		if rechecked != nil {
-			close(rechecked)
+		if settle != nil {
+			settle()
 		}
 		if now := fmt.Sprint(err); now != logged {
 			logged = now
@@ -165,8 +172,10 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 // A server whose model has hung can still report its status. So one that is suspect, because it has failed an
 // exchange, must give the known answers again. It stays in service meanwhile. Otherwise, any client that can make an
 // exchange fail could take the server away from the other clients.
-func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
-	model := p.config.Model
+//
+// works is nil unless the server is suspect. It may be called early, once the server has given one known answer.
+func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
+	model, suspect := p.config.Model, works != nil
 	// SGLang's scheduler stops for 20 ms to tell its flags. They cannot change without a gap, and each known answer asks
 	// too.
 	if m.status.engine == SGLang && !suspect && m.inService.Load() != nil {
@@ -195,12 +204,13 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 		return nil
 	}
 	t := &target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID, run: st.run, loaded: st.loaded}
+	t.vetted = p.checks()
 	t.unread = func() int {
 		load := p.fleet.placements.LoadOfOthers(m.placed)
 		return max(0, load.Bytes()-load.Exchanges()*usualChat)
 	}
 	if p.checks() {
-		if err := p.check(ctx, m, t, unchanged); err != nil {
+		if err := p.check(ctx, m, t, unchanged, works); err != nil {
 			return Explain(err)
 		}
 	}
@@ -212,12 +222,20 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 
 // check vets a server, or only asks for the known answers if it is in service and cannot have restarted since it was
 // vetted.
-func (p *Pool) check(ctx context.Context, m *member, t *target, inService bool) error {
+func (p *Pool) check(ctx context.Context, m *member, t *target, inService bool, works func()) error {
 	r := replayer(*t)
 	r.replaying = true
 	check := r.Vet
 	if inService && (t.run != "" || !m.sight.mayHaveRestarted()) {
-		check = func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, r, t.model) }
+		check = func(ctx context.Context) error {
+			for i := range t.model.KnownAnswers {
+				if err := inference.CheckKnownAnswer(ctx, r, t.model, i); err != nil {
+					return err
+				}
+				works()
+			}
+			return nil
+		}
 	}
 	if !inService {
 		if err := p.fleet.vetting.Acquire(ctx, 1); err != nil {

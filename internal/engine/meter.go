@@ -157,7 +157,7 @@ func (r *Router) WriteMetrics(w io.Writer) {
 	for profile, m := range to.builtIn {
 		m.collect(all, profile, `gen_ai_provider_name="tapseal"`)
 	}
-	for profile, pool := range to.pools {
+	for profile, pool := range to.all() {
 		for _, m := range pool.list() {
 			u, _ := parseURL(m.server.url) // NewServer has checked it
 			server := fmt.Sprintf("gen_ai_provider_name=%q,server_address=%q,server_port=%q",

@@ -40,7 +40,7 @@ type inputResult struct {
 
 // fetchNumbers is generate for such a task.
 func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Task, h http.Header, a *answer) error {
-	a.task, a.finish, a.usage, a.readWhole = task, wire.Stop, new(wire.Usage), a.readNumbers
+	a.task, a.finish, a.usage = task, wire.Stop, new(wire.Usage)
 	if task.Kind == link.Count {
 		chat := *a.x
 		chat.Prompt, chat.Seed, d.path = task.Rest, new(uint64), d.countPath

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,42 @@ type queue struct {
 	extended map[*watchdog]struct{} // those that are allowed longer than the timeout
 
 	slowest time.Duration // the longest that the server has taken over readPerTimeout bytes, or 0 until it has read any
+	checked time.Time     // when a check or a replay last had an event
+
+	silentFrom, silentTo time.Time // the span of the polls in a row that it has left unanswered
+}
+
+// queues has one for each URL, since all of a server's models wait for each other.
+type queues map[string]*queue
+
+func (all queues) share(s *Server) {
+	if all[s.url] == nil {
+		all[s.url] = s.queue
+	} else if s.queue != all[s.url] {
+		s.queue = all[s.url]
+	}
+}
+
+// siblings are the requests of one exchange. One that waits behind the others is no sign of overload.
+type siblings struct {
+	lastEvent atomic.Pointer[time.Time]
+}
+
+// notePoll records a question about the server's status, which has just ended.
+func (q *queue) notePoll(began time.Time, unanswered bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if unanswered {
+		q.silentFrom, q.silentTo = cmp.Or(q.silentFrom, began), time.Now()
+	} else {
+		q.silentFrom, q.silentTo = time.Time{}, time.Time{}
+	}
+}
+
+func (q *queue) lastChecked() time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.checked
 }
 
 // A watchdog times one request in a [queue].
@@ -34,6 +71,7 @@ type watchdog struct {
 	due     time.Time // guarded by the queue's lock
 
 	ofClient bool // it is not a replay or a check
+	siblings *siblings
 }
 
 // join adds a request that may take factor times the timeout over each event. It calls expire if the request takes
@@ -87,8 +125,14 @@ func (w *watchdog) expired() bool {
 	q := w.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.silentTo.Sub(q.silentFrom) >= w.allowed { // A server that is only reading a prompt still answers polls.
+		return true
+	}
 	left := time.Until(w.due)
 	if _, waits := q.waiting[w]; waits {
+		if w.siblings != nil && w.siblings.lastEvent.Load() != nil {
+			left = max(left, time.Until(w.siblings.lastEvent.Load().Add(w.allowed+w.reading)))
+		}
 		for other := range q.extended {
 			if other.joined.Before(w.joined) {
 				left = max(left, min(time.Until(other.due), w.timeout))
@@ -98,7 +142,7 @@ func (w *watchdog) expired() bool {
 		left = min(left+w.heldUp(), w.timeout)
 	}
 	if left > 0 {
-		w.timer.Reset(left)
+		w.timer.Reset(min(left, w.timeout))
 	}
 	return left <= 0
 }
@@ -129,7 +173,13 @@ func (w *watchdog) progress() {
 	if units := w.size / readPerTimeout; first && units > 0 {
 		q.slowest = max(q.slowest, now.Sub(w.joined)/time.Duration(units))
 	}
-	if w.ofClient {
+	q.silentFrom, q.silentTo = time.Time{}, time.Time{}
+	if w.siblings != nil {
+		w.siblings.lastEvent.Store(new(now))
+	}
+	if !w.ofClient {
+		q.checked = now
+	} else {
 		delete(q.extended, w)
 		if !first || w.reading == 0 {
 			return

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/tenant"
 )
 
 // This file carries an answer on, once, when its server dies.
@@ -18,19 +17,19 @@ import (
 type splice struct {
 	emit func(*link.Piece)
 
-	begun  bool       // a server has begun the answer, though nothing may have been emitted
-	output bool       // something has been
+	output bool       // something has been emitted
 	given  link.Piece // that; once the first server is lost, what the second has yet to give again
 	next   link.Piece // what the second has given beyond that, and is not yet emitted
-	lost   *member    // the first server, once it is
 
+	hung    bool // the first server has stopped giving tokens, though it may still be in service
+	resumed bool // it has been given up
 	differs bool // the second server's answer has another start
 }
 
 // add takes a server's next piece, and reports whether more is wanted.
 func (s *splice) add(p *link.Piece) bool {
-	if s.lost == nil || !s.output {
-		if s.lost == nil && p.Finish == wire.Open {
+	if !s.resumed || !s.output {
+		if !s.resumed && p.Finish == wire.Open {
 			s.given.Extend(p)
 		}
 		s.output = true
@@ -66,13 +65,13 @@ func cutCommon(a, b *[]byte) bool {
 // that ran beside a more trusted one. Suspects go to the pen, or to the next in line if it was the pen that died, and
 // only while that is not the last server. The rest keep away from there. So if a suspect kills a second server, the
 // answers on that one still have their one move, and somewhere to go.
-func (l *crashLog) heirs(client tenant.ID, s *splice, all []candidate, members []*member) []candidate {
-	if l.confines(client) {
+func (l *crashLog) heirs(j *job, all []candidate, members []*member) []candidate {
+	if l.confines(j.client) {
 		return nil
 	}
-	trust := l.clients[client].trust()
-	suspect := !s.begun || trust <= 1 && trust < s.lost.mostTrust
-	pen := penOf(slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m == s.lost }))
+	trust := l.clients[j.client].trust()
+	suspect := !j.hasBegun() || trust <= 1 && trust < j.lost.mostTrust
+	pen := penOf(slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m == j.lost.member }))
 	outside := func(c candidate) bool { return !slices.Contains(pen, c.member) }
 	if slices.ContainsFunc(all, outside) {
 		return slices.DeleteFunc(all, func(c candidate) bool { return outside(c) == suspect })

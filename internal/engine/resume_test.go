@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,8 +19,8 @@ import (
 )
 
 // dyingOnce returns a pool whose first server to be asked gives one stream and dies. The others give another.
-func dyingOnce(t *testing.T, servers int, first, second string, scheduled bool) *Pool {
-	config := PoolConfig{Model: declared(LlamaCpp), Log: slog.New(slog.DiscardHandler), Scheduled: scheduled}
+func dyingOnce(t *testing.T, servers int, first, second string) *Pool {
+	config := PoolConfig{Model: declared(LlamaCpp), Log: slog.New(slog.DiscardHandler)}
 	var asked atomic.Bool
 	for _, s := range imitate(servers) {
 		server := inMemory(t, func(w http.ResponseWriter, r *http.Request) {
@@ -42,8 +43,8 @@ func TestAnAnswerGoesOnOnlyIfTheSecondServerBeginsItExactlyAlike(t *testing.T) {
 	say := func(text string, tokens ...int) string { return event(fmt.Sprintf(`"content":%q`, text), tokens...) }
 	start, end := say("ab", 1)+say("cd", 2), say("ef", 3)+ending("stop", 3)
 	for name, c := range map[string]struct {
-		second           string
-		scheduled, whole bool
+		second string
+		whole  bool
 	}{
 		"the same":         {second: start + end, whole: true},
 		"in other chunks":  {second: say("a", 1, 2) + say("bcdef", 3) + ending("stop", 3), whole: true},
@@ -51,7 +52,6 @@ func TestAnAnswerGoesOnOnlyIfTheSecondServerBeginsItExactlyAlike(t *testing.T) {
 		"other text":       {second: say("ab", 1) + say("cX", 2) + end},
 		"another state":    {second: say("ab", 1) + say("cd", 4) + end},
 		"a shorter answer": {second: say("ab", 1) + ending("stop", 1)},
-		"under a schedule": {second: start + end, scheduled: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -59,8 +59,8 @@ func TestAnAnswerGoesOnOnlyIfTheSecondServerBeginsItExactlyAlike(t *testing.T) {
 				if c.whole {
 					alone = c.second
 				}
-				want := serveOn(t, dyingOnce(t, 1, alone, "", false), exchange(true), nil)
-				got := serveOn(t, dyingOnce(t, 2, start, c.second, c.scheduled), exchange(true), nil)
+				want := serveOn(t, dyingOnce(t, 1, alone, ""), exchange(true), nil)
+				got := serveOn(t, dyingOnce(t, 2, start, c.second), exchange(true), nil)
 				if named := strings.Fields(got.Server); (len(named) == 2) != c.whole {
 					t.Errorf("the answer names %q", named)
 				}
@@ -145,14 +145,15 @@ func TestEveryChoiceOfAnUnstreamedAnswerOutlivesItsServer(t *testing.T) {
 		x.Prompt, x.MaxTokens = (&link.Task{N: 6, MaxTokens: 16}).Prompt(x.Prompt), 6*16
 		pool := streaming(t, servers)
 		want := serveOn(t, pool, x, nil)
-		if !strings.Contains(want.Server, servers[0].url) || !strings.Contains(want.Server, servers[1].url) {
-			t.Errorf("the choices name only %q", want.Server)
+		home := slices.IndexFunc(servers, func(s *imitation) bool { return s.url == want.Server })
+		if home < 0 {
+			t.Fatalf("the choices name %q", want.Server)
 		}
-		time.AfterFunc(answerTime/2, servers[0].crash)
+		time.AfterFunc(answerTime/2, servers[home].crash)
 		got := serveOn(t, pool, x, nil)
 		synctest.Wait()
 		got.Server = want.Server
-		if !reflect.DeepEqual(got, want) || got.Finish != wire.Stop || pool.fleet.resumed.Load() == 0 {
+		if !reflect.DeepEqual(got, want) || got.Finish != wire.Stop || pool.fleet.resumed.Load() != 6 {
 			t.Errorf("after %d resumptions, got %+v, want %+v", pool.fleet.resumed.Load(), got, want)
 		}
 	})

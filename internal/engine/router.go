@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"hash/crc32"
+	"iter"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +18,9 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/engine/placement"
+	"github.com/tapseal/tapseal/internal/tenant"
 )
 
 // followInterval is how often a router looks for amendments, and for changes to its list of servers.
@@ -36,7 +41,7 @@ type RouterConfig struct {
 }
 
 // A Router is the [inference.Engine] of a gateway. It has a [Pool] for each profile that a tap may ask for, now or under an
-// amendment that is still to apply. So a model's old and new weights are in service together, and the gateway need
+// amendment that is still to apply, and for each name with servers that has stood for it. So a model's old and new weights are in service together, and the gateway need
 // not know when each tap changes over.
 type Router struct {
 	config RouterConfig
@@ -51,7 +56,7 @@ type routes struct {
 	epoch   uint64
 	servers *Servers
 
-	pools   map[wire.Hash]*Pool
+	pools   map[wire.Hash][]*Pool // in the order of their names
 	builtIn map[wire.Hash]*meter
 }
 
@@ -80,10 +85,13 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 	if a == old.accord && epoch == old.epoch && servers == old.servers {
 		return nil
 	}
-	// A tap goes by the last seal that it has verified, and stops if that is older than this.
+	// A tap goes by the last seal that it has verified, and stops if that is older than Overdue. An exchange that has
+	// begun by then may have to be resumed until MaxAge later.
 	policy := a.TermsAt(epoch).Policy
-	lag := 3 + uint64(policy.Overdue.Duration/policy.Epoch.Duration)
-	next := &routes{a, epoch, servers, map[wire.Hash]*Pool{}, map[wire.Hash]*meter{}}
+	lag := 3 + uint64((policy.Overdue.Duration+a.Limits().MaxAge.Duration)/policy.Epoch.Duration)
+	next := &routes{a, epoch, servers, map[wire.Hash][]*Pool{}, map[wire.Hash]*meter{}}
+	named := r.config.Servers.byName(*servers)
+	names := slices.Sorted(maps.Keys(named))
 	var kept []*Pool
 	var checks []*sync.WaitGroup
 	for profile, m := range a.ModelsSince(epoch - min(lag, epoch)) {
@@ -93,18 +101,22 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 			next.builtIn[profile] = old.builtIn[profile]
 		case !Serves(&m.Profile) && r.config.BuiltIn != nil:
 			next.builtIn[profile] = new(meter)
-		case old.pools[profile] != nil:
-			pool := old.pools[profile]
-			pool.expectCheck() // Its servers' successors may have another profile, so it waits for every pool's checks.
-			next.pools[profile], kept = pool, append(kept, pool)
-			checks = append(checks, pool.setServers(servers.For(a, m)))
 		default:
-			pool, started := r.fleet.startPool(ctx, PoolConfig{
-				Servers: servers.For(a, m), Model: a.Profile(profile), Unchecked: r.config.Unchecked,
-				RestartTime: r.config.RestartTime, Log: r.config.Log.With("model", m.Name, "profile", profile),
-				Scheduled: a.Limits().Schedule.On(),
-			})
-			next.pools[profile], starts = pool, append(starts, started)
+			for _, name := range namesFor(a, m, profile, names) {
+				pool := poolOf(old.pools[profile], name)
+				if pool != nil {
+					pool.expectCheck() // Its servers' successors may have another profile, so it waits for every pool's checks.
+					kept, checks = append(kept, pool), append(checks, pool.setServers(named[name]))
+				} else {
+					var started <-chan struct{}
+					pool, started = r.fleet.startPool(ctx, PoolConfig{
+						Servers: named[name], Model: a.Profile(profile), Unchecked: r.config.Unchecked, name: name,
+						RestartTime: r.config.RestartTime, Log: r.config.Log.With("model", cmp.Or(name, m.Name), "profile", profile),
+					})
+					starts = append(starts, started)
+				}
+				next.pools[profile] = append(next.pools[profile], pool)
+			}
 		}
 	}
 	r.routes.Store(next)
@@ -116,12 +128,56 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 			pool.noteFirstCheck()
 		}
 	}()
-	for profile, pool := range old.pools {
-		if next.pools[profile] == nil {
+	for profile, pool := range old.all() {
+		if !slices.Contains(next.pools[profile], pool) {
 			pool.setServers(nil)
 		}
 	}
 	return starts
+}
+
+// namesFor returns those of the names whose servers may have a model's profile, or just "" if there are none.
+func namesFor(a *wire.Accord, m *wire.Model, profile wire.Hash, names []string) (found []string) {
+	for _, name := range names {
+		if Serves(&m.Profile) && evidence.HasDeclared(a, name, profile) {
+			found = append(found, name)
+		}
+	}
+	if found == nil {
+		return []string{""}
+	}
+	return found
+}
+
+func poolOf(pools []*Pool, name string) *Pool {
+	for _, pool := range pools {
+		if pool.config.name == name {
+			return pool
+		}
+	}
+	return nil
+}
+
+// all yields every pool, with its profile's digest.
+func (to *routes) all() iter.Seq2[wire.Hash, *Pool] {
+	return func(yield func(wire.Hash, *Pool) bool) {
+		for profile, pools := range to.pools {
+			for _, pool := range pools {
+				if !yield(profile, pool) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// poolsFor returns the pools that may answer for a name. One that has servers of its own uses no others, since a
+// server's keys decide who may use its model.
+func (to *routes) poolsFor(name string, profile wire.Hash) []*Pool {
+	if own := poolOf(to.pools[profile], name); own != nil {
+		return []*Pool{own}
+	}
+	return to.pools[profile]
 }
 
 // Start implements [inference.Engine].
@@ -131,8 +187,9 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 		chosen := *x
 		chosen.Profile, x = to.chooseProfile(x), &chosen
 	}
-	if pool := to.pools[x.Profile]; pool != nil {
-		return pool.Start(x, emit)
+	if pools := to.poolsFor(x.Model, x.Profile); len(pools) > 0 {
+		lot := func(p *Pool) (uint64, float64) { return uint64(crc32.ChecksumIEEE([]byte(p.config.name))), p.weight() }
+		return draw(x, pools, lot).Start(x, emit)
 	}
 	if r.config.BuiltIn == nil {
 		// A tap that has been paused may ask for a profile that is long gone. That is not the operator's fault.
@@ -146,27 +203,37 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 }
 
 // chooseProfile returns one of the profiles that a tap offers, with a chance in proportion to the weight of its servers.
-// The lot is cast from the conversation's first turn. So every gateway gives a conversation, or a repeated request, the
-// same profile, and a change of weights moves as few as it can.
 func (to *routes) chooseProfile(x *link.Exchange) wire.Hash {
-	opening, chosen, least := placement.FingerprintsOf(&x.Request).Opening, x.Profile, math.Inf(1)
-	for _, profile := range append([]wire.Hash{x.Profile}, x.OtherProfiles...) {
-		var weight float64
-		if pool := to.pools[profile]; pool != nil {
-			weight = pool.weight()
-		} else if to.builtIn[profile] != nil {
+	return draw(x, append([]wire.Hash{x.Profile}, x.OtherProfiles...), func(profile wire.Hash) (_ uint64, weight float64) {
+		for _, pool := range to.poolsFor(x.Model, profile) {
+			weight += pool.weight()
+		}
+		if to.builtIn[profile] != nil {
 			weight = 1
 		}
-		lot := rand.New(rand.NewPCG(uint64(opening), binary.BigEndian.Uint64(profile[:]))).ExpFloat64()
-		if lot/weight < least {
-			chosen, least = profile, lot/weight
+		return binary.BigEndian.Uint64(profile[:]), weight
+	})
+}
+
+// draw returns one of the options, by their weights. The lot is cast from the client and its conversation's first turn.
+// So every gateway gives a conversation, or a repeated request, the same one, and a change of weights moves as few as it can.
+func draw[T any](x *link.Exchange, options []T, describe func(T) (id uint64, weight float64)) T {
+	chosen, least := options[0], math.Inf(1)
+	if len(options) == 1 {
+		return chosen
+	}
+	opening := fingerprintsOf(x, tenant.Of(&x.Headers)).Opening
+	for _, option := range options {
+		id, weight := describe(option)
+		if lot := rand.New(rand.NewPCG(uint64(opening), id)).ExpFloat64() / weight; lot < least {
+			chosen, least = option, lot
 		}
 	}
 	return chosen
 }
 
 // weight returns the sum of the weights of the servers in service. Those of weight 0 still count for more than none.
-// So does a pool that is full, but for less again.
+// So does a pool that is full, but for less again, and least of all one whose servers are being restarted.
 func (p *Pool) weight() (sum float64) {
 	one, hasRoom := 1.0, false
 	for _, m := range p.list() {
@@ -175,25 +242,36 @@ func (p *Pool) weight() (sum float64) {
 			hasRoom = hasRoom || m.running.Load() < maxRunning
 		}
 	}
-	if !hasRoom {
+	if sum == 0 && p.excused() {
+		return 1e-90
+	} else if !hasRoom {
 		return min(sum, 1e-60)
 	}
 	return sum
 }
 
-// Lacks returns the digests of the profiles that have no server in service, one after another.
-func (r *Router) Lacks() (digests []byte) {
-	for profile, pool := range r.routes.Load().pools {
-		if !pool.serves() {
-			digests = append(digests, profile[:]...)
+// excused reports whether the pool's refusals do not count against the operator.
+func (p *Pool) excused() bool {
+	return slices.ContainsFunc(p.list(), func(m *member) bool { return m.excused.Load() })
+}
+
+// Lacks returns the profiles that have no server in service, as [link.AppendLacks] writes them.
+func (r *Router) Lacks() []byte {
+	var lacking, restarting []wire.Hash
+	for profile, pools := range r.routes.Load().pools {
+		if !slices.ContainsFunc(pools, (*Pool).serves) {
+			lacking = append(lacking, profile)
+			if slices.ContainsFunc(pools, (*Pool).excused) {
+				restarting = append(restarting, profile)
+			}
 		}
 	}
-	return digests
+	return link.AppendLacks(nil, lacking, restarting)
 }
 
 // Starting reports whether a profile is still waiting for the checks that [NewRouter] began. A large model's can take minutes.
 func (r *Router) Starting() bool {
-	for _, pool := range r.first.pools {
+	for _, pool := range r.first.all() {
 		if !pool.checked.Load() && !pool.serves() {
 			return true
 		}
@@ -207,7 +285,7 @@ func (r *Router) Resumed() float64 { return float64(r.fleet.resumed.Load()) }
 // Count returns how many servers are taking exchanges, for any profile, and how many are not.
 func (r *Router) Count() (inService, out int) {
 	to, serving := r.routes.Load(), map[*Server]bool{}
-	for _, pool := range to.pools {
+	for _, pool := range to.all() {
 		for _, m := range pool.list() {
 			if m.inService.Load() != nil {
 				serving[m.server] = true

@@ -4,7 +4,7 @@
 //
 // Gateways and replayers get an answer through the same code, so that they cannot disagree about anything but
 // the engine's arithmetic. Read server.go first. dialect.go writes the request, guard.go refuses those that
-// would stop the server, answer.go turns the server's stream into pieces, and refusal.go reads its errors. pool.go spreads a gateway's
+// would stop the server, answer.go turns the server's stream into pieces, and refusal.go reads its errors. job.go spreads a gateway's
 // exchanges over the servers of directory.go, vet.go, run.go and sight.go keep a wrong one out of use, and profile.go
 // describes a running server for the accord. docs/engines.md is the guide for operators.
 package engine
@@ -76,7 +76,7 @@ type Server struct {
 	weight        atomic.Pointer[float64] // from its line in a list, or nil for 1; see [routes.chooseProfile]
 	joinsTokens   atomic.Bool
 	doubted       sync.Map // the set of profiles of which it has given right and wrong known answers since it was last seen down
-	queue         queue
+	queue         *queue   // shared by all the clients of one URL
 	runs          runLog
 }
 
@@ -98,7 +98,7 @@ func NewServer(address string, o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{url: baseURL(address), timeout: o.Timeout, created: time.Now()}
+	s := &Server{url: baseURL(address), timeout: o.Timeout, created: time.Now(), queue: new(queue)}
 	for i := range s.preparing {
 		s.preparing[i] = make(chan struct{}, 1)
 	}
@@ -257,7 +257,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 	}
 	a.recovers, a.stopsCalls, a.state.withRunnerUp = d.recovers(x), d.stopsCalls, earns(x, &t.model.Profile)
 	if !t.replaying && promisesSchema(x.Prompt) {
-		a.fits = func(text []byte) bool { return fits(x.Prompt, text, d.owner == "llamacpp") }
+		a.fits = func(text []byte) bool { return Fits(t.model, x.Prompt, text) }
 	}
 	if err := t.checkLine(ctx, *d, x, t.onceAdmitted(header)); err != nil {
 		return err
@@ -299,7 +299,7 @@ func (t *target) complete(ctx context.Context, d *dialect, body []byte, header h
 	defer cancel(nil) // closing the connection is what stops the server
 	watchdog := t.queue.join(t.timeout, inference.TimeoutFactor(ctx), func() { cancel(errTimeout) })
 	defer watchdog.leave()
-	watchdog.ofClient = !t.replaying
+	watchdog.ofClient, watchdog.siblings = !t.replaying, a.siblings
 	watchdog.allowToRead(len(body), t.unread)
 
 	response, err := t.send(ctx, http.MethodPost, cmp.Or(d.path, chatPath), header, body)
@@ -370,6 +370,8 @@ func neverSent(err error) bool {
 func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
 	if a.readWhole != nil {
 		return a.readWhole(stream)
+	} else if a.task != nil && !a.task.Generates() {
+		return a.readNumbers(stream)
 	}
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxMessage)

@@ -29,7 +29,7 @@ func (s service) Follow(_ *fleetpb.Question, stream grpc.ServerStreamingServer[f
 
 func (s service) Slow(context.Context, *fleetpb.Question) (*fleetpb.SlowServers, error) {
 	reply := new(fleetpb.SlowServers)
-	for _, pool := range s.router.routes.Load().pools {
+	for _, pool := range s.router.routes.Load().all() {
 		reply.Servers = slices.Concat(reply.Servers, pool.slow(true), pool.slow(false))
 	}
 	return reply, nil

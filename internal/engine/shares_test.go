@@ -14,16 +14,16 @@ import (
 
 func TestProfilesShareConversationsByTheWeightsOfTheirServers(t *testing.T) {
 	old, canary := wire.Hash{1}, wire.Hash{2}
-	to := routes{pools: map[wire.Hash]*Pool{}}
+	to := routes{pools: map[wire.Hash][]*Pool{}}
 	for _, profile := range []wire.Hash{old, canary} {
-		to.pools[profile] = &Pool{members: []*member{{server: new(Server)}}}
-		to.pools[profile].members[0].inService.Store(new(target))
+		to.pools[profile] = []*Pool{{fleet: newFleet(), members: []*member{{server: new(Server)}}}}
+		to.pools[profile][0].members[0].inService.Store(new(target))
 	}
 	const conversations = 10_000
 	moved := map[int]bool{}
 	wantShare := func(weight, share, margin float64) {
 		t.Helper()
-		to.pools[canary].members[0].server.weight.Store(&weight)
+		to.pools[canary][0].members[0].server.weight.Store(&weight)
 		for n := range conversations {
 			x := &link.Exchange{Profile: old, OtherProfiles: []wire.Hash{canary}}
 			x.Prompt = link.UserPrompt(fmt.Sprint(n))
@@ -42,10 +42,10 @@ func TestProfilesShareConversationsByTheWeightsOfTheirServers(t *testing.T) {
 	wantShare(0, 0, 0)
 	wantShare(0.01, 0.01, 0.004)
 	wantShare(3, 0.75, 0.02)
-	to.pools[old].members[0].running.Store(maxRunning)
+	to.pools[old][0].members[0].running.Store(maxRunning)
 	wantShare(0, 1, 0)
-	to.pools[canary].members[0].running.Store(maxRunning) // It can at least say that it is overloaded.
-	to.pools[old].members[0].inService.Store(nil)
+	to.pools[canary][0].members[0].running.Store(maxRunning) // It can at least say that it is overloaded.
+	to.pools[old][0].members[0].inService.Store(nil)
 	wantShare(0, 1, 0)
 }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
@@ -75,7 +77,11 @@ func (s *Server) list(ctx context.Context) ([]listedModel, error) {
 	var list struct {
 		Data []listedModel `json:"data"`
 	}
+	began := time.Now()
 	header, err := s.getWithHeader(ctx, "/v1/models", &list)
+	if ctx.Err() == nil {
+		s.queue.notePoll(began, errors.Is(err, context.DeadlineExceeded))
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			s.joinsTokens.Store(false) // It may be restarting, with other flags.

@@ -68,6 +68,12 @@ func continues(prompt []byte) bool {
 	return last >= 0 && bytes.HasPrefix(prompt[last:], []byte(`{"role":"assistant"`))
 }
 
+// continuesOne is like continues, but is false if the message before is the assistant's too. llama.cpp refuses that.
+func continuesOne(prompt []byte) bool {
+	_, messages := split(prompt)
+	return continues(messages) && !continues(messages[:bytes.LastIndex(messages, []byte(`{"role":"`))])
+}
+
 // cutEcho divides an event's content into what repeats the continued message, and what is new. The server repeats the message
 // along with its first token.
 func (s *stops) cutEcho(content string, tokens []token) (echo, rest string) {

@@ -45,10 +45,15 @@ func cutTurn(prompt []byte) (turn, after []byte, more bool) {
 	return bytes.TrimSuffix(turn, []byte(",")), after, more
 }
 
-// FirstTurn returns the start of a canonical prompt that all calls of its conversation have.
+// FirstTurn returns the start of a canonical prompt that all calls of its conversation have. It reaches past any
+// greeting, to the user's first message.
 func FirstTurn(prompt []byte) []byte {
-	turn, _, _ := cutTurn(bytes.TrimSuffix(prompt, promptEnd))
-	return turn
+	user := bytes.Index(prompt, userMessage)
+	if user < 0 {
+		return prompt
+	}
+	turn, _, _ := cutTurn(bytes.TrimSuffix(prompt, promptEnd)[user:])
+	return prompt[:user+len(turn)]
 }
 
 // FingerprintsOf returns the fingerprints of a request, whose prompt is in canonical form.
@@ -65,7 +70,8 @@ func FingerprintsOf(r *link.Request) (m Fingerprints) {
 		}
 	}
 	whole, earlier := turns[len(turns)-1], turns[max(len(turns)-1-maxEarlier, 0):len(turns)-1]
-	m.Opening, m.Family, m.Same = turns[0], turns[0], []Fingerprint{whole}
+	m.Opening = start.add(FirstTurn(r.Prompt)).fingerprint()
+	m.Family, m.Same = m.Opening, []Fingerprint{whole}
 	if len(r.Cache.Key) > 0 {
 		m.Family = start.add(r.Cache.Key).fingerprint()
 		m.Same = append(m.Same, m.Family)

@@ -146,7 +146,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 			x := c.exchange(i, q)
 			answer, extents := serve(ctx, pool, x, q.CutAfter)
 			answered <- func() {
-				outcome, detail := judge(ctx, c.Replay.Replayer(c.Model), q, x, answer, extents)
+				outcome, detail := judge(ctx, c.Model, c.Replay.Replayer(c.Model), q, x, answer, extents)
 				report[i] = Result{Number: i, Case: q, Outcome: outcome, Cached: int(answer.Cached), Detail: detail}
 				if outcome == Differed {
 					differed.Add(1)
@@ -229,12 +229,15 @@ func serve(ctx context.Context, e inference.Engine, x *link.Exchange, cutAfter i
 }
 
 // judge replays an answer, and sees whether its case explains how it ended.
-func judge(ctx context.Context, r inference.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
+func judge(ctx context.Context, m *wire.Model, r inference.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	outcome, detail := compare(ctx, r, x, answer, extents)
 	switch f := answer.Finish; {
 	case outcome >= Differed, f.Complete(), f == wire.Cancelled, f == wire.ContextTooLong && c.MayNotFit:
 	case f == wire.Rejected, f == wire.Overloaded: // a model can sample text that its engine cannot parse
-		if _, err := r.Replay(ctx, x, nil, func(*link.Piece) bool { return true }); !engine.IsRejection(err) {
+		whole := recorder{Replayer: r}
+		_, err := whole.Replay(ctx, x, nil, func(*link.Piece) bool { return true })
+		unfit := whole.answer.Finish == wire.Stop && !engine.Fits(m, x.Prompt, whole.answer.Text)
+		if !engine.IsRejection(err) && !unfit {
 			return Failed, "the serving engine failed or rejected it, and the replay engine did not reject it"
 		}
 	default:
