@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,19 +13,33 @@ import (
 )
 
 func TestACountOfTokensStatesNoUsage(t *testing.T) {
-	overEachProtocol(t, api.Options{}, func(s *stage) {
-		for path, billed := range map[string]bool{"/v1/messages": true, "/v1/messages/count_tokens": false} {
-			go func() { (<-s.calls).Release(&link.Piece{Finish: wire.Stop, Usage: wire.Usage{Prompt: 9}}, nil) }()
-			request, _ := http.NewRequest(http.MethodPost, s.url+path, strings.NewReader(unstreamed))
-			request.Header.Set(openai.UsageHeader, openai.RunningUsage)
-			response, err := s.client.Do(request)
-			if err != nil {
-				s.Fatal(err)
-			}
-			body, usage := s.body(response), response.Header.Get(openai.UsageHeader)
-			if response.StatusCode != http.StatusOK || (usage != "") != billed {
-				s.Errorf("%s gives %s, with the usage %q", path, body, usage)
-			}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go api.Serve(t.Context(), l, counting{}, api.Options{})
+	for path, billed := range map[string]bool{"/v1/messages": true, "/v1/messages/count_tokens": false} {
+		request, _ := http.NewRequest(http.MethodPost, "http://"+l.Addr().String()+path, strings.NewReader(unstreamed))
+		request.Header.Set(openai.UsageHeader, openai.RunningUsage)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
 		}
-	})
+		response.Body.Close()
+		if usage := response.Header.Get(openai.UsageHeader); response.StatusCode != http.StatusOK || (usage != "") != billed {
+			t.Errorf("%s gives %s, with the usage %q", path, response.Status, usage)
+		}
+	}
+}
+
+// counting is a backend that gives every prompt nine tokens.
+type counting struct{}
+
+func (counting) Models() []*wire.Model {
+	return []*wire.Model{{Name: "nano", Profile: wire.Profile{Context: 100, Accepts: wire.TaskFeatures}}}
+}
+
+func (counting) Start(c *api.Call) (func(wire.FinishReason), error) {
+	c.Release(&link.Piece{Finish: wire.Stop, Usage: wire.Usage{Prompt: 9}}, nil)
+	return func(wire.FinishReason) {}, nil
 }

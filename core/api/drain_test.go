@@ -30,7 +30,7 @@ func draining(t *testing.T, settings ...http2.Setting) (_ *framedClient, _ *api.
 			return func(wire.FinishReason) {}, nil
 		}), api.Options{Drain: time.Minute, Linger: time.Nanosecond})
 	}()
-	c := (&stage{T: t, url: "http://" + l.Addr().String()}).dialHTTP2(settings...)
+	c := (&stage{T: t, address: l.Addr().String()}).dialHTTP2(settings...)
 	c.post(1, unstreamed)
 	return c, await(t, calls), ended
 }

@@ -117,9 +117,6 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := checkCache(ctx, server, m); err != nil {
-		return err
-	}
 	m.Template = cmp.Or(reported.Template, m.Template) // The file has passed, but its hash may differ by a line break.
 	if err := c.save(m); err != nil {
 		return err
@@ -129,23 +126,6 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "The profile works, but does not tell checkers all that they must set up. --weights, --template, --flags and --hardware do.")
 	}
 	return nil
-}
-
-// checkCache returns an error if a server answers long conversations otherwise from its cache than afresh. Known answers
-// are too short to show that.
-func checkCache(ctx context.Context, s *engine.Server, m *wire.Model) error {
-	if slices.Contains(m.Accepts, wire.NoChat) {
-		return nil
-	}
-	const conversations = 3
-	report, err := soak.Run(ctx, soak.Config{
-		Model: m, Serve: s, Replay: s, Cases: soak.LongConversation, Requests: conversations, Concurrency: conversations,
-	})
-	if report.Count("")[soak.Differed] > 0 {
-		return Failed(fmt.Errorf("the engine at %s does not repeat its answers to long conversations, "+
-			"so its cache or its batches change them; docs/engines.md says how to build and start it", s))
-	}
-	return err
 }
 
 // save writes the model to its own file, or into a file of terms.

@@ -17,7 +17,7 @@ import (
 //
 // Only a gateway does this, and it may always reject an answer. So it is no part of a dialect.
 
-var errBreaksSchema = &refusal{reason: wire.Rejected, what: "the engine's answer does not fit its schema", ofOutput: true}
+var errBreaksSchema = &refusal{reason: wire.Rejected, what: "the engine's answer does not fit its schema"}
 
 // A definition is a response format's schema, or a tool's.
 type definition struct {

@@ -14,6 +14,8 @@ import (
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
+var longConversation = kind{conversation, nil, func(b *builder) { b.conversation(); b.lengthen() }}
+
 func soakAt(t *testing.T, c Config, serve, replay string) Report {
 	t.Helper()
 	c.Serve, _ = engine.NewServer(serve, engine.Options{})
@@ -36,7 +38,7 @@ func TestCachedConversationsReplayThoughTheModelHasASlidingWindow(t *testing.T) 
 	serve := enginetest.Config{Weights: enginetest.Windowed(t, 128), Context: smallContext, Slots: 2}
 	replay := serve
 	replay.Slots, replay.Flags = 1, []string{"--ubatch-size", "96"}
-	c := Config{Cases: LongConversation, Requests: 6, Concurrency: 6}
+	c := Config{cases: longConversation.newCase, Requests: 6, Concurrency: 6}
 	report := soakAt(t, c, enginetest.Start(t, serve).URL, enginetest.Start(t, replay).URL)
 	if !report.Passed() || report.Cached() < 128 {
 		t.Errorf("got %v, with %d cached tokens", report.Count(""), report.Cached())
@@ -46,7 +48,7 @@ func TestCachedConversationsReplayThoughTheModelHasASlidingWindow(t *testing.T) 
 func TestAServerThatIsToldToCacheNothingCachesNothing(t *testing.T) {
 	t.Parallel()
 	s := enginetest.Start(t, enginetest.Config{Context: smallContext, Flags: []string{"--no-cache-prompt"}})
-	report := soakAt(t, Config{Cases: LongConversation, Requests: 2, Concurrency: 2}, s.URL, s.URL)
+	report := soakAt(t, Config{cases: longConversation.newCase, Requests: 2, Concurrency: 2}, s.URL, s.URL)
 	if !report.Passed() || report.Cached() > 0 {
 		t.Errorf("got %v, with %d cached tokens", report.Count(""), report.Cached())
 	}

@@ -33,11 +33,6 @@ func NewCase(m *wire.Model, seed uint64, number int) *Case {
 	return usable[number%len(usable)].newCase(m, seed, number)
 }
 
-// LongConversation is like [NewCase], but makes only the cases that try the cache of prompts hardest.
-func LongConversation(m *wire.Model, seed uint64, number int) *Case {
-	return kind{conversation, nil, func(b *builder) { b.conversation(); b.lengthen() }}.newCase(m, seed, number)
-}
-
 func (k kind) newCase(m *wire.Model, seed uint64, number int) *Case {
 	b := &builder{Rand: rand.New(rand.NewPCG(seed, uint64(number))), context: int(m.Context)}
 	b.Case = Case{Kind: k.name, Request: link.Request{

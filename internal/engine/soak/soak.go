@@ -34,8 +34,8 @@ type Config struct {
 	Requests      int
 	Concurrency   int
 	Seed          uint64
-	// Cases makes the requests. The default is [NewCase].
-	Cases func(m *wire.Model, seed uint64, number int) *Case
+	// cases makes the requests. The default is [NewCase].
+	cases func(m *wire.Model, seed uint64, number int) *Case
 	// Enough is after how many answers that differ the soak ends early, or 0 if it never does.
 	Enough int
 	Log    *slog.Logger // is told why the serving engine failed a request
@@ -111,8 +111,8 @@ func (r Report) Passed() bool { return r.Count("")[Replayed] > 0 && len(r.Proble
 func Run(ctx context.Context, c Config) (Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if c.Cases == nil {
-		c.Cases = NewCase
+	if c.cases == nil {
+		c.cases = NewCase
 	}
 	pool := engine.NewPool(ctx, engine.PoolConfig{
 		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
@@ -141,7 +141,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 	serving.SetLimit(c.Concurrency)
 	for i := 0; i < c.Requests && !ended(); i++ {
 		serving.Go(func() error {
-			q := c.Cases(c.Model, c.Seed, i)
+			q := c.cases(c.Model, c.Seed, i)
 			c.converse(ctx, pool, i, q)
 			x := c.exchange(i, q)
 			answer, extents := serve(ctx, pool, x, q.CutAfter)
