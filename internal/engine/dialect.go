@@ -231,7 +231,7 @@ func appendEffort(variables, prompt []byte) []byte {
 
 // recovers reports whether the adapter looks for text that the stream of an exchange has left out.
 func (d *dialect) recovers(x *link.Exchange) bool {
-	return d.holdsCalls && hasOption(x.Prompt, `"tools":[`)
+	return d.holdsCalls && (hasOption(x.Prompt, `"tools":[`) || hasOption(x.Prompt, `"response_format":{`))
 }
 
 // prompt returns the exchange's prompt as the engine needs it. It is a JSON object with at least one member.

@@ -18,9 +18,9 @@ import (
 	"github.com/tapseal/tapseal/inference"
 )
 
-// This file recovers text that an engine's stream leaves out. Its parser holds back what may be a call of a tool, and
-// never releases that if the call is botched or cut short. Only an unstreamed answer has it. The engine gives the same
-// tokens each time, so it is asked again.
+// This file recovers text that an engine's stream leaves out. Its parser holds back what may begin a call or a code
+// fence, and never releases that if it is botched or cut short. Only an unstreamed answer has it. The engine gives the
+// same tokens each time, so it is asked again.
 
 var errHeldBack = errors.New("the engine's stream has ended in tokens that gave no text")
 

@@ -79,7 +79,7 @@ func TestALinkGivesTheEnginesOwnAnswers(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			pick := func(values ...string) string { return values[random.IntN(len(values))] }
 			for range longtest.Pick(60, 200) {
-				extra := pick("", tools, tools, format, `"logprobs":true,`, `"stop":[" of","."],`, `"stop":["#","@","%","~"," a "],`)
+				extra := pick("", tools, tools, format, `"logprobs":true,"top_logprobs":20,`, `"stop":[" of","."],`, `"stop":["#","@","%","~"," a "],`)
 				body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":%q}],"max_tokens":%s,"min_p":0,"top_p":1,%s%s`,
 					name, pick("Tell me about river.", "What is the weather in Oslo?", "Hello"), pick("1", "3", "6", "48", "48"),
 					pick(`"temperature":0,`, `"temperature":1,"top_k":5,`), extra)

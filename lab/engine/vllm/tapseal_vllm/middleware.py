@@ -101,8 +101,8 @@ class Middleware:
 
         models.show_available_models = list_with_weights
         template = server.state.openai_serving_chat.chat_template or models.renderer.get_tokenizer().chat_template
-        listed = (await list_with_weights()).data
-        self.run = identity["run"] + " loaded=" + ",".join(checksum(model.tapseal_weights, template) for model in listed)
+        loaded = [checksum(model.tapseal_weights, template) for model in (await list_with_weights()).data]
+        self.run = f"{identity['run']} loaded={','.join(loaded)}"
         if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
             self.keys = AuthenticationMiddleware(self.app, keys)
         # The response to an uncaught exception would otherwise be written outside every middleware.
