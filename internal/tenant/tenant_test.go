@@ -8,7 +8,7 @@ import (
 
 func TestEachCredentialAndNothingElseTellsTenantsApart(t *testing.T) {
 	seen := map[ID]bool{{}: true}
-	for _, name := range credentials {
+	for _, name := range Credentials {
 		var h link.Headers
 		*h.Place(name) = "secret"
 		id := Of(&h)
