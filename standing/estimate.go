@@ -15,7 +15,7 @@ type Estimate struct {
 	Checked uint64  `json:"checked"`  // samples that matched or failed
 	Failed  uint64  `json:"failed"`   // one answer may be among them many times
 	About   float64 `json:"about"`    // the share that would fail, with each epoch weighed by its size
-	AtLeast float64 `json:"at_least"` // a lower bound on that share, however often it is looked at
+	AtLeast float64 `json:"at_least"` // a lower bound on that share, however often it is looked at; by byte, unpadded
 }
 
 // EstimateIn returns the estimate for some epochs, with its bound at [StandingConfidence].
@@ -44,7 +44,23 @@ func EstimateIn(epochs []*evidence.Summary, by wire.Basis) (e Estimate) {
 		e.AtLeast = max(known, leastBad(sampled, leastExpected(e.Failed))) / whole
 		e.About = max(e.AtLeast, bad/checked)
 	}
+	if by == wire.ByByte {
+		e.AtLeast = withoutPadding(e.AtLeast, epochs)
+	}
 	return e
+}
+
+// withoutPadding turns a lower bound on the bad share of the padded bytes into one of the delivered bytes. Samples fall
+// on padded bytes, and all the padding may be in the bad answers.
+func withoutPadding(share float64, epochs []*evidence.Summary) float64 {
+	var padded, delivered float64
+	for _, e := range epochs {
+		padded, delivered = padded+float64(e.Totals.Bytes), delivered+float64(e.Service.Delivered)
+	}
+	if delivered >= padded {
+		return share
+	}
+	return max(share*padded-(padded-delivered), 0) / max(delivered, 1)
 }
 
 // leastExpected returns a lower bound on the expected number of failed samples. It mirrors [winnings], with equal bets

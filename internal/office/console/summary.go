@@ -169,9 +169,13 @@ func extent(e standing.Estimate, by wire.Basis) string {
 		return ""
 	}
 	whole := map[wire.Basis]string{
-		wire.ByRequest: "requests", wire.ByByte: "output", wire.ByCredit: "claimed work", wire.ByWork: "long prompts",
+		wire.ByRequest: "requests", wire.ByByte: "padded output", wire.ByCredit: "claimed work",
+		wire.ByWork: "work on long prompts",
 	}[by]
 	least := choose(e.AtLeast > 0, ", and at least "+roundedPercent(e.AtLeast, math.Floor), "")
+	if least != "" && by == wire.ByByte {
+		least += " of what was delivered"
+	}
 	return fmt.Sprintf("%s of %s by %s failed: about %s of the %s%s. ",
 		number(e.Failed), count(e.Checked, "sample"), by, roundedPercent(e.About, math.Round), whole, least)
 }
@@ -181,8 +185,9 @@ func AnswersFigure(c standing.AnswersClaim) string {
 	if c.Requests == 0 && c.Bytes == 0 {
 		return ""
 	}
-	return fmt.Sprintf("With %s confidence, at most %s of the traffic could be bad: %s, or %s of output.",
-		percent(standing.StandingConfidence), percent(c.BadShare), count(c.BadRequests, "request"), sizeAtMost(c.BadBytes))
+	return fmt.Sprintf("With %s confidence, at most %s of the traffic could be bad. That is the worse of %s in %s, "+
+		"and %s in the %s of output that was delivered.", percent(standing.StandingConfidence), percent(c.BadShare),
+		count(c.BadRequests, "request"), number(c.Requests), sizeAtMost(c.BadBytes), size(c.DeliveredBytes))
 }
 
 func coverageCard(c standing.CoverageClaim) Card {
