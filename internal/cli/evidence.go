@@ -121,10 +121,7 @@ func (c verifyCmd) Run() error {
 	if c.Report != "" || c.JSON {
 		return fmt.Errorf("--report and --json are for a dossier, and %s is not one", c.File)
 	}
-	data, err := io.ReadAll(in)
-	if err != nil {
-		return err
-	}
+	data, _ := in.Peek(in.Size()) // If that fails, so does reading it.
 	// An old bundle may well be sound, so it must not be called unsound. It starts with its kind and version.
 	if body, ok := bytes.CutPrefix(data, []byte("\x06bundle")); ok && len(body) > 0 && (body[0] == 1 || body[0] == 2) {
 		return fmt.Errorf("%s is a bundle of format version %d: verify it with the release that wrote it", c.File, body[0])
@@ -135,6 +132,15 @@ func (c verifyCmd) Run() error {
 	// Nor must a download from the console.
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
 		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
+	}
+	if len(data) == in.Size() && !slices.Contains(evidenceKinds, wire.KindOf(data)) {
+		return c.unsound(errors.New("it does not begin as a bundle, a finding, a case or a dossier does"))
+	}
+	data, err = io.ReadAll(io.LimitReader(in, largestEvidence+1))
+	if err != nil {
+		return err
+	} else if len(data) > largestEvidence {
+		return fmt.Errorf("%s has more than %d MiB, which only a dossier may", c.File, largestEvidence>>20)
 	}
 	if bytes.HasPrefix(data, []byte(evidence.CaseHeader)) {
 		return c.verifyCase(a, data)
@@ -148,6 +154,15 @@ func (c verifyCmd) Run() error {
 		return c.unsound(err)
 	}
 	return c.verifyBundle(a, &bundle)
+}
+
+// largestEvidence bounds the files that are read whole. A bundle takes about 1 kB for each of up to 2^20 samples.
+const largestEvidence = 1<<31 - 1
+
+// evidenceKinds has the names with which those files begin.
+var evidenceKinds = []string{
+	new(evidence.Bundle).Kind(), wire.KindOf([]byte(evidence.CaseHeader)),
+	wire.KindOf([]byte(evidence.FindingHeader)),
 }
 
 func (c verifyCmd) unsound(err error) error {

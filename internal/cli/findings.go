@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/standing"
@@ -62,8 +65,8 @@ func (c findingsCmd) Run(ctx context.Context) error {
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", date, r.Kind, r.Subject, r.Detail)
 	})
-	if err == nil && reading.Trouble != nil {
-		return fmt.Errorf("this list may be incomplete: %w", reading.Trouble)
+	if err == nil && reading.Lacks() != nil {
+		return fmt.Errorf("this list may be incomplete: %w", reading.Lacks())
 	}
 	if len(rows) == 0 && !c.JSON {
 		fmt.Println(`There are no findings. That alone is not a pass: "tapseal standing" says what has been checked.`)
@@ -120,16 +123,26 @@ func failedVerdicts(epochs []*evidence.Summary) (rows []findingRow) {
 	return rows
 }
 
-// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER.
+// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER. A file of that name may be all that
+// is left of an earlier accord, so it is replaced only if it is of this one. Otherwise the accord's identity is added.
 func writeFindings(a *wire.Accord, dir string, findings []*evidence.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, f := range findings {
-		name := strings.ReplaceAll(f.Key(), "/", "-")
-		if err := os.WriteFile(filepath.Join(dir, name), f.File(a), 0o644); err != nil {
+		path := filepath.Join(dir, strings.ReplaceAll(f.Key(), "/", "-"))
+		if !mayReplaceFinding(a, path) {
+			path += "." + a.ID().String()[:12]
+		}
+		if err := config.ReplaceFile(path, f.File(a), 0o644); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func mayReplaceFinding(a *wire.Accord, path string) bool {
+	data, err := os.ReadFile(path)
+	var saved evidence.Finding
+	return errors.Is(err, fs.ErrNotExist) || saved.Unmarshal(data) == nil && saved.Verify(a) == nil
 }

@@ -86,7 +86,7 @@ func Main(commands any, builtIn BuiltIn) {
 		fmt.Fprintln(os.Stderr, `tapseal: is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "tapseal:", err)
+		fmt.Fprintln(os.Stderr, "tapseal:", typed.Printable(err.Error())) // It may quote another party.
 	}
 	os.Exit(exitStatus(err))
 }

@@ -37,8 +37,12 @@ func (c reportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	report := j.report(ctx)
-	if health.WitnessInConflict(ctx, j.self) {
+	conflict, unasked := health.AskAboutWitnesses(ctx, j.self)
+	if conflict {
 		report.Cautions = append(report.Cautions, "A witness "+console.OtherHistory)
+	}
+	for _, office := range unasked {
+		report.Cautions = append(report.Cautions, office+" could not be asked whether a witness has seen another history.")
 	}
 	page, err := report.File()
 	if err != nil {

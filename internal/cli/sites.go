@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/internal/typed"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -113,7 +114,7 @@ func (q sitesQuestion) read(ctx context.Context) (*register.Judgement, error) {
 	j.Cautions = append(j.Cautions, q.cautions...)
 	for _, s := range j.BySite {
 		if err := j.Views[s.Name].Err; err != nil {
-			why, _, _ := strings.Cut(err.Error(), "\n")
+			why, _, _ := strings.Cut(typed.Printable(err.Error()), "\n")
 			fmt.Fprintf(os.Stderr, "tapseal: %s: %s\n", s.Name, why)
 		}
 	}
@@ -176,8 +177,8 @@ func (c standingCmd) runForSites(ctx context.Context) error {
 }
 
 func printSites(j *register.Judgement, summary console.Summary) error {
-	fmt.Printf("%s. %s.\n%s\n\nRoster %s, edition %d.\n", capitals(j.Overall), summary.Headline, j.Because,
-		j.RosterID, j.Edition)
+	fmt.Printf("%s. %s.\n%s\n\nRoster %s, edition %d.\n", capitals(j.Overall), summary.Headline,
+		typed.Printable(j.Because), j.RosterID, j.Edition)
 	if !j.Cut.IsZero() {
 		fmt.Printf("The bounds cover what was sealed at any site up to %s UTC.\n", j.Cut.Format(time.DateTime))
 	}
@@ -205,7 +206,8 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 		err = os.WriteFile(c.Out, page, 0o644)
 	}
 	if err == nil {
-		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), j.Because, c.Out, len(j.BySite))
+		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), typed.Printable(j.Because), c.Out,
+			len(j.BySite))
 	}
 	return err
 }

@@ -33,8 +33,8 @@ func (c whereCmd) Run(ctx context.Context) error {
 		return err
 	}
 	err = c.print(standing.Breakdown(j.standing.Range.Of(j.reading.Epochs), c.By, max(c.Steps, 1)))
-	if err == nil && j.reading.Trouble != nil {
-		return fmt.Errorf("these figures may be incomplete: %w", j.reading.Trouble)
+	if err == nil && j.reading.Lacks() != nil {
+		return fmt.Errorf("these figures may be incomplete: %w", j.reading.Lacks())
 	}
 	return err
 }

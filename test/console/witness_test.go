@@ -244,4 +244,8 @@ func TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory(t *
 	harness.Eventually(t, "the webhook to tell", func() bool { return posts.Load() > 0 })
 	harness.Eventually(t, "status to tell", inStatus)
 	harness.Eventually(t, "the report to tell", inReport)
+	c.Kill("office-0")
+	if !inReport() {
+		t.Error("the report does not say that it could not ask about witnesses")
+	}
 }

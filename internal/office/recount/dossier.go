@@ -99,6 +99,9 @@ func (r *Reader) WriteDossier(ctx context.Context, to io.Writer, span Span) (*Do
 	}
 	end := &dossierEnd{Epoch: t.sealed + 1, Sum: out.sum()}
 	r.self.Sign(end)
+	if err := end.Verify(a); err != nil {
+		return nil, fmt.Errorf("this key has been retired or replaced, so export with another: %w", err)
+	}
 	if err := out.write(wire.Marshal(end)); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package recount_test
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"path"
@@ -148,6 +149,21 @@ func TestWithoutAMajorityAViolationFallsOnlyInItsOwnPeriod(t *testing.T) {
 		}
 		if s, _, _ := c.Reader().Judge(t.Context(), between, time.Now()); s.Grade != standing.GradeViolation {
 			t.Errorf("after: %s", s.Because)
+		}
+	})
+}
+
+func TestARetiredOfficeExportsNoDossierThatWouldBeUnsound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, slices.Concat(smallCluster, []string{"--offices=2", "--epoch=6s"})...)
+		retired := c.As("office-1")
+		c.WaitSealed(c.Amend(c.Retire("office-1")) - 1)
+		var file bytes.Buffer
+		if _, err := recount.NewReader(retired, "").WriteDossier(t.Context(), &file, recount.Span{Last: time.Hour}); err != nil {
+			return
+		}
+		if _, err := recount.ReadDossier(c.Accord(), &file); err != nil {
+			t.Error(err)
 		}
 	})
 }

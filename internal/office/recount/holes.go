@@ -20,6 +20,22 @@ import (
 // Holes returns the reading's holes, in order. The caller must not change them.
 func (r *Reading) Holes() []uint64 { return r.holes }
 
+// Lacks returns why a list of all the reading's epochs or findings may be incomplete, or nil.
+func (r *Reading) Lacks() error {
+	if r.Trouble != nil || len(r.holes) == 0 {
+		return r.Trouble
+	}
+	return fmt.Errorf("the record of %s cannot be read", NameHoles(r.holes))
+}
+
+// NameHoles puts one or more holes into words.
+func NameHoles(holes []uint64) string {
+	if len(holes) == 1 {
+		return fmt.Sprint("epoch ", holes[0])
+	}
+	return fmt.Sprintf("%d epochs from %d to %d", len(holes), holes[0], holes[len(holes)-1])
+}
+
 // countClosed returns how many of some epochs lie up to the last archived one. Those have all their verdicts.
 func countClosed(epochs []*evidence.Summary) (n int) {
 	for n = len(epochs); n > 0 && !epochs[n-1].Archived(); {
@@ -57,15 +73,11 @@ func (r *Reading) holeDoubt(a *wire.Accord, p standing.Period) string {
 	}
 	_, first := r.Timeline().Needs(a, p)
 	needed := slices.DeleteFunc(slices.Clone(r.holes), func(n uint64) bool { return n < first || p.Ended && n > p.Last })
-	const unknown = "cannot be read, so nothing is claimed for this period, and the figures leave that out."
-	switch n := len(needed); n {
-	case 0:
+	if len(needed) == 0 {
 		return ""
-	case 1:
-		return fmt.Sprintf("The record of epoch %d %s", needed[0], unknown)
-	default:
-		return fmt.Sprintf("The record of %d epochs from %d to %d %s", n, needed[0], needed[n-1], unknown)
 	}
+	return "The record of " + NameHoles(needed) +
+		" cannot be read, so nothing is claimed for this period, and the figures leave that out."
 }
 
 // standIn returns a timesheet that only dates an epoch. Without it, the epochs around could fall in any period.

@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/typed"
 	"github.com/tapseal/tapseal/standing"
 )
 
@@ -293,7 +294,7 @@ func (r *Reading) Doubt(now time.Time) string {
 	case now.Sub(r.Complete) <= StaleAfter:
 		return ""
 	case r.Trouble != nil && now.Sub(r.Read) <= time.Minute:
-		return fmt.Sprintf("The office cannot verify all of the ledger: %v.", r.Trouble)
+		return fmt.Sprintf("The office cannot verify all of the ledger: %s.", typed.Printable(r.Trouble.Error()))
 	}
 	return fmt.Sprintf("The office has not been able to read the ledger since %s UTC. What is shown here may be out of date.", r.Read.UTC().Format("2 Jan 2006, 15:04:05"))
 }
