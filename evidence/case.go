@@ -16,6 +16,7 @@ import (
 
 // This file has the four signed statements of a case: the office's [Question], the operator's [Reply], each checker's
 // [Opinion] of that, and the office's [Closure]. None changes a verdict. cases.go puts them together.
+// With a fifth, the [Filing], offices that act at the same moment keep out of each other's way.
 //
 // Each names the one before it by its hash, and is never changed. So they need no order, and the union of all copies,
 // from any number of offices, is the whole truth.
@@ -49,7 +50,7 @@ func (id *CaseID) code(c *canon.Coder) {
 	id.Hash.Code(c)
 }
 
-// A CaseFact is any of the four statements.
+// A CaseFact is any statement of a case.
 type CaseFact interface {
 	wire.Fact
 	CaseID() CaseID
@@ -287,4 +288,26 @@ func (cl *Closure) Body(c *canon.Coder) {
 	cl.Reply.Code(c)
 	c.Bool(&cl.Explained)
 	cl.Remark.code(c)
+}
+
+// A Filing is the office's entry for another statement. Of two offices that each save something at a majority of the
+// replicas, and then read from a majority, at least one sees what the other saved. So:
+//
+//   - A closure is saved first, and filed only if no other is then seen. At most one is ever filed, and it is final.
+//   - A reply is filed first, and saved only if the case then has room for all that are filed.
+type Filing struct {
+	Case      CaseID
+	Statement wire.Hash
+	wire.Signed
+}
+
+func (*Filing) Kind() string     { return "filing" }
+func (f *Filing) Key() string    { return caseKey(f) }
+func (f *Filing) CaseID() CaseID { return f.Case }
+
+func (f *Filing) Verify(a *wire.Accord) error { return a.CheckSigned(f, f.Case.Epoch, wire.Office) }
+
+func (f *Filing) Body(c *canon.Coder) {
+	f.Case.code(c)
+	f.Statement.Code(c)
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file puts the statements of case.go together. Leaving out a statement can make a case look less explained than
-// it is, and never more. So a lost closure means an open violation.
+// This file puts the statements of case.go together. Only a closure explains a case, so a lost one means an open
+// violation.
 
 // A Case is a question with all that is known to have followed it.
 type Case struct {
@@ -22,7 +22,8 @@ type Case struct {
 	Question *Question
 	Replies  []*Reply // oldest first
 	Opinions []*Opinion
-	Closures []*Closure // oldest first; two offices may each have closed the case
+	Closures []*Closure // oldest first; two offices may each have closed the case: see [Case.Decision]
+	Filings  []*Filing
 }
 
 // Facts returns the case's statements, with each after those that it names.
@@ -36,6 +37,9 @@ func (c *Case) Facts() []CaseFact {
 	}
 	for _, cl := range c.Closures {
 		facts = append(facts, cl)
+	}
+	for _, f := range c.Filings {
+		facts = append(facts, f)
 	}
 	return facts
 }
@@ -75,9 +79,28 @@ func (c *Case) OpinionsOf(r *Reply) (supporters, doubters []string) {
 	return supporters, doubters
 }
 
+// IsFiled reports whether the case has a [Filing] of a statement.
+func (c *Case) IsFiled(statement CaseFact) bool {
+	hash := HashOf(statement)
+	return slices.ContainsFunc(c.Filings, func(f *Filing) bool { return f.Statement == hash })
+}
+
+// Decision returns the closure that counts, or nil. That is the one which is filed. If none is, then they met each
+// other, and nobody was told that theirs is final. The case is then explained only if they all say so.
+func (c *Case) Decision() *Closure {
+	if len(c.Closures) == 0 {
+		return nil
+	}
+	if i := slices.IndexFunc(c.Closures, func(cl *Closure) bool { return c.IsFiled(cl) }); i >= 0 {
+		return c.Closures[i]
+	}
+	return c.Closures[max(slices.IndexFunc(c.Closures, func(cl *Closure) bool { return !cl.Explained }), 0)]
+}
+
 // Explained reports whether the office has closed the case by accepting a reply that the case has.
 func (c *Case) Explained() bool {
-	return slices.ContainsFunc(c.Closures, func(cl *Closure) bool { return cl.Explained && c.Reply(cl.Reply) != nil })
+	cl := c.Decision()
+	return cl != nil && cl.Explained && c.Reply(cl.Reply) != nil
 }
 
 // A CaseState says how far a case has come.
@@ -117,6 +140,8 @@ func (c Case) with(f CaseFact) *Case {
 		c.Opinions = inserted(c.Opinions, f, func(*Opinion) int64 { return 0 })
 	case *Closure:
 		c.Closures = inserted(c.Closures, f, func(cl *Closure) int64 { return cl.Time.UnixMilli() })
+	case *Filing:
+		c.Filings = inserted(c.Filings, f, func(*Filing) int64 { return 0 })
 	}
 	return &c
 }
@@ -234,15 +259,17 @@ func (c *Case) Code(coder *canon.Coder) {
 			c.Opinions = append(c.Opinions, f)
 		case *Closure:
 			c.Closures = append(c.Closures, f)
+		case *Filing:
+			c.Filings = append(c.Filings, f)
 		}
 	}
 	ordered := c.Question != nil && slices.Equal(facts, c.Facts())
-	coder.Require(ordered, "a case is one question, and then its replies, opinions and closures")
+	coder.Require(ordered, "a case is one question, and then its replies, opinions, closures and filings")
 	coder.Require(slices.IsSortedFunc(c.Replies, func(x, y *Reply) int { return cmp.Compare(x.Number, y.Number) }),
 		"the replies are out of order")
 }
 
-// ParseCaseFact decodes any of the four statements, which it does not verify.
+// ParseCaseFact decodes any statement of a case, which it does not verify.
 func ParseCaseFact(data []byte) (CaseFact, error) {
 	f, err := ParseFact(data)
 	if ofCase, ok := f.(CaseFact); ok && err == nil {

@@ -37,6 +37,7 @@ var factConstructors = []func() wire.Fact{
 	func() wire.Fact { return new(Reply) },
 	func() wire.Fact { return new(Opinion) },
 	func() wire.Fact { return new(Closure) },
+	func() wire.Fact { return new(Filing) },
 }
 
 // ParseFact decodes a fact of any kind, which it does not verify.

@@ -26,7 +26,7 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		}
 	}
 	switch f := f.(type) {
-	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure:
+	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure, *Filing:
 		check(f)
 	case *wire.Order: // It names an old epoch, and acts on a new one.
 		check(f)

@@ -9,14 +9,14 @@ import (
 	"os"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/cases"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/internal/typed"
 )
 
 // This file has the commands with which every party reads cases, and the office opens and closes them. case_reply.go
@@ -92,30 +92,37 @@ func printCase(flags OutputFlags, signed *evidence.Case) error {
 		return json.NewEncoder(os.Stdout).Encode(c)
 	}
 	remark := func(r evidence.Remark) string {
+		if !r.Verified {
+			r.Author += " (name not verified)"
+		}
 		return strings.TrimSpace(fmt.Sprintf("by %s, on %s\n%s", r.Author, r.Time.UTC().Format(time.RFC3339), r.Text))
 	}
 	printField("case", fmt.Sprintf("%s: %s", c.Name, c.State))
 	printField("about", c.About+"\n"+strings.Join(c.Items, "\n"))
 	printField("asked", remark(c.Question))
 	printField("due", c.Deadline()+" UTC")
-	for _, r := range c.Replies {
-		printField("reply", fmt.Sprintf("%s, on %s\n%s.\n%s", r.Cause, r.Day, r.Meaning, r.Opinions()))
+	replies := func(unjudged bool, preface string) {
+		for _, r := range c.Replies {
+			if r.Unjudged == unjudged {
+				printField("reply", fmt.Sprintf("%s%s, on %s\n%s.\n%s", preface, r.Cause, r.Day, r.Meaning, r.Opinions()))
+			}
+		}
 	}
+	replies(false, "")
 	for _, cl := range c.Closures {
-		printField("closed", remark(cl.Remark))
+		if cl.Void {
+			printField("void", "a closure at the same moment, "+remark(cl.Remark))
+		} else {
+			printField("closed", remark(cl.Remark))
+		}
 	}
+	replies(true, "too late to be judged: ")
 	return nil
 }
 
 // printField prints what another party wrote, so that it can neither control the terminal nor pass for another field.
 func printField(name, text string) {
-	text = strings.Map(func(r rune) rune {
-		if r != '\n' && r != '\t' && unicode.IsControl(r) {
-			return unicode.ReplacementChar
-		}
-		return r
-	}, text)
-	fmt.Printf("%-9s %s\n", name, strings.ReplaceAll(text, "\n", "\n          "))
+	fmt.Printf("%-9s %s\n", name, strings.ReplaceAll(typed.Printable(text), "\n", "\n          "))
 }
 
 // remarkFlags are what an inspector writes.
@@ -188,10 +195,13 @@ func (c caseOpenCmd) items(j *judgement) (items []evidence.CaseItem, _ error) {
 
 // fileAndPrint saves one of the office's statements, and prints its case.
 func fileAndPrint(ctx context.Context, o OutputFlags, self *node.Self, all evidence.Cases, f evidence.CaseFact) error {
-	if err := ledger.New(self).Save(ctx, f); err != nil {
+	news, err := cases.Save(ctx, self, &recount.Reading{Cases: all}, f)
+	if _, refused := errors.AsType[cases.InvalidError](err); refused {
+		return err
+	} else if err != nil {
 		return fmt.Errorf(`the %s may not have been saved, so look at "tapseal case list": %w`, f.Kind(), err)
 	}
-	return printCase(o, all.With(f).Named(f.CaseID().String()))
+	return printCase(o, all.With(news...).Named(f.CaseID().String()))
 }
 
 type caseCloseCmd struct {

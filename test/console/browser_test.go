@@ -187,7 +187,9 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	c.Kill("office-0")
 	b.sees("This page is not getting updates")
 	c.Restart("office-0")
-	b.until(`document.getElementById("lost").hidden`)
+	b.until(`document.activeElement.id == "token"`) // A restart ends every session.
+	b.do(chromedp.KeyEvent(token + kb.Enter))
+	b.until(`document.getElementById("lost").hidden && document.getElementById("live")`)
 	b.follow("Sign out")
 	b.sees("Enter the access token")
 

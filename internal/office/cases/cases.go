@@ -5,7 +5,7 @@
 // They also store the inspectors' private notes, under a key that only the office has.
 //
 // Read cases.go first, and then items.go, which chooses what a case lists. parties.go is for the operator and the
-// checkers. note.go has a note's encryption, and notebook.go its storage.
+// checkers, and save.go stores a statement. note.go has a note's encryption, and notebook.go its storage.
 package cases
 
 import (
@@ -41,7 +41,8 @@ func tidy(author, text *string) error {
 	case utf8.RuneCountInString(*author) > evidence.MaxAuthor || strings.ContainsFunc(*author, unicode.IsControl):
 		return InvalidError(fmt.Sprintf("A name must be one line of at most %d characters.", evidence.MaxAuthor))
 	case utf8.RuneCountInString(*text) > evidence.MaxText:
-		return InvalidError(fmt.Sprintf("The text may have at most %d characters.", evidence.MaxText))
+		return InvalidError(fmt.Sprintf("The text may have at most %d characters, and has %d.", evidence.MaxText,
+			utf8.RuneCountInString(*text)))
 	case !utf8.ValidString(*author) || !utf8.ValidString(*text):
 		return InvalidError("The text is not in UTF-8.")
 	}
@@ -113,7 +114,7 @@ func Close(self *node.Self, c *evidence.Case, reply wire.Hash, explained bool, r
 		return nil, err
 	}
 	for _, was := range c.Closures {
-		if was.Author == closure.Author && was.Text == closure.Text && was.Explained == explained {
+		if was.Author == closure.Author && was.Text == closure.Text && was.Explained == explained && was.Reply == reply {
 			return was, nil
 		}
 	}

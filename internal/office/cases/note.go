@@ -6,6 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -23,18 +24,26 @@ type Note struct {
 	Verified     bool      `json:"verified"` // a proxy authenticated the author, who otherwise only typed a name
 	Acknowledges bool      `json:"acknowledges"`
 	Text         string    `json:"text"`
+
+	// ID is the same each time that a form, or a program, sends this note. It may be empty.
+	ID string `json:"id,omitempty"`
 }
+
+const maxID = 64
 
 func (n *Note) tidy() error {
 	err := tidy(&n.Author, &n.Text) // With its limits, a note always fits in [evidence.MaxNoteSize].
 	if err == nil && n.Text == "" && !n.Acknowledges {
 		return InvalidError("Write a note.")
 	}
+	if err == nil && len(n.ID) > maxID {
+		return InvalidError(fmt.Sprintf("The id may have at most %d bytes.", maxID))
+	}
 	return err
 }
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	paddingStep   = 512 // so that a bare acknowledgement looks to a replica like a short remark
 )
 
@@ -46,7 +55,7 @@ func (n *Note) code(c *canon.Coder) {
 	}
 	version, nanoseconds := uint8(formatVersion), n.Time.UnixNano()
 	c.U8(&version)
-	c.Require(version == formatVersion, "a note of an unknown version")
+	c.Require(version == 2 || version == formatVersion, "a note of an unknown version")
 	text(&n.Finding)
 	canon.I64(c, &nanoseconds)
 	n.Time = time.Unix(0, nanoseconds).UTC()
@@ -54,6 +63,9 @@ func (n *Note) code(c *canon.Coder) {
 	c.Bool(&n.Verified)
 	c.Bool(&n.Acknowledges)
 	text(&n.Text)
+	if version > 2 {
+		text(&n.ID)
+	}
 }
 
 // padded returns the encoding of a note that is followed by padding.

@@ -17,7 +17,7 @@ import (
 
 const (
 	readEvery    = 2 * time.Second
-	repeatWithin = 30 * time.Second // the same words after longer than this are a new note
+	repeatWithin = 30 * time.Second // the same words after longer than this are a new note, unless they have its ID
 )
 
 // A Notebook is the office's copy of all the notes. It is safe for concurrent use.
@@ -102,22 +102,26 @@ func (b *Notebook) Add(ctx context.Context, n Note) (Note, error) {
 }
 
 // On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
-// the one just before, as happens when somebody sends a form twice.
+// an earlier one, as happens when somebody sends a form twice.
 func (b *Notebook) On(prefix string) []Note {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	notes := []Note{}
+	sent, latest := map[Note]bool{}, map[string]Note{} // those with an ID, less their time; each author's last
 	for _, n := range b.notes {
-		if strings.HasPrefix(n.Finding, prefix) && (len(notes) == 0 || !n.repeats(notes[len(notes)-1])) {
-			notes = append(notes, n)
+		timeless := n
+		timeless.Time = time.Time{}
+		if strings.HasPrefix(n.Finding, prefix) && !sent[timeless] && !n.repeats(latest[n.Author]) {
+			notes, latest[n.Author] = append(notes, n), n
 		}
+		sent[timeless] = n.ID != ""
 	}
 	return notes
 }
 
 func (n Note) repeats(earlier Note) bool {
 	apart := n.Time.Sub(earlier.Time)
-	earlier.Time = n.Time
+	earlier.Time, earlier.ID = n.Time, n.ID
 	return n == earlier && apart <= repeatWithin
 }
 

@@ -17,6 +17,8 @@ import (
 // maxReplies bounds what the operator can have the replicas store for one case.
 const maxReplies = 8
 
+var errFull = InvalidError(fmt.Sprintf("A case takes at most %d replies.", maxReplies))
+
 // passLife is how far a pass's time may be from the office's.
 const passLife = 10 * time.Minute
 
@@ -114,7 +116,7 @@ func admitReply(c *evidence.Case, r *evidence.Reply, now time.Time) error {
 	case len(c.Closures) > 0:
 		return errClosed
 	case len(c.Replies) >= maxReplies:
-		return InvalidError(fmt.Sprintf("A case takes at most %d replies.", maxReplies))
+		return errFull
 	case int(r.Number) != len(c.Replies)+1:
 		return InvalidError("Another reply has come meanwhile. Look at the case, and reply again.")
 	case r.Day < evidence.DayOf(now.Add(-passLife)) || r.Day > evidence.DayOf(now.Add(passLife)):

@@ -79,7 +79,8 @@ func (h *webhook) watchStanding(ctx context.Context) {
 	}
 }
 
-// noticeChange queues the standing over the inspection's whole life, if any claim's state differs from the last one queued.
+// noticeChange queues the standing over the inspection's whole life, if its grade or any claim's state differs from
+// the last one queued.
 func (h *webhook) noticeChange() error {
 	s, now := h.snapshot.Load(), time.Now()
 	if s.Complete.IsZero() && now.Sub(h.started) < recount.StaleAfter {
@@ -93,7 +94,7 @@ func (h *webhook) noticeChange() error {
 	for _, claim := range judged.Claims.All() {
 		line += "/" + string(claim.State)
 	}
-	line += choose(judged.Explained, "/explained\n", "\n")
+	line += "/" + string(judged.Grade) + choose(judged.Explained, "/explained\n", "\n")
 	h.changes.mu.Lock()
 	defer h.changes.mu.Unlock()
 	if line == h.changes.latest {

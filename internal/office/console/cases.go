@@ -1,6 +1,7 @@
 package console
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"slices"
@@ -77,7 +78,7 @@ func (q *query) showCase() (any, error) {
 	return CaseDetail{
 		NewCase(c, q.now), notes,
 		form{draft{Reply: cases.LatestReply(c)}, "closure", casePage(name) + "/closure", user, ""},
-		form{draft{Finding: casePrefix + name}, "note", "/notes", user, ""},
+		form{draft{Finding: casePrefix + name, ID: rand.Text()}, "note", "/notes", user, ""},
 	}, nil
 }
 
@@ -108,6 +109,7 @@ func (q *query) proposeCase() (any, error) {
 	for _, item := range items {
 		d.Items = append(d.Items, cases.FormatItem(item))
 	}
+	d.Offered = d.Items
 	return proposal{form{d, "question", "/cases", q.console.user(q.Request), ""}, DescribeItems(items), whole}, nil
 }
 
@@ -116,17 +118,42 @@ func (q *query) openCase(d draft) (any, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
+	q.console.filing.Lock()
+	defer q.console.filing.Unlock()
 	question, err := cases.Ask(q.console.self, q.snapshot.Reading, items, d.Due, q.remark(d))
 	if err != nil {
 		return nil, "", err
 	}
+	if len(d.Offered) > 0 && !q.snapshot.Cases.Has(question) {
+		if err := q.checkForm(question); err != nil {
+			return nil, "", err
+		}
+	}
 	return q.fileInCase(question)
+}
+
+// checkForm checks a new question that comes from a form, which may have been open for a long time.
+func (q *query) checkForm(question *evidence.Question) error {
+	if question.Text == "" {
+		return badRequest("Write your question.")
+	}
+	if err := q.readCases(); err != nil {
+		return err
+	}
+	for _, item := range question.Items {
+		if rest, left := q.snapshot.Cases.Outside(item, cases.TakesUp); !left || len(rest.Challenges) < len(item.Challenges) {
+			return badRequest("Somebody has opened a case about some of these meanwhile. Look at the cases.")
+		}
+	}
+	return nil
 }
 
 func (q *query) closeCase(d draft) (any, string, error) {
 	if d.Explained == nil {
 		return nil, "", badRequest("Say whether the case is explained.")
 	}
+	q.console.filing.Lock() // so that of two closures at this console, the second is not even saved
+	defer q.console.filing.Unlock()
 	if err := q.readCases(); err != nil { // A command, or another office, may have closed it.
 		return nil, "", err
 	}
@@ -141,13 +168,15 @@ func (q *query) closeCase(d draft) (any, string, error) {
 	return q.fileInCase(closure)
 }
 
-// fileInCase saves a statement. The commit point is the sync at the last replica of a majority.
+// fileInCase saves a statement, as [cases.Save] does.
 func (q *query) fileInCase(f evidence.CaseFact) (_ *Case, page string, _ error) {
-	if err := q.console.ledger.Save(q.Context(), f); err != nil {
+	news, err := cases.Save(q.Context(), q.console.self, q.snapshot.Reading, f)
+	q.snapshot = q.console.publish(nil, news...)
+	if err != nil {
 		return nil, "", q.unconfirmed(err)
 	}
 	name := f.CaseID().String()
-	return NewCase(q.console.publish(nil, f).Cases.Named(name), q.now), casePage(name), nil
+	return NewCase(q.snapshot.Cases.Named(name), q.now), casePage(name), nil
 }
 
 // readCases brings the query's cases up to date, without waiting for the next reading.
@@ -204,7 +233,8 @@ func (q *query) takeStatement() (any, error) {
 	}
 	q.console.filing.Lock() // so that statements which come together cannot pass the limits
 	defer q.console.filing.Unlock()
-	if err := cases.Admit(q.console.snapshot.Load().Cases, f, q.now); err != nil {
+	q.snapshot = q.console.snapshot.Load()
+	if err := cases.Admit(q.snapshot.Cases, f, q.now); err != nil {
 		return nil, err
 	}
 	_, _, err = q.fileInCase(f)

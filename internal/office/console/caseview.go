@@ -34,6 +34,7 @@ type Reply struct {
 	HasExplanation bool      `json:"has_explanation"`
 	SupportedBy    []string  `json:"supported_by"`
 	DoubtedBy      []string  `json:"doubted_by"`
+	Unjudged       bool      `json:"unjudged,omitempty"` // the case was closed before the office had seen it
 }
 
 // A Closure is an office's last word in a case.
@@ -41,6 +42,7 @@ type Closure struct {
 	evidence.Remark
 	Explained bool      `json:"explained"`
 	Reply     wire.Hash `json:"reply,omitzero"`
+	Void      bool      `json:"void,omitempty"` // another that was made at the same moment counts instead
 }
 
 // NewCase returns a case as it stands at the given time.
@@ -61,7 +63,11 @@ func NewCase(c *evidence.Case, now time.Time) *Case {
 		})
 	}
 	for _, cl := range c.Closures {
-		shown.Closures = append(shown.Closures, Closure{cl.Remark, cl.Explained && c.Reply(cl.Reply) != nil, cl.Reply})
+		shown.Closures = append(shown.Closures,
+			Closure{cl.Remark, cl.Explained && c.Reply(cl.Reply) != nil, cl.Reply, cl != c.Decision()})
+	}
+	for i := len(c.Replies) - 1; i >= 0 && len(c.Closures) > 0 && shown.Replies[i].Hash != c.Decision().Reply; i-- {
+		shown.Replies[i].Unjudged = true
 	}
 	return shown
 }
@@ -170,25 +176,30 @@ func showItem(most int, text string) listedItem {
 	return shown
 }
 
-// CasesSheet returns a CSV file with a row for each case, and its last reply and closure.
+// CasesSheet returns a CSV file with a row for each case, with its closure, and the reply that was judged or else the
+// last.
 func CasesSheet(all []*Case) []byte {
 	rows := [][]any{{
 		"case", "state", "about", "opened", "opened_by", "question", "due", "replied", "cause", "supported_by",
-		"doubted_by", "closed", "closed_by", "conclusion", "items",
+		"doubted_by", "closed", "closed_by", "conclusion", "items", "opened_by_verified", "closed_by_verified",
 	}}
 	for _, c := range all {
 		var r Reply
 		var cl Closure
-		if n := len(c.Replies); n > 0 {
-			r = c.Replies[n-1]
+		for _, reply := range c.Replies {
+			if !reply.Unjudged {
+				r = reply
+			}
 		}
-		if n := len(c.Closures); n > 0 {
-			cl = c.Closures[n-1]
+		for _, closure := range c.Closures {
+			if !closure.Void {
+				cl = closure
+			}
 		}
 		rows = append(rows, []any{
 			code(c.Name), c.State, c.About, c.Question.Time, c.Question.Author, c.Question.Text, c.Due, code(r.Day),
 			r.Cause, strings.Join(r.SupportedBy, " "), strings.Join(r.DoubtedBy, " "), cl.Time, cl.Author, cl.Text,
-			strings.Join(c.Items, " "),
+			strings.Join(c.Items, " "), c.Question.Verified, code(choose(cl.Author == "", "", fmt.Sprint(cl.Verified))),
 		})
 	}
 	return sheet(rows)

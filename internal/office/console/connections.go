@@ -1,12 +1,17 @@
 package console
 
 import (
+	"bytes"
 	"crypto/tls"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/internal/disk"
 )
@@ -22,7 +27,7 @@ const (
 )
 
 // newServer returns the console's server.
-func newServer(handler http.Handler) *http.Server {
+func newServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	open := &connections{most: maxConnections, held: map[net.Conn]connection{}}
 	if files, err := disk.MostOpen(); err == nil {
 		open.most = int(min(maxConnections, files/4))
@@ -30,7 +35,25 @@ func newServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: handler, ConnState: open.follow, MaxHeaderBytes: maxHeaderBytes, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ReadTimeout: 10 * time.Second, WriteTimeout: 2 * time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: log.New(&serverLog{logger, rate.NewLimiter(rate.Every(10*time.Second), 5)}, "", 0),
 	}
+}
+
+// A serverLog passes the HTTP server's own errors on to a logger. Strangers cause nearly all, and choose their length,
+// so it shortens and rations them.
+type serverLog struct {
+	logger *slog.Logger
+	ration *rate.Limiter
+}
+
+func (l *serverLog) Write(line []byte) (int, error) {
+	const longest = 300
+	if bytes.Contains(line[:min(len(line), 30)], []byte("panic serving")) {
+		l.logger.Error("the console has a bug", "error", string(line))
+	} else if l.ration.Allow() {
+		l.logger.Warn("a connection to the console failed", "error", string(bytes.TrimSpace(line[:min(len(line), longest)])))
+	}
+	return len(line), nil
 }
 
 // connections keeps the number of open connections within a limit. It makes room for each new one, since refusing it would let

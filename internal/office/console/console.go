@@ -29,6 +29,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -91,11 +92,11 @@ type console struct {
 	filed      []wire.Fact // statements of cases that a reading under way may lack
 	filing     sleep.Mutex
 
-	snapshot  atomic.Pointer[snapshot]
-	replicas  atomic.Pointer[[]Replica]
-	bundles   bundleCache
-	public    *publicLimits
-	signedOut signedOut
+	snapshot atomic.Pointer[snapshot]
+	replicas atomic.Pointer[[]Replica]
+	bundles  bundleCache
+	public   *publicLimits
+	sessions sessions
 }
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
@@ -104,7 +105,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 		notes: cases.NewNotebook(self),
 		pages: parsePages(), desk: followup.NewDesk(ledger.New(self)),
 		cookie: sessionCookie, url: self.Node().Public,
-		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}}, mustCatchUp: make(chan struct{}, 1),
+		public: newPublicLimits(), mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
 	for _, name := range self.Accord().Names(wire.Replica) {
@@ -134,7 +135,6 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		l = tls.NewListener(l, o.TLS)
 	}
 	c := newConsole(self, o, alarm)
-	c.signedOut.load(self)
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})
@@ -182,7 +182,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	for _, run := range background {
 		wg.Go(func() { run(running) })
 	}
-	srv := newServer(c.handler())
+	srv := newServer(c.handler(), self.Log)
 	context.AfterFunc(running, func() { srv.Close() })
 	if err := srv.Serve(l); ctx.Err() == nil {
 		return err
@@ -385,6 +385,9 @@ func (c *console) api(v view) http.HandlerFunc {
 		if unread := q.snapshot.Range.Skip; unread > 0 {
 			w.Header().Set("Tapseal-Unread-Through-Epoch", strconv.FormatUint(unread, 10))
 		}
+		if holes := q.snapshot.Holes(); len(holes) > 0 {
+			w.Header().Set("Tapseal-Unreadable-Epochs", strconv.Itoa(len(holes)))
+		}
 		if q.snapshot.Complete.IsZero() {
 			w.Header().Set("Tapseal-Incomplete", "true")
 		}
@@ -417,7 +420,9 @@ func (c *console) page(name string, v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		q := c.query(r)
 		value, refused := q.answer(v)
-		if refused != nil {
+		if refused != nil && refused.Status == http.StatusBadRequest && name == "period-report" { // Its form stays.
+			c.render(w, q, refused.Status, name, ReportPage{Form: q.Form, Problem: refused.Message})
+		} else if refused != nil {
 			c.render(w, q, refused.Status, "error", refused)
 		} else if f, isFile := value.(file); isFile {
 			f.send(w)
@@ -438,14 +443,20 @@ type pageData struct {
 	User      string // see [console.user]
 	View      any
 	Policy    *wire.Policy // of the open epoch
+	Live      bool         // the page keeps itself up to date
+	Holes     int          // how many epochs cannot be read
 }
+
+// lastingRefusals are those that asking again cannot change.
+var lastingRefusals = []int{http.StatusBadRequest, http.StatusUnauthorized}
 
 // render writes a page. It renders into a buffer first, so that a template's error cannot leave half a
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
 	f := pageData{name, q.accord, cmp.Or(q.snapshot.Complete, q.snapshot.Read), q.now, q.stale(), q.snapshot.Range.Skip,
-		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy}
+		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy,
+		q.Method == http.MethodGet && name != "new-case" && !slices.Contains(lastingRefusals, status), len(q.snapshot.Holes())}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/quorum"
@@ -14,10 +15,10 @@ import (
 
 // This file takes what inspectors write, from a form or as JSON: questions, closures and notes.
 
-// bodyLimit returns the most bytes that a request's body may have. That fits the fullest question, escaped.
+// bodyLimit returns the most bytes that a request's body may have. That fits the fullest question's form.
 func bodyLimit(r *http.Request) int64 {
 	if path := strings.TrimPrefix(r.URL.Path, apiPrefix); path == "/notes" || strings.HasPrefix(path, "/cases") {
-		return 256 << 10
+		return 384 << 10
 	}
 	return 4 << 10
 }
@@ -35,11 +36,15 @@ type draft struct {
 
 	Finding      string `json:"finding"` // that a note is on
 	Acknowledges bool   `json:"acknowledges"`
+	ID           string `json:"id"` // see [cases.Note.ID]
+
+	Offered []string `json:"-"` // the items that a question's form had a box for
 }
 
 func draftIn(r *http.Request) draft {
 	d := draft{Author: r.PostFormValue("author"), Text: r.PostFormValue("text"), Due: r.PostFormValue("due")}
 	d.Items, d.Finding = r.PostForm["item"], r.PostFormValue("finding")
+	d.Offered, d.ID = r.PostForm["offered"], r.PostFormValue("note_id")
 	_ = d.Reply.UnmarshalText([]byte(r.PostFormValue("reply"))) // Any but the latest reply's is refused later.
 	if outcome := r.PostFormValue("outcome"); outcome != "" {
 		d.Explained = new(outcome == "explained")
@@ -55,6 +60,9 @@ func (d draft) Outcome() string {
 	return choose(*d.Explained, "explained", "unexplained")
 }
 
+// Has reports whether an item's box is ticked.
+func (d draft) Has(item string) bool { return slices.Contains(d.Items, item) }
+
 // remark returns what a draft says, and who says it.
 func (q *query) remark(d draft) evidence.Remark {
 	user := q.console.user(q.Request)
@@ -68,8 +76,24 @@ type form struct {
 	User, Problem string
 }
 
-func (form) MaxText() int   { return evidence.MaxText }
-func (form) MaxAuthor() int { return evidence.MaxAuthor }
+func (form) MaxText() int { return evidence.MaxText }
+
+// An unsaved form is shown again. A closure's comes with its case, as that is now.
+type unsaved struct {
+	Form form
+	Case *Case
+}
+
+func (q *query) unsaved(f form) unsaved {
+	c := cases.Find(q.snapshot.Cases, q.PathValue("name"))
+	if c == nil {
+		return unsaved{Form: f}
+	}
+	if latest := cases.LatestReply(c); f.Reply != latest { // The inspector must read it, and decide afresh.
+		f.Reply, f.Explained = latest, nil
+	}
+	return unsaved{f, NewCase(c, q.now)}
+}
 
 // An action saves a draft. It returns the API's answer, and the page to which a browser goes next.
 type action func(*query, draft) (answer any, page string, _ error)
@@ -106,7 +130,7 @@ func (c *console) submit(kind string, save action) http.HandlerFunc {
 			return page, err
 		})
 		if refused != nil {
-			c.render(w, q, refused.Status, "unsaved", form{d, kind, r.URL.Path, c.user(r), refused.Message})
+			c.render(w, q, refused.Status, "unsaved", q.unsaved(form{d, kind, r.URL.Path, c.user(r), refused.Message}))
 			return
 		}
 		http.Redirect(w, r, page.(string), http.StatusSeeOther)

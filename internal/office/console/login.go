@@ -2,14 +2,11 @@ package console
 
 import (
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +26,9 @@ const (
 	shortestToken = 16
 	sessionCookie = "tapseal-session"
 	sessionLength = 12 * time.Hour
+
+	// longestEcho bounds a form whose text is shown back to a stranger. It fits the longest note or closure, escaped.
+	longestEcho = 16 << 10
 )
 
 // user returns the name that an authenticating proxy gives for the visitor, or "". Only a request with the bearer token
@@ -63,9 +63,12 @@ func (c *console) bearsToken(r *http.Request) bool {
 // console has no token, it admits only requests from this machine.
 func (c *console) guard(private http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case c.Token == "" && local(r), c.bearsToken(r), c.inSession(r):
+		if c.Token == "" && local(r) || c.bearsToken(r) || c.inSession(r) {
 			private.ServeHTTP(w, r)
+			return
+		}
+		r.Body = http.MaxBytesReader(w, r.Body, longestEcho)
+		switch {
 		case c.Token == "":
 			writeJSON(w, http.StatusForbidden, refusal{Message: "This console is open only on its own machine. Start the office with --token to use it from others."})
 		case strings.HasPrefix(r.URL.Path, apiPrefix):
@@ -102,34 +105,9 @@ func (c *console) isToken(guess string) bool {
 	return c.Token != "" && hmac.Equal(a[:], b[:])
 }
 
-// session returns the value of a new session cookie: the expiry time, a random name, and their MAC under the token and the office's key. Sessions
-// therefore survive a restart without being stored, and all end when either changes.
-func (c *console) session(expiry int64) string {
-	text := strconv.FormatInt(expiry, 10) + "-" + rand.Text()
-	return text + "." + c.sessionMAC(text)
-}
-
-func (c *console) sessionMAC(text string) string {
-	mac := hmac.New(sha256.New, append(c.self.Secrets.Signing[:], c.Token...)) // With the token alone, a cookie could test a guess at it.
-	mac.Write(append(c.self.Accord().Domain("session"), text...))
-	return hex.EncodeToString(mac.Sum(nil))
-}
-
-// sessionOf returns a request's session cookie and its expiry time, if that session is under way.
-func (c *console) sessionOf(r *http.Request) (value string, expiry int64, ok bool) {
-	cookie, err := r.Cookie(c.cookie)
-	if err != nil || c.Token == "" {
-		return "", 0, false
-	}
-	text, mac, _ := strings.Cut(cookie.Value, ".")
-	seconds, _, _ := strings.Cut(text, "-")
-	expiry, _ = strconv.ParseInt(seconds, 10, 64)
-	return cookie.Value, expiry, time.Now().Unix() < expiry && hmac.Equal([]byte(mac), []byte(c.sessionMAC(text))) && !c.signedOut.has(cookie.Value, expiry)
-}
-
 func (c *console) inSession(r *http.Request) bool {
-	_, _, ok := c.sessionOf(r)
-	return ok
+	cookie, err := r.Cookie(c.cookie)
+	return err == nil && c.Token != "" && c.sessions.has(cookie.Value)
 }
 
 type loginForm struct {
@@ -162,19 +140,14 @@ func (c *console) login(w http.ResponseWriter, r *http.Request) {
 		c.askToSignIn(w, r, loginForm{Next: next, Problem: "That is not the token."})
 		return
 	}
-	c.setSession(w, c.session(time.Now().Add(sessionLength).Unix()), int(sessionLength.Seconds()))
+	c.setSession(w, c.sessions.begin(time.Now().Add(sessionLength).Unix()), int(sessionLength.Seconds()))
 	http.Redirect(w, r, next, http.StatusSeeOther)
 }
 
 func (c *console) logout(w http.ResponseWriter, r *http.Request) {
 	c.setSession(w, "", -1)
-	if cookie, expiry, ok := c.sessionOf(r); ok {
-		if err := c.signedOut.add(c.self, cookie, expiry); err != nil {
-			c.self.Log.Error("cannot save that a session has ended", "error", err)
-			c.render(w, c.query(r), http.StatusInternalServerError, "error", &refusal{http.StatusInternalServerError,
-				"You are signed out, but the office could not save that. If somebody may have copied your session, change the token."})
-			return
-		}
+	if cookie, err := r.Cookie(c.cookie); err == nil {
+		c.sessions.end(cookie.Value)
 	}
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }

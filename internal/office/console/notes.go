@@ -40,12 +40,15 @@ func (q *query) saveNote(d draft) (_ any, page string, _ error) {
 	if c := q.snapshot.Cases.Named(strings.TrimPrefix(d.Finding, casePrefix)); c != nil {
 		d.Finding, page = casePrefix+c.ID.String(), casePage(c.ID.String())
 	} else if !slices.ContainsFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == d.Finding }) {
+		if q.snapshot.isPartial() {
+			return nil, "", errUnread
+		}
 		return nil, "", notFound("There is no such finding or case, or the office has not read it yet.")
 	}
 	r := q.remark(d)
 	n, err := q.console.notes.Add(q.Context(), cases.Note{
 		Finding: d.Finding, Time: r.Time, Author: r.Author, Verified: r.Verified,
-		Acknowledges: d.Acknowledges, Text: r.Text,
+		Acknowledges: d.Acknowledges, Text: r.Text, ID: d.ID,
 	})
 	return n, page + "#notes", q.unconfirmed(err)
 }

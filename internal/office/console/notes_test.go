@@ -52,7 +52,7 @@ func TestOnlyARequestWithTheTokenCanNameItsUser(t *testing.T) {
 		named         bool
 	}{
 		"a proxy":             {locked, "Authorization", "Bearer " + token, true},
-		"a browser's session": {locked, "Cookie", sessionCookie + "=" + locked.session(1<<40), false},
+		"a browser's session": {locked, "Cookie", sessionCookie + "=" + locked.sessions.begin(1<<40), false},
 		"no token is set":     {open, "Authorization", "Bearer ", false},
 	} {
 		page := c.console.do("GET", "/cases/new?finding=bypassed/tap-7/1", "", func(r *http.Request) {

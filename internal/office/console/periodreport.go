@@ -134,6 +134,9 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 	r.Failing, r.Cases = s.failing(standing.Range), NewCases(s.casesAbout(r.Findings), now)
 	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
 	r.Cautions = r.cautions(violationsOutside, s.Last())
+	if holes := s.Holes(); len(holes) > 0 {
+		r.Cautions = append(r.Cautions, "The record of "+recount.NameHoles(holes)+" cannot be read, and may hold violations.")
+	}
 	return r
 }
 
@@ -298,7 +301,8 @@ func (q *query) assessBetween(from, to time.Time) standing.Standing {
 // A ReportPage is the report in the console, under the form that chooses its period.
 type ReportPage struct {
 	*PeriodReport
-	Form url.Values `json:"-"`
+	Form    url.Values `json:"-"`
+	Problem string     `json:"-"` // with the form's dates, in which case there is no report
 }
 
 // Report is for the template, which the register shares.
@@ -309,7 +313,7 @@ func (q *query) periodReport() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ReportPage{r, q.Form}, nil
+	return ReportPage{PeriodReport: r, Form: q.Form}, nil
 }
 
 func (q *query) periodReportFile() (any, error) {

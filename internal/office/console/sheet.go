@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/internal/typed"
 )
 
 // This file writes CSV that is safe to open in a spreadsheet.
@@ -44,6 +46,7 @@ func sheet(rows [][]any) []byte {
 func cell(value any) string {
 	switch v := value.(type) {
 	case string:
+		v = typed.Printable(v)
 		return choose(likeValue.MatchString(v), "'", "") + formula.ReplaceAllString(v, "$1'$2")
 	case float64:
 		return strconv.FormatFloat(v, 'f', -1, 32)

@@ -47,7 +47,7 @@ func (s RegisterServer) Serve(ctx context.Context, l net.Listener) error {
 	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
 	}
-	srv := newServer(s.handler())
+	srv := newServer(s.handler(), s.Self.Log)
 	defer context.AfterFunc(ctx, func() { srv.Close() })()
 	if err := srv.Serve(l); ctx.Err() == nil {
 		return err

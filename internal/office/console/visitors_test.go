@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,17 +17,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestStrangersHoldABoundedShareOfTheOfficeAndKeepNobodyOut(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = newServer(http.NotFoundHandler())
+	server.Config = newServer(http.NotFoundHandler(), slog.New(slog.DiscardHandler))
 	server.Config.ReadTimeout = 0 // so that only the limit closes connections
 	server.Start()
 	defer server.Close()
@@ -101,12 +100,8 @@ func TestSigningOutEndsEveryCopyOfThatSessionAndNoOther(t *testing.T) {
 	}
 	ended, other := signIn(), signIn()
 	c.do("POST", "/logout", "", ended)
-	restarted := newConsole(c.self, c.Options, c.alarm)
-	restarted.signedOut.load(c.self)
-	for _, c := range []*console{c, restarted} {
-		if copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code; copied != http.StatusUnauthorized || kept != http.StatusOK {
-			t.Errorf("the ended session got %d, and the other %d", copied, kept)
-		}
+	if copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code; copied != http.StatusUnauthorized || kept != http.StatusOK {
+		t.Errorf("the ended session got %d, and the other %d", copied, kept)
 	}
 }
 
@@ -245,24 +240,13 @@ func TestStrangersAtManyAddressesDoNotCostAnInspectorItsConnections(t *testing.T
 	}
 }
 
-func TestKnowingTheTokenIsNotEnoughToMakeACookie(t *testing.T) {
+// The other may be the register, or this office on an old disk.
+func TestASessionOpensNoOtherProcessWithTheSameTokenAndKey(t *testing.T) {
 	c := newWorld(1).console(t, Options{Token: testToken})
-	cookie := &http.Cookie{Name: sessionCookie, Value: c.session(1 << 40)}
-	c.self.Secrets.Signing[0]++
-	if w := c.do("GET", "/guide", "", func(r *http.Request) { r.AddCookie(cookie) }); w.Code != http.StatusUnauthorized {
-		t.Errorf("a cookie that was made with another key got %d", w.Code)
-	}
-}
-
-func TestADamagedListOfEndedSessionsEndsThemAll(t *testing.T) {
-	c := newWorld(1).console(t, Options{Token: testToken})
-	folder := nodedisk.Of(c.self)
-	if err := errors.Join(folder.Mkdir(), folder.Write(signedOutFile+node.StateSuffix, 0, make([]byte, 80))); err != nil {
-		t.Fatal(err)
-	}
-	c.signedOut.load(c.self)
-	if end := time.Now().Add(sessionLength).Unix(); !c.signedOut.has("earlier", end-60) || c.signedOut.has("new", end) {
-		t.Error("an earlier session is still open, or a new one is not")
+	cookie := c.do("POST", "/login", "token="+testToken).Result().Cookies()[0]
+	other := newConsole(c.self, c.Options, c.alarm)
+	if w := other.do("GET", "/guide", "", func(r *http.Request) { r.AddCookie(cookie) }); w.Code != http.StatusUnauthorized {
+		t.Errorf("it got %d", w.Code)
 	}
 }
 

@@ -1,0 +1,111 @@
+package cases_test
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/cases"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// An openCase is at a cluster. Its methods act as an office would whose last reading is of any age.
+type openCase struct {
+	*bubble.Cluster
+	t  *testing.T
+	id evidence.CaseID
+}
+
+func newOpenCase(t *testing.T) openCase {
+	c := openCase{Cluster: bubble.Start(t, "--taps=1", "--vaults=3"), t: t}
+	question := &evidence.Question{Items: []evidence.CaseItem{{Cause: "tap-silent", Subject: "tap-0"}}}
+	c.As("office-0").Sign(question)
+	if err := c.save(question); err != nil {
+		t.Fatal(err)
+	}
+	c.id = question.CaseID()
+	return c
+}
+
+func (c openCase) save(f evidence.CaseFact) error {
+	_, err := cases.Save(c.t.Context(), c.As("office-0"), new(recount.Reading), f)
+	return err
+}
+
+func (c openCase) reply(number uint8, cause evidence.ReplyCause) *evidence.Reply {
+	r := &evidence.Reply{Case: c.id, Number: number, Cause: cause}
+	wire.Sign(c.Accord(), r, evidence.Operator, c.Secrets("operator").SigningKey())
+	return r
+}
+
+func (c openCase) closure(of *evidence.Reply, explained bool, at time.Time) *evidence.Closure {
+	cl := &evidence.Closure{Case: c.id, Reply: evidence.HashOf(of), Explained: explained}
+	cl.Time, cl.Author = at, "Ada"
+	c.As("office-0").Sign(cl)
+	return cl
+}
+
+func (c openCase) read() *evidence.Case { return c.Reading().Cases.Named(c.id.String()) }
+
+func TestAConfirmedClosureStaysWhateverAnotherOfficeSavesAfterwards(t *testing.T) {
+	for name, explained := range map[string]bool{"explained": true, "unexplained": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := newOpenCase(t)
+				judged, late := c.reply(1, 3), c.reply(2, 9)
+				if err := errors.Join(c.save(judged), c.save(c.closure(judged, explained, time.Now()))); err != nil {
+					t.Fatal(err)
+				}
+				if c.save(c.closure(judged, !explained, time.Now().Add(-time.Hour))) == nil || c.save(late) == nil {
+					t.Error("a second closure, or a later reply, was confirmed")
+				}
+				if err := c.Ledger().Save(t.Context(), late); err != nil { // as if it had been on its way
+					t.Fatal(err)
+				}
+				if c.read().Explained() != explained {
+					t.Error("the outcome has changed")
+				}
+				sheet := string(console.CasesSheet([]*console.Case{console.NewCase(c.read(), time.Now())}))
+				if !strings.Contains(sheet, judged.Cause.String()) || !strings.HasSuffix(sheet, ",false,false\n") {
+					t.Errorf("the sheet is %s", sheet)
+				}
+			})
+		})
+	}
+}
+
+func TestClosuresThatDisagreeAndWereNeverConfirmedExplainNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newOpenCase(t)
+		r := c.reply(1, 3)
+		err := c.Ledger().Save(t.Context(), r, c.closure(r, true, time.Now()), c.closure(r, false, time.Now().Add(time.Hour)))
+		if err != nil || c.read().Explained() {
+			t.Error("the case is explained, or else:", err)
+		}
+	})
+}
+
+func TestRepliesThatComeTogetherCannotPassTheLimit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newOpenCase(t)
+		for n := range uint8(7) {
+			if err := c.save(c.reply(n+1, 0)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var offices sync.WaitGroup
+		for cause := range evidence.ReplyCause(3) {
+			offices.Go(func() { c.save(c.reply(8, cause)) })
+		}
+		offices.Wait()
+		if n := len(c.read().Replies); n > 8 {
+			t.Errorf("the case has %d replies", n)
+		}
+	})
+}
