@@ -114,8 +114,11 @@ func (l *LaneSize) Code(c *canon.Coder) {
 
 // RemindOfLane tells a replica how far self, which must be a tap, had committed its lane. If the replicas have all
 // restarted and lack those records, that gives a finding about the link. It is one node's word, and so stops nobody.
-func (c *Client) RemindOfLane(ctx context.Context, l LaneSize) (*replicapb.Reminded, error) {
+// A replica first asks for whatever the tap has kept.
+func (c *Client) RemindOfLane(
+	ctx context.Context, l LaneSize, kept ...*replicapb.KeptLane,
+) (*replicapb.Reminded, error) {
 	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Reminded, error) {
-		return r.Remind(ctx, &replicapb.Reminder{Tap: &replicapb.TapsWord{Lane: l.Lane, Size: l.Size}})
+		return r.Remind(ctx, &replicapb.Reminder{Tap: &replicapb.TapsWord{Lane: l.Lane, Size: l.Size, Kept: kept}})
 	})
 }

@@ -30,6 +30,10 @@ type Memory struct {
 	heard map[string]wire.Milestone // from each replica that has found nothing missing since the last Adopt
 	era   int                       // counts the calls of Adopt
 	lost  map[string]error          // the replicas whose last answer was ErrHistoryLost
+
+	// sure has the replicas that have given this process a milestone while they were in no doubt of their disks. Once
+	// they are a majority, the reminder is known to be no old copy.
+	sure map[string]bool
 }
 
 // LoadMemory returns what self's earlier runs remembered.
@@ -39,7 +43,10 @@ func LoadMemory(self *node.Self) *Memory {
 	if canon.Decode(body, r.Code) != nil {
 		r = new(wire.Reminder)
 	}
-	return &Memory{self: self, saved: r, kept: r, heard: map[string]wire.Milestone{}, lost: map[string]error{}}
+	return &Memory{
+		self: self, saved: r, kept: r,
+		heard: map[string]wire.Milestone{}, lost: map[string]error{}, sure: map[string]bool{},
+	}
 }
 
 // Reminder returns the latest.
@@ -116,8 +123,9 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
 				r, era := *m.kept, m.era
+				req := &pb.Reminder{Nonce: nonce, KeptRunning: len(m.sure) >= m.self.Accord().Majority()}
 				m.mu.Unlock()
-				reply, err := remind(replica, LongPoll(ctx), r, &pb.Reminder{Nonce: nonce})
+				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
 				nonce = reply.GetNonce()
 				sleep.For(ctx, wire.StandbyEvery-time.Since(began))
@@ -142,6 +150,9 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 	delete(m.lost, replica)
 	if errors.Is(err, ErrHistoryLost) {
 		m.lost[replica] = err
+	}
+	if len(reply.GetMilestone()) > 0 && !reply.InDoubt {
+		m.sure[replica] = true
 	}
 	var latest wire.Milestone
 	if era != m.era || wire.Unmarshal(reply.GetMilestone(), &latest) != nil || latest.Signed == m.heard[replica].Signed {
@@ -169,7 +180,9 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 // disks are old copies. The replica then stops for good, and the error wraps [ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
 	send := func() (*pb.Reminded, error) {
-		req := &pb.Reminder{Data: canon.Encode(r.Code), Nonce: req.GetNonce(), Tap: req.GetTap()}
+		req := &pb.Reminder{
+			Data: canon.Encode(r.Code), Nonce: req.GetNonce(), Tap: req.GetTap(), KeptRunning: req.GetKeptRunning(),
+		}
 		return Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.Reminded, error) {
 			return replica.Remind(ctx, req)
 		})

@@ -15,6 +15,7 @@ type VouchedLane struct {
 	ID       wire.LaneID
 	Tag      wire.LaneTag
 	Vouchers []wire.Signed
+	Claim    wire.LaneClaim
 }
 
 // OpenVouchedLane is like [Client.OpenLane], and also has replicas vouch for the lane. If they do not, the next call makes
@@ -28,7 +29,7 @@ func (c *Client) OpenVouchedLane(ctx context.Context) (VouchedLane, error) {
 	if err != nil {
 		c.refused.Store(&claim)
 	}
-	return VouchedLane{claim.Lane, claim.Tag(), vouchers}, err
+	return VouchedLane{claim.Lane, claim.Tag(), vouchers, claim}, err
 }
 
 // vouchers returns the first replicas' vouchers for a claim that a majority has saved.

@@ -15,6 +15,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -22,6 +23,8 @@ import (
 // times a second. So it remembers how far its last lane was committed, and reminds the replicas whenever they may have restarted.
 //
 // It also keeps that in a file, in case it restarts with them. No request waits for the file, and a tap works without it.
+//
+// A replica that lacks unsealed records asks for them in its answer, and the next reminder brings them.
 
 const (
 	memoryFile = "lane"
@@ -32,8 +35,9 @@ const (
 
 // A memory is safe for concurrent use.
 type memory struct {
-	self   *node.Self
-	latest atomic.Pointer[remembered] // never goes back
+	self     *node.Self
+	latest   atomic.Pointer[remembered] // never goes back
+	unsealed *lanewriter.Unsealed
 
 	mu      sync.Mutex
 	answers map[string]reminded // each replica's latest
@@ -43,12 +47,14 @@ type memory struct {
 type reminded struct {
 	*pb.Reminded
 	lane    uint64    // that the reminder named
+	size    uint64    // likewise
 	nonceAt time.Time // when the replica first gave this nonce
 }
 
 type remembered struct {
 	quorum.LaneSize
-	at time.Time // when it last rose
+	at       time.Time // when it last rose
+	previous uint64    // how many records of the lane before were committed
 }
 
 // body returns the body of the file. A lane's number means nothing without the name of its tap.
@@ -79,6 +85,7 @@ func (m *memory) open() node.File {
 		}
 	}
 	m.latest.Store(&remembered{LaneSize: l})
+	m.unsealed = lanewriter.LoadUnsealed(m.self)
 	file, opening := m.self.Machine.OpenFile(m.self.StatePath(memoryFile))
 	if err := errors.Join(migrating, err, opening); err != nil {
 		m.self.Log.Warn("cannot use the file in which the tap remembers its lane", "err", err)
@@ -90,15 +97,28 @@ func (m *memory) open() node.File {
 func (m *memory) raise(l quorum.LaneSize) {
 	for {
 		was := m.latest.Load()
-		if l.Lane < was.Lane || l.Lane == was.Lane && l.Size <= was.Size || m.latest.CompareAndSwap(was, &remembered{l, time.Now()}) {
+		next := &remembered{l, time.Now(), was.previous}
+		if l.Lane > was.Lane {
+			next.previous = was.Size
+		}
+		if l.Lane < was.Lane || l.Lane == was.Lane && l.Size <= was.Size || m.latest.CompareAndSwap(was, next) {
 			return
 		}
 	}
 }
 
+// keepRecords has the records of the latest lane kept until they are sealed.
+func (m *memory) keepRecords(claim wire.LaneClaim, w *lanewriter.Writer) {
+	m.unsealed.Begin(claim, m.latest.Load().previous)
+	w.Keep(m.unsealed)
+}
+
 // keep calls look, which should call raise, again and again until ctx ends. It writes what is new to the file, which may be nil.
 // Before each look it calls await, which may wait until there is something new.
 func (m *memory) keep(ctx context.Context, file node.File, await func(context.Context), look func()) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { m.unsealed.Run(ctx) })
 	written, unsynced := m.latest.Load(), make(chan struct{}, 1)
 	defer close(unsynced)
 	if file != nil {
@@ -134,6 +154,11 @@ func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req
 	last := m.answers[replica]
 	m.mu.Unlock()
 	req.Tap = &pb.TapsWord{Lane: latest.Lane, Size: latest.Size}
+	settled := latest.LaneSize
+	if last.lane == latest.Lane { // A replica that is a moment behind needs no help.
+		settled.Size = last.size
+	}
+	req.Tap.Kept = m.unsealed.Kept(settled, last.GetWanted())
 	if last.GetAwaitsVaults() {
 		own, vaults := t.relay.VaultsHeard(last.nonceAt)
 		r, req.Tap.Vaults = *own, vaults
@@ -142,7 +167,7 @@ func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req
 	if reply.GetNonce() != last.GetNonce() {
 		last.nonceAt = time.Now()
 	}
-	last.Reminded, last.lane = reply, latest.Lane
+	last.Reminded, last.lane, last.size = reply, latest.Lane, latest.Size
 	m.mu.Lock()
 	m.answers[replica] = last
 	for other, a := range m.answers { // Of two replicas, one is honest.
@@ -151,7 +176,7 @@ func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req
 		}
 	}
 	m.mu.Unlock()
-	if err == nil && reply.Nonce == req.Nonce && !reply.AwaitsVaults && !reply.LacksRecords {
+	if err == nil && reply.Nonce == req.Nonce && !reply.AwaitsVaults && !reply.LacksRecords && reply.Wanted == nil {
 		t.relay.AwaitNews(ctx, replica, own, began.Add(-wire.StandbyWithin)) // A milestone comes a little after the news.
 	}
 	return reply, err
@@ -164,7 +189,14 @@ func (m *memory) remindMajority(ctx context.Context, client *quorum.Client) erro
 		return nil
 	}
 	_, err := quorum.FromMajority(ctx, client, func(ctx context.Context, replica *quorum.Client) (any, error) {
-		return replica.RemindOfLane(ctx, m.latest.Load().LaneSize)
+		for latest, wanted := m.latest.Load().LaneSize, (*pb.WantedRecords)(nil); ; {
+			reply, err := replica.RemindOfLane(ctx, latest, m.unsealed.Kept(latest, wanted)...)
+			if err != nil || reply.Wanted == nil {
+				return nil, err
+			}
+			wanted = reply.Wanted
+			sleep.For(ctx, quorum.RetryDelay)
+		}
 	})
 	return err
 }

@@ -100,6 +100,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		unsealed := t.seals.round(round, agreedSource{client}, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
 		t.lastSeal.Store(t.seals.last)
+		t.memory.unsealed.Forget(t.seals.last)
 		t.terms.Store(provedTerms(t.self.Accord(), t.seals.last, t.terms.Load(), published, inTouch))
 		t.sightings.Store(new(t.seals.seen))
 		t.sizeQuota()

@@ -98,6 +98,7 @@ type checker struct {
 	self   *node.Self
 	ledger *ledger.Client
 	pool   *pool
+	queue  *ledger.Queue
 
 	aside    asideList
 	missing  missingList
@@ -126,6 +127,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *evidence.Vote, quorum.MaxBatch),
 	}
+	c.queue = c.ledger.Unvoted()
 	c.registerMetrics()
 	templates, err := readTemplates(o.Probes)
 	if err != nil {
@@ -206,6 +208,7 @@ func (c *checker) take(ctx context.Context) {
 		for _, reveal := range reveals {
 			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, epochs, &reveal) })
 			if !ok || room.Acquire(ctx, 1) != nil {
+				c.queue.Done(reveal.Epoch, reveal.Index, reveal.Blob)
 				continue
 			}
 			c.taken.Add(1)
@@ -223,8 +226,8 @@ func (c *checker) take(ctx context.Context) {
 			}
 		}
 	})
-	for queue, epochs := c.ledger.Unvoted(), new(epochCache); ctx.Err() == nil; {
-		reveals, _ := retry(ctx, c, func() ([]wire.Reveal, error) { return queue.Next(ctx) })
+	for epochs := new(epochCache); ctx.Err() == nil; {
+		reveals, _ := retry(ctx, c, func() ([]wire.Reveal, error) { return c.queue.Next(ctx) })
 		start(epochs, reveals)
 	}
 }
@@ -292,6 +295,7 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 	j, ok := retry(ctx, c, func() (*judgment, error) { return c.decide(ctx, ch) })
 	switch {
 	case !ok:
+		c.queue.Done(ch.reveal.Epoch, ch.reveal.Index, ch.reveal.Blob)
 	case j == nil:
 		c.missing.add(ch.reveal)
 	case j.failure != nil:
@@ -431,6 +435,9 @@ func (c *checker) submit(ctx context.Context) {
 			}
 			if errors.Is(err, quorum.ErrRejected) {
 				rejected = append(rejected, batch[i])
+			} else {
+				vote := batch[i].(*evidence.Vote)
+				c.queue.Done(vote.Epoch, vote.Index, vote.Blob)
 			}
 		}
 		if rejected != nil && again == nil {

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -40,4 +42,61 @@ func (c *Client) Drawn(ctx context.Context, epoch uint64) (*wire.Seal, *wire.Dra
 		sleep.For(ctx, quorum.PollHold/4)
 	}
 	return nil, nil, quorum.ErrNotYet
+}
+
+// BookOrders returns those of some orders' keys that have a place in a quota. Only those orders may be submitted. An
+// order that reaches even one replica spreads, and could take the place of one that was confirmed.
+//
+// It tells a majority which places it wants, and then asks a majority which are wanted. Of any callers that succeed,
+// the last to tell has thus seen all the others, so together they keep within the quota. One that sees too many gives
+// its places up, and tries again.
+func (c *Client) BookOrders(ctx context.Context, keys []string, quota int) ([]string, error) {
+	const tries = 8
+	id, version := rand.Uint64(), uint32(0)
+	hold := func(keys []string) error {
+		version++
+		_, err := c.book(ctx, &replicapb.Booking{Id: id, Version: version, Keys: keys})
+		return err
+	}
+	for try := range tries {
+		taken, err := c.book(ctx, new(replicapb.Booking))
+		var wanted []string
+		for _, key := range keys {
+			if err == nil && (taken[key] || len(taken) < quota) {
+				wanted, taken[key] = append(wanted, key), true
+			}
+		}
+		if len(wanted) == 0 {
+			return nil, err
+		}
+		if err = hold(wanted); err == nil {
+			taken, err = c.book(ctx, new(replicapb.Booking))
+		}
+		if err == nil && len(taken) <= quota {
+			return wanted, nil
+		}
+		if err = cmp.Or(err, hold(nil)); err != nil {
+			return nil, err
+		}
+		sleep.For(ctx, rand.N(sleep.Backoff(quorum.RetryDelay, quorum.PollHold, try)))
+	}
+	return nil, nil
+}
+
+// book sends a booking to a majority, and returns the keys that as many have as two majorities share. So a liar cannot
+// use up the quota.
+func (c *Client) book(ctx context.Context, b *replicapb.Booking) (map[string]bool, error) {
+	ask := func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Booked, error) { return r.Book(ctx, b) }
+	replies, err := quorum.CallMajority(ctx, c.Client, ask)
+	taken, holders := map[string]bool{}, map[string]int{}
+	for _, reply := range replies {
+		slices.Sort(reply.Keys)
+		for _, key := range slices.Compact(reply.Keys) {
+			holders[key]++
+			if holders[key] >= c.Self.Accord().Overlap() {
+				taken[key] = true
+			}
+		}
+	}
+	return taken, err
 }

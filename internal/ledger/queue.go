@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
@@ -20,7 +21,7 @@ const (
 )
 
 // A Queue lists a checker's work: the certified reveals of any epoch on which it has not voted, roughly in the order in which they
-// were written. It is not safe for concurrent use.
+// were written. Only Done may be called beside Next.
 //
 // A replica could leave reveals out, so that the checker looks absent. So the queue asks the replicas in turn, and keeps a
 // separate cursor for each.
@@ -30,7 +31,11 @@ type Queue struct {
 	turnEnds time.Time
 	cursors  map[string]uint64 // by replica
 
-	recent, older map[revealID]bool // the reveals that Next has returned
+	latest    map[string]uint64 // like cursors, but never set back by the queue itself
+	restarted map[string]bool   // the replicas whose cursors have begun again, since the queue last did
+
+	mu            sync.Mutex
+	recent, older map[revealID]bool // the reveals that Next has returned, and whether each is done
 }
 
 type revealID struct {
@@ -47,6 +52,7 @@ func (c *Client) Unvoted() *Queue {
 	return &Queue{
 		client: own, turn: turn, turnEnds: time.Now().Add(turn),
 		cursors: map[string]uint64{}, recent: map[revealID]bool{},
+		latest: map[string]uint64{}, restarted: map[string]bool{},
 	}
 }
 
@@ -90,8 +96,40 @@ func (q *Queue) nextPage(ctx context.Context) ([]wire.Reveal, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.cursors[a.replica] = a.cursor
+	q.moveCursor(a.replica, a.cursor)
 	return a.reveals, nil
+}
+
+// moveCursor notes a replica's cursor. Once two replicas have restarted, their disks may have gone back to before some
+// votes. So the queue then starts again, and passes over only the reveals that are still in progress.
+func (q *Queue) moveCursor(replica string, cursor uint64) {
+	const anotherRun = 1 << 40 // A process counts from a random number.
+	if last := q.latest[replica]; last > 0 && cursor-last > anotherRun {
+		q.restarted[replica] = true
+	}
+	q.cursors[replica], q.latest[replica] = cursor, cursor
+	if len(q.restarted) < 2 {
+		return
+	}
+	clear(q.restarted)
+	clear(q.cursors)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, returned := range []map[revealID]bool{q.recent, q.older} {
+		maps.DeleteFunc(returned, func(_ revealID, done bool) bool { return done })
+	}
+}
+
+// Done notes that a reveal's vote is saved, or that its epoch takes no more.
+func (q *Queue) Done(epoch uint64, index uint32, blob wire.Hash) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	id := revealID{epoch, index, blob}
+	for _, returned := range []map[revealID]bool{q.recent, q.older} {
+		if _, ok := returned[id]; ok {
+			returned[id] = true
+		}
+	}
 }
 
 // certified returns the reveals in a reply. Each must be in the batch of the certificate before it.
@@ -121,12 +159,15 @@ func (q *Queue) certified(ctx context.Context, r replicapb.ReplicaClient, reply 
 // repeated reports whether the queue has had a reveal before, and remembers it.
 func (q *Queue) repeated(r wire.Reveal) bool {
 	id := revealID{r.Epoch, r.Index, r.Blob}
-	if q.recent[id] || q.older[id] {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, recent := q.recent[id]
+	if _, older := q.older[id]; recent || older {
 		return true
 	}
 	if len(q.recent) == queueMemory {
 		q.recent, q.older = map[revealID]bool{}, q.recent
 	}
-	q.recent[id] = true
+	q.recent[id] = false
 	return false
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // Genesis writes a replica's first state into its data folder. It is [Create] for a caller that has no running node,
@@ -34,7 +35,7 @@ func Genesis(a *wire.Accord, secrets config.Secrets, data string) error {
 	if err != nil {
 		return err
 	}
-	if err := Create(self); err != nil {
+	if err := Create(self, rules.AwaitFounders()); err != nil {
 		return err
 	}
 	return giveToOwner(data, before)

@@ -27,7 +27,7 @@ import (
 //
 // That can only follow a cold start, in which too few replicas kept running to vouch for the disks. After one, a
 // replica counts in no majority until it has had the reminders that [rules.State.Awaited] names, and publishes no seal
-// until it has had those of [rules.State.AwaitedVaults].
+// until it has had those of [rules.State.AwaitedForSeal].
 
 const lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
 	`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
@@ -151,17 +151,16 @@ func (g *guard) awaited(state rules.State) []string {
 
 func (g *guard) awaitedVaults(state rules.State) []string {
 	wait := g.wait.Load()
-	heard := func(name string) bool { return wait.said(name).Heard }
-	return state.AwaitedVaults(wait.waited() >= rules.ReminderWait, heard)
+	return state.AwaitedForSeal(wait.waited() >= rules.ReminderWait, wait.said)
 }
 
-// checkVaultsHeard returns an error while this replica may publish no seal, for want of the vaults' reminders.
+// checkVaultsHeard returns an error while this replica may publish no seal, for want of some reminders.
 func (g *guard) checkVaultsHeard(state rules.State) error {
 	if !state.AwaitsVaults() {
 		return nil
 	}
-	return fmt.Errorf("most replicas have restarted together, so no epoch is sealed until a tap has heard from %s",
-		strings.Join(g.awaitedVaults(state), ", "))
+	return fmt.Errorf("most replicas have restarted together, so no epoch is sealed until they have heard from %s: "+
+		"start each, on an empty folder if its disk is lost", strings.Join(g.awaitedVaults(state), ", "))
 }
 
 func (g *guard) endWaitIfOver() {

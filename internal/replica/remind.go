@@ -105,12 +105,24 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 		err = s.reminders.checkInclusion(ctx, req.Inclusion)
 	}
 	if err == nil && word != nil {
+		reply.Wanted, err = s.reminders.takeBack(caller.Name, word.Kept)
+	}
+	if reply.Wanted != nil {
+		return reply, toStatus(err)
+	}
+	if err == nil && word != nil {
+		heard := func(state rules.State) kv.Txn { return state.NoteTakenBack(caller.Name, s.laneSize) }
+		if len(heard(s.local()).DeletePrefix) > 0 {
+			s.change(heard)
+		}
 		reply.LacksRecords, err = s.reminders.checkLane(ctx, wire.LaneID{Tap: caller.Name, Number: word.Lane}, word.Size)
 	}
 	if err != nil || len(req.Data) == 0 {
 		return reply, toStatus(err)
 	}
-	s.guard.noteHeard(wait, caller.Name, rules.Memory{Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed})
+	s.guard.noteHeard(wait, caller.Name, rules.Memory{
+		Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
+	})
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, came)
 		for _, vault := range s.self.Accord().Names(wire.Vault) {
@@ -133,7 +145,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
 	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.Names(wire.Vault), unknown)
-	reply.Milestone, reply.Nonce = notice.milestone, notice.nonce
+	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.AwaitsVaults()
 	return reply, nil
 }
 

@@ -1,14 +1,15 @@
-# After an outage, a follow-up was confirmed and never opened
+# A confirmed follow-up order was never opened
 
-Replaced in part: a replica now [notes which seal an order binds](confirmed-order-ceased-to-bind.md).
+**Found by** an independent test of the cases.
 
-**How it showed.** It was found by reading, while the soak was given a check that every confirmed order is taken. On the fake clock, two replicas were paused for an epoch. An order for the oldest held epoch was then confirmed, the next seal left it out, and no later seal could take it.
+**How it showed.** Eight orders came at once, for a quota of four. 25 of 84 confirmed ones were never opened.
 
-**Cause.** A replica refused such an order only once the seal was due by ledger time. But that stands still in an outage, and a seal is made when either of two clocks says that it is due. So a majority could endorse the seal, and then accept the order.
-A replica also confirmed any order that it had copied from another, however late.
+**Cause.** Each replica applied the quota in its own order of arrival. A refused order that one had taken spread to all, and the seal took the first that fitted.
 
-**Fix.** Before it endorses a seal, a replica checks its orders again and syncs a note. It confirms an order for the oldest epoch only if that came before the note, and before the seal was due. A confirming majority and an endorsing one share a replica, so one of the two fails.
+**Fix.** An office books places before it submits any order: it tells a majority, and then asks a majority. It goes on only if it sees no more than the quota, so no order exists that a seal lacks room for.
 
-**Cost.** One more small write on each replica in each epoch. Repeating such an order to replicas that were refilled since can now give an error, though the order stands.
+Letting a seal exceed the quota would let the office read more than the accord allows. A signed place in the order would not do either, since two offices can sign the same one.
 
-**Test.** `TestAnOrderThatMissesItsLastSealIsRefused`.
+**Cost.** Three more calls for an order. Bookings are in memory, so they do not outlast a restart of two replicas during that second.
+
+**Test.** `TestEveryConfirmedOrderIsOpenedThoughMoreThanTheQuotaComeAtOnce`.

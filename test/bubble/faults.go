@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -144,7 +145,7 @@ func (c *Cluster) WipeToGenesis(who ...string) {
 func (c *Cluster) writeGenesis(h *host) {
 	self, err := node.NewOn(h.NewProcess(), c.accord, h.Name, c.secrets(h.Name), h.Dir, slog.New(slog.DiscardHandler))
 	c.check(err)
-	c.check(replica.Create(self))
+	c.check(replica.Create(self, rules.AwaitFounders()))
 }
 
 // Backup copies a node's disk as it is now. The result kills the node and puts the copy back. The node then stays

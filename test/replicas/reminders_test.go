@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -68,7 +70,7 @@ func TestATapsWordAloneEndsNoAccord(t *testing.T) {
 	}
 }
 
-// The copies are from the open epoch, so no root is in doubt.
+// The copies are from the open epoch, so no root is in doubt. The tap cannot read the records that it kept.
 func TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane(t *testing.T) {
 	longUnderRace(t)
 	for name, restarted := range map[string][]string{"it keeps running": nil, "it restarts": {"tap"}} {
@@ -81,6 +83,7 @@ func TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane(t *testing.T) {
 				c.must(err)
 				time.Sleep(2 * time.Second)
 				restore()
+				c.Disk("tap-0").FailReads(lanewriter.UnsealedFile, syscall.EIO)
 				c.Restart(append(restarted, "replica")...)
 				c.waitRecordsLost("tap-0")
 				_, err = c.Ledger().Complain(t.Context(), lost.Release)

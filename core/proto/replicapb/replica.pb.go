@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{23, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Empty struct {
@@ -541,7 +541,8 @@ type Reminder struct {
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`     // a wire.Reminder
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"` // from the last answer, which shows that the reminder was sent after that
 	Tap           *TapsWord              `protobuf:"bytes,5,opt,name=tap,proto3" json:"tap,omitempty"`
-	Inclusion     []byte                 `protobuf:"bytes,6,opt,name=inclusion,proto3" json:"inclusion,omitempty"` // an evidence.Inclusion that a user has kept
+	Inclusion     []byte                 `protobuf:"bytes,6,opt,name=inclusion,proto3" json:"inclusion,omitempty"`                         // an evidence.Inclusion that a user has kept
+	KeptRunning   bool                   `protobuf:"varint,7,opt,name=kept_running,json=keptRunning,proto3" json:"kept_running,omitempty"` // since a majority that was in no doubt answered it, so that it rests on no disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,12 +605,20 @@ func (x *Reminder) GetInclusion() []byte {
 	return nil
 }
 
+func (x *Reminder) GetKeptRunning() bool {
+	if x != nil {
+		return x.KeptRunning
+	}
+	return false
+}
+
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
 type TapsWord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lane          uint64                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`    // the last that it opened, or 0
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // how many of that lane's records were committed
 	Vaults        []string               `protobuf:"bytes,3,rep,name=vaults,proto3" json:"vaults,omitempty"` // those that have shown it, since it got the nonce, that they remember no more
+	Kept          []*KeptLane            `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`     // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,19 +674,175 @@ func (x *TapsWord) GetVaults() []string {
 	return nil
 }
 
+func (x *TapsWord) GetKept() []*KeptLane {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// A KeptLane says which unsealed records a tap can send again.
+type KeptLane struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Claim     []byte                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`          // a wire.LaneClaim
+	From      uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`           // the first record
+	Size      uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`           // of the last signed head
+	Committed uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"` // as far as the tap knows
+	// These are set if the replica's last answer wanted this lane. The records end at the head.
+	Head          []byte `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	Records       []byte `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptLane) Reset() {
+	*x = KeptLane{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptLane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptLane) ProtoMessage() {}
+
+func (x *KeptLane) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptLane.ProtoReflect.Descriptor instead.
+func (*KeptLane) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeptLane) GetClaim() []byte {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *KeptLane) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *KeptLane) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *KeptLane) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *KeptLane) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *KeptLane) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// WantedRecords are those that a replica lacks, and asks their tap for.
+type WantedRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lane          uint64                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WantedRecords) Reset() {
+	*x = WantedRecords{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WantedRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WantedRecords) ProtoMessage() {}
+
+func (x *WantedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WantedRecords.ProtoReflect.Descriptor instead.
+func (*WantedRecords) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WantedRecords) GetLane() uint64 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *WantedRecords) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *WantedRecords) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type Reminded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Milestone     []byte                 `protobuf:"bytes,1,opt,name=milestone,proto3" json:"milestone,omitempty"` // the replica's latest wire.Milestone, if any
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	AwaitsVaults  bool                   `protobuf:"varint,3,opt,name=awaits_vaults,json=awaitsVaults,proto3" json:"awaits_vaults,omitempty"`
 	LacksRecords  bool                   `protobuf:"varint,4,opt,name=lacks_records,json=lacksRecords,proto3" json:"lacks_records,omitempty"` // that the tap says were committed, so that it must go on in a new lane
+	Wanted        *WantedRecords         `protobuf:"bytes,5,opt,name=wanted,proto3" json:"wanted,omitempty"`                                  // if set, the reminder has not counted, and the other fields are empty
+	InDoubt       bool                   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`                // since a cold start, it has not heard enough nodes to seal an epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reminded) Reset() {
 	*x = Reminded{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +854,7 @@ func (x *Reminded) String() string {
 func (*Reminded) ProtoMessage() {}
 
 func (x *Reminded) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +867,7 @@ func (x *Reminded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reminded.ProtoReflect.Descriptor instead.
 func (*Reminded) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reminded) GetMilestone() []byte {
@@ -733,6 +898,126 @@ func (x *Reminded) GetLacksRecords() bool {
 	return false
 }
 
+func (x *Reminded) GetWanted() *WantedRecords {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Reminded) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+// A Booking holds places in the quota of follow-ups, for orders that an office is about to sign.
+type Booking struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // a higher one replaces the booking
+	Keys          []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`        // of the orders
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Booking) Reset() {
+	*x = Booking{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Booking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Booking) ProtoMessage() {}
+
+func (x *Booking) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Booking.ProtoReflect.Descriptor instead.
+func (*Booking) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Booking) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Booking) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Booking) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Booked has the keys of all the orders that are booked, or that wait for a seal.
+type Booked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Booked) Reset() {
+	*x = Booked{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Booked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Booked) ProtoMessage() {}
+
+func (x *Booked) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Booked.ProtoReflect.Descriptor instead.
+func (*Booked) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Booked) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
@@ -754,7 +1039,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1051,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1064,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -860,7 +1145,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1157,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1170,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -955,7 +1240,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1252,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1265,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -1056,7 +1341,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1353,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1366,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -1110,7 +1395,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1407,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1420,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Link) GetTap() string {
@@ -1175,7 +1460,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1472,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1485,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -1220,7 +1505,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1517,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1530,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -1272,7 +1557,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1569,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1582,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -1324,7 +1609,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1621,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1634,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -1378,7 +1663,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1675,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1688,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -1443,7 +1728,7 @@ type LostOpenings struct {
 
 func (x *LostOpenings) Reset() {
 	*x = LostOpenings{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1740,7 @@ func (x *LostOpenings) String() string {
 func (*LostOpenings) ProtoMessage() {}
 
 func (x *LostOpenings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1753,7 @@ func (x *LostOpenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostOpenings.ProtoReflect.Descriptor instead.
 func (*LostOpenings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LostOpenings) GetOpenings() []*OpeningRequest {
@@ -1488,7 +1773,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1785,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1798,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1541,7 +1826,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1838,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1851,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1601,7 +1886,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1898,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1911,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1659,7 +1944,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1956,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1969,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1705,7 +1990,7 @@ type AccordVersion struct {
 
 func (x *AccordVersion) Reset() {
 	*x = AccordVersion{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2002,7 @@ func (x *AccordVersion) String() string {
 func (*AccordVersion) ProtoMessage() {}
 
 func (x *AccordVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2015,7 @@ func (x *AccordVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccordVersion.ProtoReflect.Descriptor instead.
 func (*AccordVersion) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccordVersion) GetAmendments() uint64 {
@@ -1782,21 +2067,42 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x7f\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xa2\x01\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03tap\x18\x05 \x01(\v2\x19.tapseal.replica.TapsWordR\x03tap\x12\x1c\n" +
-	"\tinclusion\x18\x06 \x01(\fR\tinclusion\"J\n" +
+	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
+	"\fkept_running\x18\a \x01(\bR\vkeptRunning\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06vaults\x18\x03 \x03(\tR\x06vaults\"\x88\x01\n" +
+	"\x06vaults\x18\x03 \x03(\tR\x06vaults\x12-\n" +
+	"\x04kept\x18\x04 \x03(\v2\x19.tapseal.replica.KeptLaneR\x04kept\"\x94\x01\n" +
+	"\bKeptLane\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1c\n" +
+	"\tcommitted\x18\x04 \x01(\x04R\tcommitted\x12\x12\n" +
+	"\x04head\x18\x05 \x01(\fR\x04head\x12\x18\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\"K\n" +
+	"\rWantedRecords\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xdb\x01\n" +
 	"\bReminded\x12\x1c\n" +
 	"\tmilestone\x18\x01 \x01(\fR\tmilestone\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
 	"\rawaits_vaults\x18\x03 \x01(\bR\fawaitsVaults\x12#\n" +
-	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\"\xe9\x01\n" +
+	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\x126\n" +
+	"\x06wanted\x18\x05 \x01(\v2\x1e.tapseal.replica.WantedRecordsR\x06wanted\x12\x19\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"G\n" +
+	"\aBooking\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"\x1c\n" +
+	"\x06Booked\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"\xe9\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -1891,7 +2197,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xa0\x0f\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\xdb\x0f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x125\n" +
@@ -1921,7 +2227,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
-	"\x06Orders\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
+	"\x06Orders\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
+	"\x04Book\x12\x18.tapseal.replica.Booking\x1a\x17.tapseal.replica.Booked\x128\n" +
 	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\aEndorse\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
@@ -1940,7 +2247,7 @@ func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),          // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0),  // 1: tapseal.replica.ReleaseStatus.State
@@ -1953,104 +2260,112 @@ var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(*LastFrame)(nil),         // 8: tapseal.replica.LastFrame
 	(*Reminder)(nil),          // 9: tapseal.replica.Reminder
 	(*TapsWord)(nil),          // 10: tapseal.replica.TapsWord
-	(*Reminded)(nil),          // 11: tapseal.replica.Reminded
-	(*Cursor)(nil),            // 12: tapseal.replica.Cursor
-	(*Facts)(nil),             // 13: tapseal.replica.Facts
-	(*Progress)(nil),          // 14: tapseal.replica.Progress
-	(*StatusRequest)(nil),     // 15: tapseal.replica.StatusRequest
-	(*Link)(nil),              // 16: tapseal.replica.Link
-	(*LinkList)(nil),          // 17: tapseal.replica.LinkList
-	(*Submission)(nil),        // 18: tapseal.replica.Submission
-	(*Result)(nil),            // 19: tapseal.replica.Result
-	(*Results)(nil),           // 20: tapseal.replica.Results
-	(*OpeningRequest)(nil),    // 21: tapseal.replica.OpeningRequest
-	(*LostOpenings)(nil),      // 22: tapseal.replica.LostOpenings
-	(*OpeningReply)(nil),      // 23: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),   // 24: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),     // 25: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),   // 26: tapseal.replica.ReleaseStatuses
-	(*AccordVersion)(nil),     // 27: tapseal.replica.AccordVersion
-	nil,                       // 28: tapseal.replica.StandByReply.RevealedEntry
+	(*KeptLane)(nil),          // 11: tapseal.replica.KeptLane
+	(*WantedRecords)(nil),     // 12: tapseal.replica.WantedRecords
+	(*Reminded)(nil),          // 13: tapseal.replica.Reminded
+	(*Booking)(nil),           // 14: tapseal.replica.Booking
+	(*Booked)(nil),            // 15: tapseal.replica.Booked
+	(*Cursor)(nil),            // 16: tapseal.replica.Cursor
+	(*Facts)(nil),             // 17: tapseal.replica.Facts
+	(*Progress)(nil),          // 18: tapseal.replica.Progress
+	(*StatusRequest)(nil),     // 19: tapseal.replica.StatusRequest
+	(*Link)(nil),              // 20: tapseal.replica.Link
+	(*LinkList)(nil),          // 21: tapseal.replica.LinkList
+	(*Submission)(nil),        // 22: tapseal.replica.Submission
+	(*Result)(nil),            // 23: tapseal.replica.Result
+	(*Results)(nil),           // 24: tapseal.replica.Results
+	(*OpeningRequest)(nil),    // 25: tapseal.replica.OpeningRequest
+	(*LostOpenings)(nil),      // 26: tapseal.replica.LostOpenings
+	(*OpeningReply)(nil),      // 27: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),   // 28: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),     // 29: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),   // 30: tapseal.replica.ReleaseStatuses
+	(*AccordVersion)(nil),     // 31: tapseal.replica.AccordVersion
+	nil,                       // 32: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
-	14, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	28, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	18, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	32, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
 	8,  // 2: tapseal.replica.LastFramesReply.frames:type_name -> tapseal.replica.LastFrame
 	10, // 3: tapseal.replica.Reminder.tap:type_name -> tapseal.replica.TapsWord
-	14, // 4: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	16, // 5: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
-	0,  // 6: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	19, // 7: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	21, // 8: tapseal.replica.LostOpenings.openings:type_name -> tapseal.replica.OpeningRequest
-	1,  // 9: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	25, // 10: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	15, // 11: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
-	2,  // 12: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	16, // 13: tapseal.replica.Replica.Head:input_type -> tapseal.replica.Link
-	27, // 14: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
-	18, // 15: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	18, // 16: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
-	3,  // 17: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	9,  // 18: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
-	4,  // 19: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 20: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 21: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	4,  // 22: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	2,  // 23: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
-	3,  // 24: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
-	6,  // 25: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
-	12, // 26: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	21, // 27: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	12, // 28: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 29: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	12, // 30: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	2,  // 31: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
-	12, // 32: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	12, // 33: tapseal.replica.Replica.Testify:input_type -> tapseal.replica.Cursor
-	2,  // 34: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	12, // 35: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	24, // 36: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	12, // 37: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
-	12, // 38: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	12, // 39: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 40: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 41: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	14, // 42: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	17, // 43: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	13, // 44: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
-	13, // 45: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	20, // 46: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	20, // 47: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	13, // 48: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	11, // 49: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	13, // 50: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 51: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 52: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 53: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	22, // 54: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 55: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 56: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	13, // 57: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	23, // 58: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	13, // 59: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 60: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	13, // 61: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	13, // 62: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	13, // 63: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	13, // 64: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
-	13, // 65: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	13, // 66: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	26, // 67: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	13, // 68: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	13, // 69: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	13, // 70: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	13, // 71: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	13, // 72: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	42, // [42:73] is the sub-list for method output_type
-	11, // [11:42] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 4: tapseal.replica.TapsWord.kept:type_name -> tapseal.replica.KeptLane
+	12, // 5: tapseal.replica.Reminded.wanted:type_name -> tapseal.replica.WantedRecords
+	18, // 6: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	20, // 7: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	0,  // 8: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
+	23, // 9: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	25, // 10: tapseal.replica.LostOpenings.openings:type_name -> tapseal.replica.OpeningRequest
+	1,  // 11: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	29, // 12: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	19, // 13: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	2,  // 14: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
+	20, // 15: tapseal.replica.Replica.Head:input_type -> tapseal.replica.Link
+	31, // 16: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
+	22, // 17: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	22, // 18: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 19: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	9,  // 20: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
+	4,  // 21: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 22: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 23: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	4,  // 24: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	2,  // 25: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
+	3,  // 26: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
+	6,  // 27: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
+	16, // 28: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	25, // 29: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	16, // 30: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 31: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	16, // 32: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	2,  // 33: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
+	16, // 34: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	16, // 35: tapseal.replica.Replica.Testify:input_type -> tapseal.replica.Cursor
+	2,  // 36: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	16, // 37: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	28, // 38: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	16, // 39: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
+	14, // 40: tapseal.replica.Replica.Book:input_type -> tapseal.replica.Booking
+	16, // 41: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	16, // 42: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 43: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 44: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	18, // 45: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	21, // 46: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	17, // 47: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	17, // 48: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	24, // 49: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	24, // 50: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	17, // 51: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	13, // 52: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	17, // 53: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 54: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 55: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 56: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	26, // 57: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 58: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 59: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	17, // 60: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	27, // 61: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	17, // 62: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 63: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	17, // 64: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	17, // 65: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	17, // 66: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	17, // 67: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
+	17, // 68: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	17, // 69: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	30, // 70: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	17, // 71: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	15, // 72: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
+	17, // 73: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	17, // 74: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	17, // 75: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	17, // 76: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	45, // [45:77] is the sub-list for method output_type
+	13, // [13:45] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_replica_proto_init() }
@@ -2058,14 +2373,14 @@ func file_core_proto_replicapb_replica_proto_init() {
 	if File_core_proto_replicapb_replica_proto != nil {
 		return
 	}
-	file_core_proto_replicapb_replica_proto_msgTypes[10].OneofWrappers = []any{}
+	file_core_proto_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,7 @@ const (
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 	Replica_Orders_FullMethodName       = "/tapseal.replica.Replica/Orders"
+	Replica_Book_FullMethodName         = "/tapseal.replica.Replica/Book"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
 	Replica_Endorse_FullMethodName      = "/tapseal.replica.Replica/Endorse"
@@ -125,6 +126,7 @@ type ReplicaClient interface {
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	Book(ctx context.Context, in *Booking, opts ...grpc.CallOption) (*Booked, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
@@ -441,6 +443,16 @@ func (c *replicaClient) Orders(ctx context.Context, in *Cursor, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *replicaClient) Book(ctx context.Context, in *Booking, opts ...grpc.CallOption) (*Booked, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Booked)
+	err := c.cc.Invoke(ctx, Replica_Book_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -554,6 +566,7 @@ type ReplicaServer interface {
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(context.Context, *Cursor) (*Facts, error)
+	Book(context.Context, *Booking) (*Booked, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
@@ -653,6 +666,9 @@ func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*
 }
 func (UnimplementedReplicaServer) Orders(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Orders not implemented")
+}
+func (UnimplementedReplicaServer) Book(context.Context, *Booking) (*Booked, error) {
+	return nil, status.Error(codes.Unimplemented, "method Book not implemented")
 }
 func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
@@ -1152,6 +1168,24 @@ func _Replica_Orders_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Book_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Booking)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Book(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Book_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Book(ctx, req.(*Booking))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -1326,6 +1360,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Orders",
 			Handler:    _Replica_Orders_Handler,
+		},
+		{
+			MethodName: "Book",
+			Handler:    _Replica_Book_Handler,
 		},
 		{
 			MethodName: "Notes",

@@ -52,6 +52,7 @@ type Writer struct {
 	ended   error         // the context's error, once it has ended
 	changed sleep.Signal  // given when the committed size or err changes
 	streams []stream      // one for each replica, in the accord's order
+	keep    *Unsealed     // or nil
 }
 
 // A stream is the connection to one replica. It is zero while disconnected.
@@ -77,6 +78,13 @@ func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
 		w.watch(ctx)
 	}()
 	return w
+}
+
+// Keep has u keep the lane's records until they are sealed. It must be called before the first Append.
+func (w *Writer) Keep(u *Unsealed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.keep = u
 }
 
 // Append adds records to the lane, and returns the index of the first. The counters are the lane's as
@@ -204,6 +212,8 @@ func (w *Writer) checkHeads() {
 			var head wire.Head
 			if wire.Unmarshal(b.head, &head) != nil || head.Verify(w.accord()) != nil {
 				w.sender.fenced = true
+			} else if s := w.sender; w.keep != nil && !s.fenced {
+				w.keep.add(s.lane, b.head, s.records[(w.checked-s.base)*wire.RecordSize:(b.size-s.base)*wire.RecordSize])
 			}
 			w.checked = b.size
 		}

@@ -136,8 +136,10 @@ func (r *Relay) waiting(atLeast time.Duration) (epoch uint64, ok bool) {
 }
 
 // confirm notes as revealed the challenges that are in a majority of the replicas' sets, and drops each posting whose
-// challenges are all revealed. The caller holds Relay.mu.
+// challenges are all revealed. If a majority lacks a reveal that it once had, their disks have gone back, and the
+// challenge is open again. The caller holds Relay.mu.
 func (d *draw) confirm(sets []wire.ChallengeSet, majority int) {
+	var revealed, taken wire.ChallengeSet
 	for index := range uint32(len(d.Samples)) {
 		holders := 0
 		for _, set := range sets {
@@ -145,10 +147,17 @@ func (d *draw) confirm(sets []wire.ChallengeSet, majority int) {
 				holders++
 			}
 		}
-		if holders >= majority {
-			d.revealed.Add(index)
+		if d.revealed.Has(index) && len(sets)-holders >= majority {
+			continue
+		}
+		if d.revealed.Has(index) || holders >= majority {
+			revealed.Add(index)
+		}
+		if d.taken.Has(index) {
+			taken.Add(index)
 		}
 	}
+	d.revealed, d.taken = revealed, taken
 	d.postings = slices.DeleteFunc(d.postings, func(p *posting) bool {
 		p.indexes = slices.DeleteFunc(p.indexes, d.revealed.Has)
 		return len(p.indexes) == 0

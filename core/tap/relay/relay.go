@@ -270,7 +270,9 @@ func (r *Relay) learn(replica string, latest reply) {
 	for epoch, d := range r.draws {
 		var sets []wire.ChallengeSet
 		for _, a := range r.replies {
-			sets = append(sets, a.Revealed[epoch])
+			if set, listed := a.Revealed[epoch]; listed || a.Progress.GetSettled() < epoch {
+				sets = append(sets, set)
+			}
 		}
 		held := len(d.postings)
 		d.confirm(sets, r.self.Accord().Majority())

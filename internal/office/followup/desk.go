@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -53,7 +54,8 @@ var ErrNoHold = errors.New("the accord holds no epochs for follow-ups: " +
 
 // A Desk lists reserves and orders them. Its client must have the office's key. It is safe for concurrent use.
 type Desk struct {
-	client *ledger.Client
+	client   *ledger.Client
+	ordering sleep.Mutex // so that one office's bookings do not keep undoing each other
 
 	mu    sync.Mutex
 	seals map[uint64]*wire.Seal // of the held epochs, as far as they have been fetched
@@ -197,6 +199,13 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 		d.client.Self.Sign(o)
 		orders = append(orders, o)
 	}
+	d.ordering.Lock()
+	defer d.ordering.Unlock()
+	orders, unbooked, err := d.book(ctx, orders, l.Open)
+	if err != nil {
+		return nil, err
+	}
+	refusals = errors.Join(refusals, unbooked)
 	results, err := d.client.Submit(ctx, orders...)
 	for i, result := range results {
 		if o := orders[i].(*wire.Order); result == nil {
@@ -206,4 +215,27 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 		}
 	}
 	return refusals, err
+}
+
+// book returns those of some orders that have a place in the open epoch's quota.
+func (d *Desk) book(ctx context.Context, orders []wire.Fact, open uint64) (booked []wire.Fact, refusals, _ error) {
+	var keys []string
+	for _, o := range orders {
+		keys = append(keys, o.Key())
+	}
+	if len(keys) == 0 {
+		return nil, nil, nil
+	}
+	quota := evidence.FollowUpQuota(d.client.Self.Accord().TermsAt(open).Policy)
+	keys, err := d.client.BookOrders(ctx, keys, quota)
+	for _, o := range orders {
+		if slices.Contains(keys, o.Key()) {
+			booked = append(booked, o)
+			continue
+		}
+		refusals = errors.Join(refusals, fmt.Errorf(
+			"epoch %d: %w: the quota of %d reserves for epoch %d is used up: order again after its seal",
+			o.(*wire.Order).Draw.Epoch, quorum.ErrRejected, quota, open))
+	}
+	return booked, refusals, err
 }

@@ -209,6 +209,28 @@ func (s *Store) Hold(ctx context.Context, heads, previous []wire.Head) error {
 	return inc.holdAll(ctx, heads, previous)
 }
 
+// TakeBack syncs records that a lane's tap has sent again, and that end at a head. That commits nothing, so it works on
+// a fenced lane too. It reports false if the tap need not try again: the records are invalid, or the lane is closed.
+func (s *Store) TakeBack(head *wire.Head, records []byte) (sound bool, _ error) {
+	inc, err := s.ready()
+	if err != nil {
+		return false, err
+	}
+	count := uint64(len(records) / wire.RecordSize)
+	if count > head.Size || !inc.isGenuine(head) {
+		return false, nil
+	}
+	if !inc.hasRoom(inc.copyPriority(), len(records)) {
+		return false, ErrFull
+	}
+	out, err := inc.logStore.Offer(head, logstore.RecordRange{From: head.Size - count, Records: records})
+	if out.Diverged || errors.Is(err, ErrFenced) || errors.Is(err, logstore.ErrBadRecords) {
+		inc.fenceIfForked(out.Fork)
+		return false, nil
+	}
+	return true, cmp.Or(inc.noteDamage(err), inc.logStore.Sync())
+}
+
 // Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer,
 // or the second shortest if there are four or six replicas.
 // A replica starts to measure when it is first asked about a lane, and counts only the time in which it is running and ready.

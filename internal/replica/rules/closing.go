@@ -68,6 +68,7 @@ func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 		} else if counts && closed[id.Tap] >= max(1, budget) {
 			due = false
 		}
+		due = due && (!s.AwaitsRecords(id.Tap) || ended >= wire.CrowdedLanes/2)
 		kept[id] = !due && !cut.Edges[i].Forked
 		if counts && !kept[id] {
 			closed[id.Tap]++

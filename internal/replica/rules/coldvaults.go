@@ -51,3 +51,26 @@ func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []str
 	}
 	return slices.DeleteFunc(silent, func(vault string) bool { return !s.HasReminded(vault) })
 }
+
+// AwaitedForSeal returns the nodes that this replica must hear before it publishes a seal, or none if it may go on.
+//
+// Two parties' processes that have kept running know of every seal. Without those, any node may have the only disk that
+// was not restored, and that looks just like a power cut after which the node stays dead. So all are awaited: the
+// operator's for [evidence.LongestPutOff], and the others for ever. One that has lost its disk is heard once it starts
+// on an empty folder.
+func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) []string {
+	var running, silent []string
+	for _, n := range s.Accord.Nodes {
+		m, inspects := said(n.Name), n.Role == wire.Office || n.Role == wire.Checker
+		operates := (n.Role == wire.Tap || n.Role == wire.Vault) && s.Now()-s.timeOf(coldAt) < evidence.LongestPutOff
+		if inspects && m.KeptRunning && m.Epoch+1 >= s.LastSealed() {
+			running = append(running, n.Name)
+		} else if (inspects || operates) && !m.Heard && s.HasReminded(n.Name) {
+			silent = append(silent, n.Name)
+		}
+	}
+	if s.Parties(running) < 2 {
+		return silent
+	}
+	return s.AwaitedVaults(timedOut, func(vault string) bool { return said(vault).Heard })
+}

@@ -107,6 +107,9 @@ var (
 	// lost is there if the replicas' disks were found to be old copies, and says how. It stops this replica for good.
 	lostKey = key[string]{own + "lost", text}
 
+	// founding is there from a genesis until the first wait for reminders is over.
+	foundingKey = key[string]{own + "founding", text}
+
 	// waiting is "yes" from a cold start until other nodes have had their chance to show that the disks are old copies.
 	waitingKey = key[string]{own + "waiting", text}
 
@@ -174,6 +177,7 @@ var (
 
 	sealedAt  = key[time.Duration]{times.name + "sealed", timestamp} // when the last seal came
 	coldAt    = key[time.Duration]{times.name + "cold", timestamp}   // of a cold start, until the vaults are heard
+	coldTaps  = times.under("unheard")                               // TAP/: of a cold start, until the tap is heard
 	claimedAt = times.under("claimed")                               // TAP: when its latest claim came
 	gaps      = byLane(times.name+"gap/", timestamp)                 // when a fenced lane fell silent, until that is measured
 

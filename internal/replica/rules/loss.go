@@ -122,7 +122,7 @@ const (
 // NoteColdStart returns the change that makes this replica wait for reminders, and notes how far each tap's lanes then reached.
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
-	change.Put = append(change.Put, s.awaitVaults()...)
+	change.Put = slices.Concat(change.Put, s.awaitVaults(), s.awaitRecords())
 	for _, tap := range s.Accord.Names(wire.Tap) {
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
@@ -148,7 +148,29 @@ func (s State) coldEpoch() uint64 {
 func (s State) AwaitsReminders() bool { return waitingKey.get(s) != "" }
 
 // EndWait returns the change after which it no longer does.
-func EndWait() kv.Txn { return put(waitingKey.entry("")) }
+func EndWait() kv.Txn {
+	return kv.Txn{Put: []kv.Entry{waitingKey.entry("")}, DeletePrefix: []string{foundingKey.name}}
+}
+
+// AwaitFounders returns the change that makes a genesis wait for the office and the checkers, of whom it has never
+// heard. If the accord has a history already, a second must not begin, and be remembered, before they can say so.
+func AwaitFounders() kv.Txn { return put(foundingKey.entry("")) }
+
+// awaitedFounders returns those of them that are silent. After a while three parties will do, as for an audit.
+func (s State) awaitedFounders(waited time.Duration, said func(name string) Memory) []string {
+	var heard, silent []string
+	for _, name := range append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...) {
+		if said(name).Heard {
+			heard = append(heard, name)
+		} else {
+			silent = append(silent, name)
+		}
+	}
+	if waited >= ReminderWait && s.Parties(heard) >= 3 {
+		return nil
+	}
+	return silent
+}
 
 // NoteReminder returns the change after which this replica waits for the named node at a cold start.
 func (s State) NoteReminder(name string) kv.Txn {
@@ -166,6 +188,8 @@ type Memory struct {
 	Heard     bool   // it has found nothing missing
 	Remembers bool   // it has not lost its disk
 	Epoch     uint64 // of the last seal that it knows
+
+	KeptRunning bool // its process has heard from replicas that were in no doubt, so this comes from no old disk
 }
 
 // Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
@@ -200,6 +224,9 @@ func (s State) Awaited(waited time.Duration, said func(name string) Memory, size
 	}
 	if waited >= ReminderWait && (s.Parties(current) >= 2 || s.Parties(remembering) > 2) {
 		inspectors = nil
+	}
+	if foundingKey.exists(s) && s.LastSealed() == 0 && len(s.OpenLanes()) == 0 {
+		inspectors = s.awaitedFounders(waited, said)
 	}
 	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
 		taps = nil
@@ -271,7 +298,7 @@ func (s State) hasLaterKey(release *wire.Release, cold wire.LaneID) bool {
 // the present date to those that have none.
 func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
-		if s.IsOpen(id) && size(id) > coldSizes.at(id).get(s) {
+		if s.IsOpen(id) && !s.AwaitsRecords(id.Tap) && size(id) > coldSizes.at(id).get(s) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
 		} else if !coldEpochs.at(id).exists(s) {
 			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))

@@ -54,6 +54,18 @@ func (s State) FinalWatches(replica string, limit int) (final []*evidence.Watch)
 	return final
 }
 
+// isWatched reports whether a majority has finished its watches of an epoch. A replica that starts later adds none. It
+// would call itself down for all the time of which it has no record, although it may only have lost its disk since.
+func (s State) isWatched(epoch uint64) bool {
+	final := 0
+	for _, replica := range s.Accord.Names(wire.Replica) {
+		if w := watches(replica).at(epoch).get(s); w != nil && w.Final {
+			final++
+		}
+	}
+	return final >= s.Accord.Majority()
+}
+
 // NextTimesheet returns the value that would certify the next timesheet, or nil if too few replicas have finished their
 // watches. awaited says that another which is running has not.
 func (s State) NextTimesheet() (t *evidence.Timing, awaited bool) {

@@ -41,7 +41,8 @@ type Watcher struct {
 	taps   map[string]*activity
 	trail  trail
 
-	untimed bool // its clock went back while it was stopped, and it has closed no epoch since
+	missed  uint64 // the last epoch that was sealed before its first look
+	untimed bool   // its clock went back while it was stopped, and it has closed no epoch since
 
 	reported  uint64        // the last epoch for whose seal this replica made a report
 	asked     time.Duration // when it first did
@@ -94,7 +95,7 @@ func (w *Watcher) Look(s State, now time.Duration, sights map[string]Sight) (fin
 		if w.untimed { // The stop that it cannot time may have come after the cut.
 			w.open.Slept, w.untimed = evidence.LongestEpoch, false
 		}
-		if closed.Epoch > s.LastTimed() {
+		if closed.Epoch > s.LastTimed() && (closed.Epoch > w.missed || !s.isWatched(closed.Epoch)) {
 			final = append(final, closed)
 		}
 	}
@@ -134,7 +135,7 @@ func (w *Watcher) Reported(s State, age, now time.Duration) {
 
 // resume begins with the replica's last saved watch, or else at the last timesheet. The wall clock times the rest.
 func (w *Watcher) resume(s State, now time.Duration) {
-	w.open = evidence.Watch{Epoch: s.LastTimed() + 1, Date: s.Wall}
+	w.open, w.missed = evidence.Watch{Epoch: s.LastTimed() + 1, Date: s.Wall}, s.LastSealed()
 	if last := s.lastWatch(w.Name); last != nil && !last.Final {
 		w.open = *last
 	} else if last != nil {

@@ -1,0 +1,200 @@
+package lanewriter
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/node"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+const (
+	runBytes     = 256 << 10 // the size at which a run takes no more batches
+	resendBytes  = 2 << 20   // about the most records in one message
+	maxUnwritten = 64 << 20  // while the disk fails, the oldest runs in memory are given up beyond this
+)
+
+// Unsealed keeps a tap's signed records until a published seal has them, so that the tap can give them back to replicas
+// whose disks have gone back in time. It is safe for concurrent use.
+//
+// No request waits for it. A batch is written to the file as it leaves for the replicas, and synced within a second.
+type Unsealed struct {
+	self    *node.Self
+	changed chan struct{}
+
+	using sleep.Mutex // held while the file is read or replaced
+	file  node.File   // nil until it has been written
+
+	mu        sync.Mutex
+	runs      []*run   // in order
+	next      runStart // what a new run would begin with
+	unwritten int      // the bytes of all the runs' tails
+	stale     bool     // the file must be replaced, and not appended to
+}
+
+// A run is some consecutive batches of one lane. In the file it is a runStart, and then the batches.
+type run struct {
+	runStart
+	size uint64 // the lane's, after the last batch
+
+	offset, written int64  // where the file has its first bytes
+	tail            []byte // the rest
+}
+
+type runStart struct {
+	claim    wire.LaneClaim
+	from     uint64 // the first record
+	previous uint64 // how many records of the lane before were committed
+}
+
+// Begin notes that the tap has opened a lane, and how many records of the one before it were committed.
+func (u *Unsealed) Begin(claim wire.LaneClaim, previous uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.drop(func(r *run) bool { return r.claim.Lane.Number >= claim.Lane.Number }) // Those would look like a fork.
+	u.next = runStart{claim: claim, previous: previous}
+	u.startRun()
+}
+
+func (u *Unsealed) startRun() {
+	u.runs = append(u.runs, &run{runStart: u.next, size: u.next.from})
+	u.extend(&entry{start: &u.next})
+}
+
+// extend adds an entry to the last run.
+func (u *Unsealed) extend(e *entry) {
+	r := u.runs[len(u.runs)-1]
+	u.unwritten -= len(r.tail)
+	r.tail, r.size = appendEntry(r.tail, e), r.size+e.count()
+	u.unwritten += len(r.tail)
+	u.next.from = r.size
+	sleep.Wake(u.changed)
+}
+
+// add keeps a copy of a lane's next batch.
+func (u *Unsealed) add(lane wire.LaneID, head, records []byte) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if lane != u.next.claim.Lane {
+		return
+	}
+	if u.unwritten > maxUnwritten {
+		u.drop(func(r *run) bool { return len(r.tail) > 0 && u.unwritten > maxUnwritten })
+	}
+	if n := len(u.runs); n == 0 || !u.runs[n-1].takes(u.next) {
+		u.startRun()
+	}
+	u.extend(&entry{head: head, records: records})
+}
+
+func (r *run) takes(next runStart) bool {
+	return r.claim.Lane == next.claim.Lane && r.size == next.from && r.written+int64(len(r.tail)) < runBytes
+}
+
+func (u *Unsealed) drop(unwanted func(*run) bool) {
+	u.runs = slices.DeleteFunc(u.runs, func(r *run) bool {
+		if !unwanted(r) {
+			return false
+		}
+		u.unwritten, u.stale, r.tail = u.unwritten-len(r.tail), true, nil
+		sleep.Wake(u.changed)
+		return true
+	})
+}
+
+// Forget gives up what a published seal has, or has made final. The seal may be nil.
+func (u *Unsealed) Forget(seal *wire.Seal) {
+	if seal == nil {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.drop(func(r *run) bool {
+		e := seal.Entry(r.claim.Lane)
+		return seal.ClosedEarlier(r.claim.Lane) || e != nil && (e.Closed || r.size <= e.Head.Size)
+	})
+}
+
+// Kept describes what is kept, given how far the latest lane is committed. It adds the first of the records that a
+// replica wants, which may be nil.
+func (u *Unsealed) Kept(latest quorum.LaneSize, wanted *pb.WantedRecords) (lanes []*pb.KeptLane) {
+	var head, records []byte
+	if wanted != nil {
+		head, records = u.read(wanted)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for i, r := range u.runs {
+		number := r.claim.Lane.Number
+		if i == 0 || u.runs[i-1].claim.Lane.Number != number {
+			if i > 0 && u.runs[i-1].claim.Lane.Number+1 == number {
+				lanes[len(lanes)-1].Committed = r.previous
+			}
+			lanes = append(lanes, &pb.KeptLane{Claim: wire.Marshal(&r.claim)})
+		}
+		l := lanes[len(lanes)-1]
+		if l.Size != r.from { // Nothing before a hole leads to the lane's end.
+			l.From = r.from
+		}
+		l.Size = r.size
+		if number == latest.Lane {
+			l.Committed = latest.Size
+		}
+		if number == wanted.GetLane() {
+			l.Head, l.Records = head, records
+		}
+	}
+	return lanes
+}
+
+// read joins whole batches, from the one that has the first wanted record. It gives up a run that it cannot read.
+func (u *Unsealed) read(wanted *pb.WantedRecords) (head, records []byte) {
+	u.using.Lock()
+	defer u.using.Unlock()
+	next := wanted.From
+	for _, r := range u.snapshot() {
+		if r.claim.Lane.Number != wanted.Lane || next < r.from || next >= r.size {
+			continue
+		}
+		data, _ := u.content(r)
+		size := r.from
+		for e := range entries(data) {
+			size += e.count()
+			if size > next {
+				head, records, next = e.head, append(records, e.records...), size
+			}
+			if next >= wanted.Size || len(records) >= resendBytes {
+				return head, records
+			}
+		}
+		if size < r.size {
+			u.self.Log.Error("cannot read some unsealed records", "lane", r.claim.Lane, "from", size)
+			u.mu.Lock()
+			u.drop(func(other *run) bool { return other == r.live })
+			u.mu.Unlock()
+		}
+	}
+	return head, records
+}
+
+// A runCopy is a run as it was at some moment.
+type runCopy struct {
+	run
+	live *run
+}
+
+func (u *Unsealed) snapshot() (copies []runCopy) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return copiesOf(u.runs)
+}
+
+func copiesOf(runs []*run) (copies []runCopy) {
+	for _, r := range runs {
+		copies = append(copies, runCopy{*r, r})
+	}
+	return copies
+}

@@ -1,0 +1,60 @@
+package rules
+
+import (
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// A tap keeps its records until they are sealed, and sends them again to a replica that lacks them. After a cold start
+// only the tap can tell whether any are missing, so no seal closes one of its lanes until it has been heard. A tap that
+// stays away is given up after [evidence.LongestPutOff].
+
+// awaitRecords returns the notes that begin the wait. Another cold start does not prolong one.
+func (s State) awaitRecords() (notes []kv.Entry) {
+	for _, tap := range s.Accord.Names(wire.Tap) {
+		if s.HasReminded(tap) && !coldTaps.under(tap).named("").exists(s) {
+			notes = append(notes, s.stamp(coldTaps.under(tap).named("")))
+		}
+	}
+	return notes
+}
+
+// AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
+func (s State) AwaitsRecords(tap string) bool {
+	since := coldTaps.under(tap).named("")
+	n, _ := s.Accord.Node(tap)
+	return n.Role == wire.Tap && since.exists(s) && s.Now()-s.timeOf(since) < evidence.LongestPutOff
+}
+
+// NoteTakenBack returns the change that ends the wait for a tap. Records that it has sent again are no sign that a
+// lane's end is whole, since a power cut may have cost the tap its last ones. So they count as there at the cold start.
+func (s State) NoteTakenBack(tap string, size func(wire.LaneID) uint64) (change kv.Txn) {
+	if !coldTaps.under(tap).any(s) {
+		return change
+	}
+	change.DeletePrefix = []string{coldTaps.under(tap).name}
+	for _, id := range s.OpenLanes() {
+		if id.Tap == tap {
+			change.Put = append(change.Put, coldSizes.at(id).entry(max(size(id), coldSizes.at(id).get(s))))
+		}
+	}
+	return change
+}
+
+// SizeToTakeBack returns how far this replica takes a lane's records from a tap that has signed so many, and knows so
+// many to be committed.
+//
+// Without a cold start, a fenced lane takes none unless a seal has kept it open. Otherwise a tap could wait for a
+// complaint before it recorded an answer.
+func (s State) SizeToTakeBack(claim *wire.LaneClaim, committed, signed uint64) uint64 {
+	switch id := claim.Lane; {
+	case !s.IsOpen(id) || !s.HasClaim(claim) || s.HasExhibit(id, evidence.LaneForked):
+		return 0
+	case s.AwaitsRecords(id.Tap):
+		return signed
+	case (s.HasGap(id) || complaints.at(id).exists(s)) && !s.endedEarlier(id):
+		return 0
+	}
+	return min(committed, signed)
+}

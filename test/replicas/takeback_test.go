@@ -1,0 +1,128 @@
+package replicas
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+func TestTapsGiveBackTheRecordsThatRestoredReplicasLack(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct {
+		lanes   int           // that the tap opens after the copy
+		crashes bool          // with the replicas
+		late    time.Duration // by which it then starts after them
+	}{
+		"it keeps running":             {},
+		"it loses power too":           {crashes: true},
+		"its lanes were never claimed": {lanes: 2, crashes: true},
+		"it is away for two seals":     {crashes: true, late: 45 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=20s")
+				time.Sleep(2 * time.Second)
+				restore := c.backUpAll("replica")
+				answers := c.Chat(4)
+				for range test.lanes {
+					c.Restart("tap-0")
+					answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				}
+				time.Sleep(2 * time.Second)
+				restore()
+				if test.crashes {
+					c.Crash("tap-0")
+				}
+				c.Restart("replica")
+				time.Sleep(test.late)
+				if test.crashes {
+					c.Restart("tap-0")
+				}
+				answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				c.Settle()
+				c.WantSealed(answers...)
+				c.wantNoFinding("nothing is lost", func(f *evidence.Finding) bool { return f.Cause == evidence.RecordsLost })
+			})
+		})
+	}
+}
+
+func TestNoEpochIsSealedAgainWhileTheOneNodeThatRemembersIsAway(t *testing.T) {
+	longUnderRace(t)
+	for _, keeper := range []string{"office-0", "checker-2", "vault-0", "tap-1"} {
+		t.Run(keeper, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=4s")
+				c.AllowHalt()
+				c.WaitSealed(1)
+				time.Sleep(2 * time.Second)
+				rest := slices.DeleteFunc(c.Names(), func(name string) bool { return name == keeper })
+				restore := c.backUpAll(rest...)
+				c.WaitSealed(2)
+				time.Sleep(3 * time.Second)
+				c.Kill(keeper)
+				restore()
+				c.Restart(rest...)
+				c.WaitReady("replica")
+				if bubble.Within(12*time.Second, func() bool { return c.Progress().Published > 1 }) {
+					t.Fatal("epoch 2 has a second root")
+				}
+				c.Restart(keeper)
+				c.waitReason("replica-0", "went back in time")
+			})
+		})
+	}
+}
+
+func TestANodeThatStartsEmptyEndsTheWaitAfterAPowerCut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s")
+		c.WaitSealed(2)
+		c.Crash(c.Names()...)
+		c.Wipe("checker-2")
+		c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "checker-2" })...)
+		c.waitReason("replica-0", "heard from checker-2")
+		c.Restart("checker-2")
+		c.WaitSealed(4)
+	})
+}
+
+func TestANodeThatStartsEmptyBesideASecondGenesisDoesNotStopTheOriginalDisks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h")
+		c.AllowHalt()
+		c.Chat(2)
+		time.Sleep(2 * time.Second)
+		c.Kill(c.Names()...)
+		restore := c.backUpAll("replica")
+		c.WipeToGenesis("replica")
+		c.Wipe("checker-2")
+		c.Restart("replica", "checker-2")
+		time.Sleep(6 * time.Second)
+		restore()
+		c.Restart(c.Names()...)
+		time.Sleep(5 * time.Second)
+		c.must(c.Ready("replica-0"))
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+	})
+}
+
+func TestVotesThatRestoredReplicasLackAreCastAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=15s")
+		c.Chat(3)
+		c.Pause("replayer")
+		bubble.Eventually(t, "the reveals", func() bool { return c.Progress().Settled == 1 })
+		time.Sleep(time.Second)
+		restore := c.backUpAll("replica")
+		c.Resume("replayer")
+		c.WaitClosed(1)
+		restore()
+		c.Restart("replica")
+		c.WaitReady("replica")
+		bubble.Eventually(t, "the verdicts again", func() bool { return c.Progress().Frozen >= 1 })
+	})
+}
