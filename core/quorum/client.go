@@ -36,6 +36,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -83,6 +84,7 @@ const (
 	// RetryDelay separates further attempts, once every replica has been asked.
 	RetryDelay = 50 * time.Millisecond
 	// A call fails once no replica has passed a check for GiveUpAfter, and in any case after CallTimeout.
+	// That and StuckAfter are longer for a call that carries much: see load.go.
 	// A command waits as long for any other node whose answer it needs.
 	GiveUpAfter = 10 * time.Second
 	CallTimeout = time.Minute
@@ -93,6 +95,7 @@ type Client struct {
 	Self      *node.Self
 	Replicas  []string            // nil for one of the operator's nodes; see servers
 	Preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
+	Passed    atomic.Uint32       // how many servers after that one were silent, when a second answer was last needed
 	Uploads   *semaphore.Weighted // limits the bytes of openings in flight to MaxUploads
 	Wary      bool                // the client does not stay with a slow replica
 	Checked   *sync.Map           // from a factID to its verification; if nil, a fact is verified each time
@@ -178,7 +181,8 @@ type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 // verification, that counts as a failure of that replica only, and the next one is asked. A refusal such as ErrNotYet
 // is unsigned, so it is believed only once two replicas have given it. Otherwise one could talk any node out of its work.
 func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(caller, CallTimeout)
+	carried := new(load)
+	ctx, cancel := context.WithCancel(context.WithValue(caller, loadKey{}, carried))
 	defer cancel()
 	type answer struct {
 		replica int
@@ -197,14 +201,16 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		next      = int(preferred % uint32(n))
 		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
 		askNext   = time.NewTimer(0)
+		timeout   = time.NewTimer(CallTimeout)
 		began     = time.Now()
 	)
 	defer askNext.Stop()
+	defer timeout.Stop()
 	lastAlive.Store(new(time.Now()))
 	ask := func(i int) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		conn := c.Self.RPC.Dial(servers[i])
+		conn := measuredConn{c.Self.RPC.Dial(servers[i])}
 		r := Server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
 		go monitor(ctx, r, c.FailoverAfter(), &lastAlive, stalls)
 		value, err := try(ctx, r)
@@ -227,6 +233,13 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 					}
 				}
 			}
+			continue
+		case <-timeout.C:
+			left := CallTimeout + rpc.LongestTime(carried.size()) - time.Since(began)
+			if left <= 0 {
+				return none, unavailable(caller, errs)
+			}
+			timeout.Reset(left)
 			continue
 		case <-stalls:
 		case a := <-answers:
@@ -282,13 +295,15 @@ func IsCheck(call context.Context) bool {
 // for timeout.
 func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
 	stuck, wait := time.After(timeout), CheckEvery
+	began, carried := time.Now(), ctx.Value(loadKey{}).(*load)
 	if ctx.Value(longPollKey{}) != nil {
 		wait += PollHold
 	}
 	for ; ; wait = CheckEvery {
 		select {
 		case <-time.After(wait):
-			check, cancel := context.WithTimeout(ctx, CheckEvery)
+			behind := min(rpc.FairTime(carried.size()), rpc.AnswerTimeout) // A check shares the link with the bytes.
+			check, cancel := context.WithTimeout(ctx, CheckEvery+behind)
 			_, err := r.Status(metadata.AppendToOutgoingContext(check, checkKey, "yes"), &replicapb.StatusRequest{})
 			cancel()
 			if ctx.Err() != nil {
@@ -299,6 +314,10 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 				continue
 			}
 		case <-stuck:
+			if left := timeout + rpc.FairTime(carried.size()) - time.Since(began); left > 0 {
+				stuck = time.After(left)
+				continue
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -387,6 +406,7 @@ func (c *Client) ReadEpoch(ctx context.Context, open epochStream, request *repli
 		var part *replicapb.Data
 		part, err = stream.Recv()
 		all = append(all, part.GetData()...)
+		Carries(ctx, len(all))
 	}
 	if err == io.EOF {
 		return all, nil

@@ -74,12 +74,15 @@ type failedBlob struct {
 type dueRetry struct {
 	reveal wire.Reveal // one of those that name it
 	reruns int
+	rank   int // in the queue
 }
 
 // asideList holds the challenges that have been set aside. It is safe for concurrent use.
 type asideList struct {
 	mu    sync.Mutex
 	blobs map[blobID]*failedBlob
+
+	overdue func(blobID) bool // whether its term is over; may be nil
 }
 
 // add sets a challenge aside.
@@ -94,7 +97,8 @@ func (l *asideList) add(reveal wire.Reveal, profile wire.Hash) {
 }
 
 // takeDue returns up to most blobs that should be retried now, among those that have or have not failed again. Those that have
-// failed least come first, and then the oldest. The caller must pass each to failed or remove.
+// failed least come first, and then the oldest. But those whose term is over come before all, or new failures could
+// keep them from their last tries for ever. The caller must pass each to failed or remove.
 //
 // While no replayer has a blob's profile, it is retried only once in [sleep.LongestBackoff].
 // That attempt cannot succeed, but it is how the checker finds that the other two have decided the epoch,
@@ -103,14 +107,18 @@ func (l *asideList) takeDue(failedAgain bool, most int, offered func(profile wir
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	for _, b := range l.blobs {
+	for id, b := range l.blobs {
 		isDue := !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= sleep.LongestBackoff)
 		if (b.reruns > 0) == failedAgain && !b.retrying && isDue {
-			due = append(due, dueRetry{b.reveals[0], b.reruns})
+			rank := b.reruns
+			if l.overdue != nil && l.overdue(id) {
+				rank = -1
+			}
+			due = append(due, dueRetry{b.reveals[0], b.reruns, rank})
 		}
 	}
 	slices.SortFunc(due, func(a, b dueRetry) int {
-		return cmp.Or(cmp.Compare(a.reruns, b.reruns), cmp.Compare(a.reveal.Epoch, b.reveal.Epoch))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.reveal.Epoch, b.reveal.Epoch))
 	})
 	due = due[:min(len(due), most)]
 	for _, d := range due {
@@ -221,11 +229,13 @@ func (c *checker) endRetry(ctx context.Context, ch challenge, rs rulings, err er
 		c.aside.remove(ch.reveal)
 	case ctx.Err() == nil:
 		c.fault(err)
-		if c.fail(c.aside.failuresOf(ch.reveal), blobID{ch.reveal.Epoch, ch.reveal.Blob}) {
+		failure, ok := errors.AsType[*replayError](err)
+		f, id := c.aside.failuresOf(ch.reveal), blobID{ch.reveal.Epoch, ch.reveal.Blob}
+		ran, lacking := ok && failure.error != errLacking, ok && failure.error == errLacking
+		if c.fail(f, id) && (!lacking || c.replayersHaveSettled()) || ran && c.isLongOverdue(f, id) {
 			c.giveUp(ctx, c.aside.remove(ch.reveal), err)
 			return
 		}
-		failure, ok := errors.AsType[*replayError](err)
-		c.aside.failed(ch.reveal, ok && failure.error != errLacking)
+		c.aside.failed(ch.reveal, ran)
 	}
 }

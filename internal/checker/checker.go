@@ -65,11 +65,12 @@ import (
 // replica for the blob. A small blob comes in the first reply. For a larger one the reply has only the
 // size, and the checker asks again once it has reserved that much of openingBytes.
 const (
-	window       = 2048      // challenges in progress at once
-	fetchers     = 32        // first requests for blobs in flight at once
-	smallBlob    = 256 << 10 // the largest blob that a first request returns
-	openingBytes = 50 << 20  // total size of the blobs being judged; the largest opening fits twice
-	keptEpochs   = 4         // how many epochStates are cached
+	window        = 2048      // challenges in progress at once
+	fetchers      = 32        // first requests for blobs in flight at once
+	smallBlob     = 256 << 10 // the largest blob that a first request returns
+	openingBytes  = 50 << 20  // total size of the blobs being judged; the largest opening fits twice
+	downloadBytes = 8 << 20   // total size of the larger blobs in flight, unless one alone is more
+	keptEpochs    = 4         // how many epochStates are cached
 )
 
 // voteEvery is how long votes are collected before they are written, unless many are waiting. Each
@@ -100,12 +101,14 @@ type checker struct {
 	pool   *pool
 	queue  *ledger.Queue
 
-	aside    asideList
-	missing  missingList
-	terms    *termStarts
-	fetching *semaphore.Weighted // limited to fetchers
-	openings *semaphore.Weighted // limited to openingBytes
-	votes    chan *evidence.Vote // signed votes that wait for submit
+	aside     asideList
+	missing   missingList
+	terms     *termStarts
+	fetching  *semaphore.Weighted // limited to fetchers
+	openings  *semaphore.Weighted // limited to openingBytes
+	downloads *semaphore.Weighted // limited to downloadBytes
+	archived  archiveWatch
+	votes     chan *evidence.Vote // signed votes that wait for submit
 
 	attestations atomic.Pointer[wire.Attestations] // of all the checkers; nil until the ledger has answered
 
@@ -120,14 +123,15 @@ type checker struct {
 func Run(ctx context.Context, self *node.Self, o Options) error {
 	c := &checker{
 		Options: o, self: self, ledger: ledger.NewWary(self), pool: newPool(self),
-		aside:    asideList{blobs: map[blobID]*failedBlob{}},
-		missing:  missingList{blobs: map[blobID][]wire.Reveal{}},
-		terms:    loadTermStarts(self),
-		fetching: semaphore.NewWeighted(fetchers),
-		openings: semaphore.NewWeighted(openingBytes),
-		votes:    make(chan *evidence.Vote, quorum.MaxBatch),
+		aside:     asideList{blobs: map[blobID]*failedBlob{}},
+		missing:   missingList{blobs: map[blobID][]wire.Reveal{}},
+		terms:     loadTermStarts(self),
+		fetching:  semaphore.NewWeighted(fetchers),
+		openings:  semaphore.NewWeighted(openingBytes),
+		downloads: semaphore.NewWeighted(downloadBytes),
+		votes:     make(chan *evidence.Vote, quorum.MaxBatch),
 	}
-	c.queue = c.ledger.Unvoted()
+	c.queue, c.aside.overdue = c.ledger.Unvoted(), c.termIsOver
 	c.registerMetrics()
 	templates, err := readTemplates(o.Probes)
 	if err != nil {
@@ -144,7 +148,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	g.Go(func() error { return c.serve(ctx) })
 	remind := func(ctx context.Context) { quorum.LoadMemory(c.self).Run(ctx, (*quorum.Client).Remind) }
 	for _, stage := range []func(context.Context){
-		c.draw, remind, c.take, c.retryAside, c.saveTermStarts, c.endSplits, c.submit,
+		c.draw, remind, c.take, c.retryAside, c.saveTermStarts, c.endSplits, c.submit, c.watchArchive,
 		c.followAttestations, c.attest, probes.run,
 	} {
 		g.Go(func() error { stage(ctx); return nil })
@@ -348,6 +352,8 @@ func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 }
 
 func (c *checker) judgeBlob(ctx context.Context, ch challenge, retry bool) (rulings, error) {
+	replaying, done := c.archived.until(ctx, ch.reveal.Epoch)
+	defer done()
 	blob, release, err := c.fetch(ctx, &ch.reveal)
 	if err != nil {
 		return nil, err
@@ -357,8 +363,11 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge, retry bool) (ruli
 	rs, err := judge(a, accord.SecretsAt(c.self.Secrets, a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
-		return c.pool.replay(ctx, j, confirm, retry)
+		return c.pool.replay(replaying, j, confirm, retry)
 	})
+	if err != nil && errors.Is(context.Cause(replaying), quorum.ErrFrozen) {
+		return nil, quorum.ErrFrozen
+	}
 	if errors.Is(err, inference.ErrWrongKey) { // Only a restart can mend that, so it must not keep the other epochs' challenges waiting.
 		err = &replayError{error: err}
 	}
@@ -385,7 +394,7 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 		c.openings.Release(int64(size))
 	}
 	if len(blob) < size {
-		blob, _, err = c.ledger.OpeningUpTo(ctx, reveal, uint32(size))
+		blob, err = c.download(ctx, reveal, size)
 	}
 	if err == nil && len(blob) != size {
 		c.ledger.AskAnother() // or the client would stay with it, since it answered
@@ -396,6 +405,16 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 		return nil, nil, err
 	}
 	return blob, release, nil
+}
+
+// download fetches a large blob. Few share the link at once, so that each is done within its time.
+func (c *checker) download(ctx context.Context, reveal *wire.Reveal, size int) ([]byte, error) {
+	weight := int64(min(size, downloadBytes))
+	if err := c.downloads.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer c.downloads.Release(weight)
+	return c.ledger.LargeOpening(ctx, reveal, size)
 }
 
 // submit writes the queued votes to the ledger in batches, until ctx ends. A majority's saving a

@@ -42,6 +42,28 @@ func (c *checker) fail(f *failures, id blobID) (giveUp bool) {
 	return f.tries >= leastTries && longEnough && evidence.MayGiveUp(a, began, sealed)
 }
 
+// termIsOver reports whether a blob first failed so long ago that it may be given up.
+func (c *checker) termIsOver(id blobID) bool {
+	began, ok := c.terms.start(id)
+	return ok && evidence.MayGiveUp(c.self.Accord(), began, c.self.Epoch()-1)
+}
+
+// isLongOverdue reports whether this process has failed at a blob for two whole terms. If it has still not had all its
+// tries, failing replays come faster than they can be retried, and waiting would only lengthen the queue.
+func (c *checker) isLongOverdue(f *failures, id blobID) bool {
+	a, sealed := c.self.Accord(), c.self.Epoch()-1
+	term := evidence.GiveUpAfter(a.TermsAt(sealed).Policy)
+	return f.since > 0 && f.tries > 1 && c.termIsOver(id) && evidence.Between(a, f.since, sealed)/2 > term
+}
+
+// replayersHaveSettled reports whether replayers have been there for long enough to have vetted their engines. Until
+// then, that they lack a profile says nothing.
+func (c *checker) replayersHaveSettled() bool {
+	term := evidence.GiveUpAfter(c.self.Policy())
+	since := c.pool.connectedAt.Load()
+	return since != nil && time.Since(*since) > max(term/ownShare, min(term/2, time.Minute))
+}
+
 // giveUp votes on challenges that have been taken off their list, so that this process casts no other vote on them.
 func (c *checker) giveUp(ctx context.Context, reveals []wire.Reveal, cause error) {
 	c.self.Log.Error("giving up challenges that cannot be replayed",

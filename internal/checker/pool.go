@@ -49,8 +49,9 @@ var (
 type pool struct {
 	checkerpb.UnimplementedCheckerServer
 	self        *node.Self
-	slots, busy atomic.Int64 // of all the profiles together
-	begun       atomic.Int64 // jobs that a slot has taken, ever
+	slots, busy atomic.Int64              // of all the profiles together
+	begun       atomic.Int64              // jobs that a slot has taken, ever
+	connectedAt atomic.Pointer[time.Time] // when a replayer last came while there was none
 
 	mu     sync.Mutex
 	queues map[queueID]*queue
@@ -238,6 +239,9 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	}
 	caller, _ := peer.FromContext(ctx) // all of a replayer's slots share one connection
 	replayer := caller.Addr.String()
+	if profile == noProfile && !p.connected() {
+		p.connectedAt.Store(new(time.Now()))
+	}
 	shared, pinned := p.queue(profile), p.queueOf(queueID{profile, replayer})
 	for _, q := range []*queue{pinned, shared} {
 		q.slots.Add(1)

@@ -63,6 +63,14 @@ func (t *termStarts) begin(id blobID, open uint64) uint64 {
 	return t.byBlob[id].since
 }
 
+// start returns the epoch in which a blob's term began, if it has.
+func (t *termStarts) start(id blobID) (epoch uint64, begun bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, begun := t.byBlob[id]
+	return s.since, begun
+}
+
 // saveTermStarts keeps the file up to date, until ctx ends. It leaves out the epochs that are proved to be archived.
 func (c *checker) saveTermStarts(ctx context.Context) {
 	for t := c.terms; sleep.Beat(ctx, time.Second); {

@@ -43,12 +43,23 @@ func (c *Client) Opening(ctx context.Context, reveal *wire.Reveal) ([]byte, erro
 // The blob may be lost. So the call ends with [quorum.ErrUnavailable] once every replica has failed to give it, and one of
 // them twice. It waits for one that is only slow, which may be the only one in reach.
 func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uint32) (blob []byte, size int, _ error) {
+	return c.opening(ctx, reveal, limit, 0)
+}
+
+// LargeOpening is like [Client.OpeningUpTo] once that has given the size, and allows time for so many bytes.
+func (c *Client) LargeOpening(ctx context.Context, reveal *wire.Reveal, size int) ([]byte, error) {
+	blob, _, err := c.opening(ctx, reveal, uint32(size), size)
+	return blob, err
+}
+
+func (c *Client) opening(ctx context.Context, reveal *wire.Reveal, limit uint32, expected int) ([]byte, int, error) {
 	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var failed sync.Map // the names of replicas
 	var failures atomic.Int32
 	reply, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.OpeningReply, error) {
+		quorum.Carries(ctx, expected)
 		reply, err := r.Opening(ctx, request)
 		if err != nil && quorum.PermanentError(err) == nil {
 			if _, again := failed.LoadOrStore(r.(quorum.Server).Name, nil); !again {

@@ -83,9 +83,17 @@ func (c *Client) releases(ctx context.Context, releases []wire.Release, complain
 			return statuses, err
 		}
 		name := asked.Replicas[asked.Preferred.Load()]
-		// Go round the other replicas, starting after this one.
-		at := slices.Index(c.Replicas, name)
+		// Go round the other replicas, starting after this one. The next call begins with the two that answered first,
+		// so that it does not wait for a silent one again.
+		at, passed := slices.Index(c.Replicas, name), asked.Preferred.Load()
 		asked = &Client{&quorum.Client{Self: c.Self, Replicas: slices.Concat(c.Replicas[at+1:], c.Replicas[:at])}}
+		switch len(answers) {
+		case 0:
+			c.Preferred.Store(uint32(at))
+			asked.Preferred.Store(c.Passed.Load())
+		case 1:
+			c.Passed.Store(passed)
+		}
 		delete(answers, name)
 		for _, earlier := range answers {
 			for i := range earlier {

@@ -953,6 +953,7 @@ type GetBlobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"` // unless 0, an answer with more bytes gives only their number, so that the caller can allow for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1000,13 @@ func (x *GetBlobs) GetHashes() []byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *GetBlobs) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 // ListBlobs is answered with the hashes of an epoch's blobs, in data.
@@ -1132,6 +1140,7 @@ type Answer struct {
 	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"`                         // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
 	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`                              // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
 	Unreadable    bool           `protobuf:"varint,34,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                 // a blob that is left out may be in a file that the replica cannot read now
+	Withheld      uint32         `protobuf:"varint,42,opt,name=withheld,proto3" json:"withheld,omitempty"`                     // the bytes of blobs that were over the limit
 	GenesisId     uint64         `protobuf:"fixed64,40,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"` // of the genesis on the disk, until the replica has first caught up; otherwise 0
 	Founders      []uint64       `protobuf:"fixed64,41,rep,packed,name=founders,proto3" json:"founders,omitempty"`             // the ids of the geneses with which the replica knows the cluster to have begun
 	unknownFields protoimpl.UnknownFields
@@ -1313,6 +1322,13 @@ func (x *Answer) GetUnreadable() bool {
 		return x.Unreadable
 	}
 	return false
+}
+
+func (x *Answer) GetWithheld() uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
 }
 
 func (x *Answer) GetGenesisId() uint64 {
@@ -1897,16 +1913,17 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04WORK\x10\x04\"6\n" +
 	"\bPutBlobs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"8\n" +
+	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"N\n" +
 	"\bGetBlobs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"!\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"!\n" +
 	"\tListBlobs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"Q\n" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\xf9\x05\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\x95\x06\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1931,7 +1948,8 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04stop\x18! \x01(\v2\x12.tapseal.lane.StopR\x04stop\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\" \x01(\bR\n" +
-	"unreadable\x12\x1d\n" +
+	"unreadable\x12\x1a\n" +
+	"\bwithheld\x18* \x01(\rR\bwithheld\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18( \x01(\x06R\tgenesisId\x12\x1a\n" +
 	"\bfounders\x18) \x03(\x06R\bfoundersJ\x04\b\x10\x10\x11\"B\n" +

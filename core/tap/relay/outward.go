@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -95,8 +96,19 @@ func (r *Relay) hasRoom(epoch uint64) bool {
 			}
 		}
 	}
-	oldest, stuck := r.waiting(stuckAfter)
+	oldest, stuck := r.waiting(stuckAfter + r.timeToPost())
 	return held < maxHeld && !(stuck && oldest <= epoch)
+}
+
+// timeToPost returns how long the bytes of the held openings may fairly take. The caller holds r.mu.
+func (r *Relay) timeToPost() time.Duration {
+	held := 0
+	for _, d := range r.draws {
+		for _, p := range d.postings {
+			held += len(p.blob)
+		}
+	}
+	return rpc.FairTime(held)
 }
 
 // take rebuilds and encrypts one opening, adds it to encrypted, and reports whether it was sound. The caller holds

@@ -360,7 +360,7 @@ func (r *Relay) watch(ctx context.Context) {
 		limit := r.self.Policy().Overdue.Duration
 		r.mu.Lock()
 		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= wire.StandbyWithin })
-		_, stuck := r.waiting(limit)
+		_, stuck := r.waiting(limit + r.timeToPost())
 		stuck = stuck && time.Since(r.recorded) > limit
 		switch {
 		case !prompt || r.offered() < r.status.Drawn && !r.duty.excused || r.pruned() > r.status.Settled:

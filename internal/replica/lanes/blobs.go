@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -28,7 +31,7 @@ func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]by
 		}
 		timeout := shortTimeout
 		if n > 0 {
-			timeout = transferTimeout
+			timeout = transferTimeout + rpc.LongestTime(size)
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
 		if n > 0 && inc.roomIsScarce(size) && !inc.winRoom(ctx, q) {
@@ -67,7 +70,7 @@ func (inc *incarnation) roomIsScarce(size int) bool {
 func (inc *incarnation) winRoom(ctx context.Context, q *pb.Question) bool {
 	order, stored := inc.everyone(), 0
 	for i, to := range order {
-		r, err := inc.askOne(ctx, to, q, shortTimeout)
+		r, err := inc.askOne(ctx, to, q, shortTimeout+rpc.FairTime(proto.Size(q)))
 		if err != nil || !r.CaughtUp {
 			continue
 		}
@@ -162,10 +165,14 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash wire.Has
 	if inc.dropped(epoch) {
 		return nil, ErrDropped
 	}
-	q := &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hash[:]}}}
+	q := askForBlobs(epoch, hash[:], promptBytes)
 	lacking := 1 // the replicas that are known not to have the blob, starting with this one
 	unreadable := inc.blobs.MayHave(epoch, hash)
 	for r := range inc.ask(ctx, inc.others(), q, transferTimeout) {
+		r, err := inc.fetchWithheld(ctx, q, r)
+		if err != nil {
+			continue
+		}
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
 		}
@@ -186,6 +193,22 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash wire.Has
 	return nil, ErrNoBlob
 }
 
+// promptBytes is the most bytes of blobs that are sent before their size is known, and so within transferTimeout.
+const promptBytes = 1 << 20
+
+func askForBlobs(epoch uint64, hashes []byte, limit uint32) *pb.Question {
+	return &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hashes, Limit: limit}}}
+}
+
+// fetchWithheld asks again for the blobs that a reply has left out for their size, and otherwise returns that reply.
+func (inc *incarnation) fetchWithheld(ctx context.Context, q *pb.Question, r reply) (reply, error) {
+	if r.Withheld == 0 {
+		return r, nil
+	}
+	asked := q.GetGetBlobs()
+	return inc.askOne(ctx, r.from, askForBlobs(asked.Epoch, asked.Hashes, 0), transferTimeout+rpc.FairTime(int(r.Withheld)))
+}
+
 // serveGetBlobs returns the requested blobs that this replica has, as far as they fit in one message.
 func (inc *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
 	room := inc.blobBytes
@@ -198,6 +221,9 @@ func (inc *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
 		} else if inc.blobs.MayHave(q.Epoch, hash) {
 			a.Unreadable = true
 		}
+	}
+	if size := inc.blobBytes - room; q.Limit > 0 && size > int(q.Limit) {
+		a.Blobs, a.Withheld = nil, uint32(size)
 	}
 	a.Pruned = inc.dropped(q.Epoch)
 }
@@ -288,8 +314,11 @@ func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64,
 		if !fits(0) {
 			return ErrFull
 		}
-		q := &pb.GetBlobs{Epoch: epoch, Hashes: joinHashes(hashes[:min(len(hashes), 4096)])}
-		r, err := inc.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, transferTimeout)
+		q := askForBlobs(epoch, joinHashes(hashes[:min(len(hashes), 4096)]), promptBytes)
+		r, err := inc.askOne(ctx, source, q, transferTimeout)
+		if err == nil {
+			r, err = inc.fetchWithheld(ctx, q, r)
+		}
 		if err == nil {
 			err = inc.storeBlobs(epoch, r.Blobs, fits)
 		}

@@ -70,11 +70,17 @@ type peers []func(context.Context, *pb.Question) (*pb.Answer, error)
 func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
 	return func(yield func(reply) bool) {
 		replies := make(chan reply, len(to))
+		calls := context.WithoutCancel(ctx)
+		if timeout > transferTimeout { // A hung replica must not keep so much in memory for long. It can copy it later.
+			var stop context.CancelFunc
+			calls, stop = context.WithCancel(calls)
+			defer time.AfterFunc(transferTimeout, stop)
+		}
 		for _, i := range to {
 			go func() {
 				// The call goes on even after the caller has its quorum and cancels ctx,
 				// so that the slowest replica gets the write too.
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+				ctx, cancel := context.WithTimeout(calls, timeout)
 				defer cancel()
 				a, err := p[i](ctx, q)
 				if err != nil || len(a.Incarnations) != len(p) {
