@@ -40,11 +40,17 @@ type ProbeReport struct {
 // shortCounts begins a report whose links' counts mostly take a byte each. Every replica keeps them in memory.
 const shortCounts = math.MaxUint64
 
+// withExcused takes its place in a report that has excused probes, whose links each have a third count.
+const withExcused = shortCounts - 1
+
 // LinkProbes counts the probes of one link. A probe that failed while the replicas were not hearing
 // from the tap is left out, because the link's gap explains the failure. Both counts stop rising once
 // Sent is 65,535.
 type LinkProbes struct {
 	Sent, Receipted uint16
+
+	// Excused counts those of Sent that got no answer, for a reason that the tap has signed for: its drain, or its quota.
+	Excused uint16
 }
 
 // A LinkFailure says that most of a checker's probes of a link got no receipt, although the replicas were
@@ -87,6 +93,8 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	first := r.Epoch
 	if r.format3 {
 		first = 0
+	} else if r.hasExcused() {
+		first = withExcused
 	} else if r.isOfSecondForm() {
 		first = shortCounts
 	}
@@ -94,7 +102,7 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	if c.Reading() {
 		r.format3 = first == 0
 	}
-	if first == 0 || first == shortCounts {
+	if first == 0 || first >= withExcused {
 		r.codeWaitingAndEpoch(c)
 		wire.CodeDuration(c, &r.Length)
 		canon.List(c, &r.Doubts, func(d *LinkDoubt, c *canon.Coder) {
@@ -113,19 +121,27 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 	c.U32(&r.Delivered)
 	canon.List(c, &r.Links, func(l *LinkProbes, c *canon.Coder) {
 		for _, n := range []*uint16{&l.Sent, &l.Receipted} {
-			if first == shortCounts {
+			if first >= withExcused {
 				codeSmall(c, n)
 			} else {
 				c.U16(n)
 			}
 		}
-		c.Require(l.Receipted <= l.Sent, "more receipts than probes")
+		if first == withExcused {
+			codeSmall(c, &l.Excused)
+		}
+		c.Require(int(l.Receipted)+int(l.Excused) <= int(l.Sent), "more receipts than probes")
 	})
+	c.Require((first == withExcused) == r.hasExcused(), "a report with no excused probe must have an earlier form")
 	canon.List(c, &r.Failures, func(f *LinkFailure, c *canon.Coder) {
 		c.Name(&f.Tap)
 		wire.CodeDuration(c, &f.Length)
 		c.Bool(&f.Ongoing)
 	})
+}
+
+func (r *ProbeReport) hasExcused() bool {
+	return slices.ContainsFunc(r.Links, func(l LinkProbes) bool { return l.Excused > 0 })
 }
 
 // codeSmall encodes or decodes a count in one byte, or from 255 on in three.

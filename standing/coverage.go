@@ -66,9 +66,10 @@ type LinkCoverage struct {
 	Share             float64 `json:"recorded_share"` // of the time for which the accord declared the link
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"`
 
-	// Probes and Receipts are the medians of Reported, so that neither rests on one checker's word.
+	// These three are the medians of Reported, so that none rests on one checker's word.
 	Probes   uint64           `json:"probes"`
 	Receipts uint64           `json:"receipts"`
+	Excused  uint64           `json:"excused"`
 	Reported []ReportedProbes `json:"reported"` // in the accord's order of checkers
 
 	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
@@ -82,7 +83,8 @@ type LinkCoverage struct {
 type ReportedProbes struct {
 	Checker  string `json:"checker"`
 	Probes   uint64 `json:"probes"`   // counted as in [evidence.LinkProbes]
-	Receipts uint64 `json:"receipts"` // how many got a valid receipt, or a refusal that the tap bore out
+	Receipts uint64 `json:"receipts"` // how many got a valid receipt
+	Excused  uint64 `json:"excused"`  // how many got none because of a drain or a quota that the tap bore out
 }
 
 // A CoverageGap is a stretch of real time that does not count as recorded.

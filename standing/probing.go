@@ -25,7 +25,7 @@ func (c *CoverageClaim) countProbes(a *wire.Accord, reports []*evidence.ProbeRep
 		terms   *wire.Accord
 		checker string
 	}
-	type counts struct{ sent, receipted uint64 }
+	type counts struct{ sent, receipted, excused uint64 }
 	sums := map[source][]counts{}
 	for _, r := range reports {
 		from := source{a.At(r.Epoch), r.Signer}
@@ -36,23 +36,27 @@ func (c *CoverageClaim) countProbes(a *wire.Accord, reports []*evidence.ProbeRep
 		for i, l := range r.Links {
 			sum[i].sent += uint64(l.Sent)
 			sum[i].receipted += uint64(l.Receipted)
+			sum[i].excused += uint64(l.Excused)
 		}
 	}
 	for i := range c.Links {
 		l := &c.Links[i]
-		var sent, receipted []uint64
+		var sent, receipted, excused []uint64
 		for _, checker := range a.Names(wire.Checker) {
 			own := ReportedProbes{Checker: checker}
 			for from, sum := range sums {
 				if at := slices.Index(from.terms.Names(wire.Tap), l.Tap); at >= 0 && from.checker == checker {
 					own.Probes += sum[at].sent
 					own.Receipts += sum[at].receipted
+					own.Excused += sum[at].excused
 				}
 			}
 			l.Reported = append(l.Reported, own)
 			sent, receipted = append(sent, own.Probes), append(receipted, own.Receipts)
+			excused = append(excused, own.Excused)
 		}
 		l.Probes, l.Receipts = evidence.MedianChecker(sent), evidence.MedianChecker(receipted)
+		l.Excused = evidence.MedianChecker(excused)
 	}
 }
 
@@ -65,9 +69,9 @@ func (c *CoverageClaim) probeDoubts(a *wire.Accord, reports []*evidence.ProbeRep
 	var seldom []string
 	for _, l := range c.Links {
 		// Two checkers must each have at least one receipt, and at least expected/4 - 2 of
-		// them. A checker that is working does not fall that far short by chance.
+		// them, with the excused probes. A checker that is working does not fall that far short by chance.
 		enough := max(1, l.expected/4-2)
-		if float64(l.Receipts) < enough && !slices.Contains(failing, l.Tap) {
+		if (l.Receipts == 0 || float64(l.Receipts+l.Excused) < enough) && !slices.Contains(failing, l.Tap) {
 			seldom = append(seldom, l.Tap)
 		}
 	}

@@ -71,6 +71,16 @@ func (c *Client) Follow(
 		func() float64 { return time.Since(*answered.Load()).Seconds() })
 	replaced := rate.Sometimes{Interval: time.Minute}
 	var gossip sync.WaitGroup
+	unsaved := make(chan struct{}, 1)
+	gossip.Go(func() { // A disk that hangs must not keep the node from following the ledger.
+		for ctx.Err() == nil {
+			select {
+			case <-unsaved:
+				save()
+			case <-ctx.Done():
+			}
+		}
+	})
 	gossip.Go(func() {
 		for sleep.Beat(ctx, PollHold) {
 			silent := time.Since(*answered.Load()) >= gossipAfter
@@ -81,12 +91,12 @@ func (c *Client) Follow(
 					replaced.Do(func() { self.Log.Error("the other nodes refuse this node's key", "reason", KeyReplacedAdvice) })
 				}
 			}
-			save()
+			sleep.Wake(unsaved)
 		}
 	})
 	_, err := c.Await(ctx, func(status Status) bool {
 		answered.Store(new(time.Now()))
-		save()
+		sleep.Wake(unsaved)
 		onStatus(ctx, status)
 		return false
 	})

@@ -2,16 +2,17 @@ package checker
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file judges probes that find a link's port closed while its tap runs. A tap that is stopping closes it, and lets
-// its answers end. The probes go on, and would reach whatever else took that address. So one that is refused a
-// connection has tested the link, provided that the tap has signed that it is draining.
+// its answers end. The probes go on, and would reach whatever else took that address. So one that gets no output
+// is excused, provided that the tap has signed that it is draining. How it failed does not matter, since a proxy turns
+// a closed port into any kind of error.
 
 // drainsInARow is how many of the longest drains may follow each other, as when an upgrade is rolled back. Beyond that
 // a link must have been open for as long as it is closed, or drains would be gaps with no budget.
@@ -62,10 +63,6 @@ func (c *probeCounters) foundDraining(link quorum.Link, now time.Time) (excused 
 	if !l.drain.goesOn(link, now) || c.open == nil {
 		return false
 	}
-	if i := slices.Index(c.open.taps, link.Tap); i >= 0 {
-		raise(&c.open.Links[i].Sent)
-		raise(&c.open.Links[i].Receipted)
-		c.changed(now)
-	}
+	c.addProbe(link.Tap, evidence.LinkProbes{Sent: 1, Excused: 1}, now)
 	return true
 }

@@ -59,7 +59,7 @@ func (c *checker) isLongOverdue(f *failures, id blobID) bool {
 // replayersHaveSettled reports whether replayers have been there for long enough to have vetted their engines. Until
 // then, that they lack a profile says nothing.
 func (c *checker) replayersHaveSettled() bool {
-	term := evidence.GiveUpAfter(c.self.Policy())
+	term := evidence.GiveUpAfter(*c.self.Policy())
 	since := c.pool.connectedAt.Load()
 	return since != nil && time.Since(*since) > max(term/ownShare, min(term/2, time.Minute))
 }

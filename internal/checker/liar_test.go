@@ -95,7 +95,7 @@ func TestACheckerLeavesAReplicaThatGivesFalseSizes(t *testing.T) {
 			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
 		}
 		self := nodes.Self("checker-0")
-		c := &checker{self: self, ledger: ledger.New(self), fetching: semaphore.NewWeighted(1), openings: semaphore.NewWeighted(openingBytes)}
+		c := &checker{self: self, ledger: ledger.New(self), fetching: semaphore.NewWeighted(1), openings: semaphore.NewWeighted(openingBytes), downloads: semaphore.NewWeighted(downloadBytes)}
 		c.ledger.Preferred.Store(0)
 		var err error
 		for range 2 {

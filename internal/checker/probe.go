@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -234,15 +233,15 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	if counts {
 		p.counters.asked(link.Tap, template.form)
 	}
-	// Customers' libraries try again after a 429, and say so. A bypass could otherwise serve only those tries. No number
-	// of tries is the last, and only the first is counted.
+	// Customers' libraries try again after most failures, and say so. A bypass could otherwise serve only those tries.
+	// No number of tries is the last, and only the first is counted.
 	for n := 0; p.try(ctx, link, template.retried(n), counts && n == 0) && rand.N(3) > 0; n++ {
 		sleep.For(ctx, time.Second) // a tap's Retry-After
 	}
 }
 
-// try sends a probe's request once, and reports whether it got the status 429.
-func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, counts bool) (refused bool) {
+// try sends a probe's request once, and reports whether a customer's library would send it again.
+func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, counts bool) (again bool) {
 	a, policy := p.self.Accord(), p.self.Policy()
 	tap, ok := a.LastListed(link.Tap)
 	if !ok {
@@ -260,7 +259,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
 	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, timeout)
 	slow.Stop()
-	refused = x.status == http.StatusTooManyRequests
+	refused := x.status == http.StatusTooManyRequests
 	if refused {
 		p.counters.turnedAway(counted.Load())
 	}
@@ -284,10 +283,13 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)
 	}
-	if counts && live && errors.Is(x.err, syscall.ECONNREFUSED) && p.isDraining(ctx, link) {
+	if counts && live && !tested && found == dark && x.answerSize() == 0 && p.isDraining(ctx, link) {
 		counts = false
 	}
-	if counts && found != rerouted && (tested || live || outwaited.Load()) {
+	if counts && tested && found != receipted {
+		excused := evidence.LinkProbes{Sent: 1, Excused: 1}
+		p.counters.countAs(link.Tap, template.form, excused, policy.Silence.Duration, time.Now())
+	} else if counts && found != rerouted && (tested || live || outwaited.Load()) {
 		log := p.counters.count(link.Tap, template.form, tested, policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
@@ -309,7 +311,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 		}
 	}
 	p.testify(ctx, link, tap.Public, x, found, report)
-	return refused
+	return x.wouldBeRetried()
 }
 
 // checkRecord returns what a probe has found, once its receipt has been looked up in the lane. The last result is false

@@ -54,5 +54,15 @@ func (c *probeCounters) refusedShare(head wire.Head) (share float64, ok bool) {
 	}
 	l.head = head
 	refused := head.Counters.TurnedAway[wire.ByClient] - before.TurnedAway[wire.ByClient]
-	return float64(refused) / float64(refused+head.Counters.Admitted-before.Admitted), true
+	return float64(refused) / float64(refused+max(1, clientsServed(&head.Counters)-clientsServed(&before))), true
+}
+
+// clientsServed counts the clients' requests that the operator has begun to answer, or has refused. Admitted would count
+// the seeds of idle work too.
+func clientsServed(c *wire.Counters) uint64 {
+	n := c.Begun
+	for _, refused := range c.Refused {
+		n += refused
+	}
+	return n
 }

@@ -194,6 +194,11 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 	next := &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now, nil}
 	if c.open != nil {
 		c.open.next = next
+		for _, d := range c.open.Doubts {
+			if d.Bypassed > 0 || d.Odd > 0 {
+				c.doubtBetween(c.open, next, d.Tap)
+			}
+		}
 	}
 	c.open = next
 	c.changed(now)
@@ -239,7 +244,7 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 }
 
 // sighted counts a probe that may have got output with no valid receipt. It does so in the open report, and in the one that
-// was open when the probe was sent, since the output may belong to either epoch.
+// was open when the probe was sent, since the output may belong to either epoch, or to any between.
 func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenSent *report, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -253,10 +258,29 @@ func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenS
 	if whenSent != nil && whenSent != c.open {
 		whenSent.doubt(tap, count)
 		c.revised(whenSent)
+		c.doubtBetween(whenSent, c.open, tap)
 	}
 	if c.open != nil {
 		c.open.doubt(tap, count)
 		c.changed(now)
+	}
+}
+
+// doubtBetween gives a link an odd probe in every epoch between those of two reports, unless it has one there. It makes
+// reports for the epochs of which this process never heard that they were open. The caller holds c.mu.
+func (c *probeCounters) doubtBetween(first, last *report, tap string) {
+	for r := first; r.Epoch+1 < last.Epoch; {
+		if epoch := r.Epoch + 1; r.next.Epoch > epoch {
+			terms := last.terms.At(epoch)
+			skipped := &report{terms: terms, taps: terms.Names(wire.Tap), began: r.next.began, next: r.next}
+			skipped.Epoch, skipped.Run, skipped.Links = epoch, c.run, make([]evidence.LinkProbes, len(skipped.taps))
+			r.next = skipped
+		}
+		r = r.next
+		if d := r.Doubt(tap); d.Bypassed == 0 && d.Odd == 0 && slices.Contains(r.taps, tap) {
+			r.doubt(tap, func(d *evidence.LinkDoubt) { d.Odd = 1 })
+			c.revised(r)
+		}
 	}
 }
 
@@ -325,6 +349,18 @@ func (l linkHistory) longestUnanswered() (form probeForm, longest time.Duration)
 // link's tap was not running. Failures must have been ahead for minDuration before the link counts as
 // failing. The result says whether the caller should log this failure.
 func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDuration time.Duration, now time.Time) (log bool) {
+	probe := evidence.LinkProbes{Sent: 1}
+	if receipted {
+		probe.Receipted = 1
+	}
+	return c.countAs(tap, form, probe, minDuration, now)
+}
+
+// countAs is like count. An excused probe keeps the link from failing, as a receipt does.
+func (c *probeCounters) countAs(
+	tap string, form probeForm, probe evidence.LinkProbes, minDuration time.Duration, now time.Time,
+) (log bool) {
+	receipted := probe.Receipted+probe.Excused > 0
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link(tap)
@@ -350,19 +386,23 @@ func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDur
 	if log {
 		l.logged = now
 	}
+	c.addProbe(tap, probe, now)
+	return log
+}
+
+// addProbe adds one probe to the open report. The caller holds c.mu.
+func (c *probeCounters) addProbe(tap string, probe evidence.LinkProbes, now time.Time) {
 	if c.open == nil {
-		return log
+		return
 	}
 	if i := slices.Index(c.open.taps, tap); i >= 0 {
 		if counts := &c.open.Links[i]; counts.Sent < math.MaxUint16 {
 			counts.Sent++
-			if receipted {
-				counts.Receipted++
-			}
+			counts.Receipted += probe.Receipted
+			counts.Excused += probe.Excused
 		}
 		c.changed(now)
 	}
-	return log
 }
 
 // gotReceipt renews what a link may pass off as tests without one: refusals at its quota, and the time of a drain.

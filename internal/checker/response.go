@@ -114,7 +114,7 @@ func (x probeResult) brokeOff() bool {
 // eventStarts has the ways in which a tap begins the events of a stream.
 var eventStarts = []string{
 	`data: {"id":"chatcmpl-`, `data: {"id":"cmpl-`, `data: {"error":`, "data: [DONE]", "event: ",
-	openai.ReceiptComment, openai.InterimComment, openai.KeepAlive,
+	openai.ReceiptComment, openai.InterimComment, openai.UsageComment, openai.KeepAlive,
 }
 
 // deltaTexts are the members in which Anthropic's messages have their output.

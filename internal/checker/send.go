@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ var (
 	errNoRoom  = errors.New("too many probes are waiting for their answers")
 	errStalled = errors.New("the answer has stopped growing")
 	errReset   = errors.New("the link reset the stream")
+	errTooLong = errors.New("the response is longer than any answer")
 	errOldHTTP = errors.New("the response has no body, unless it is read as HTTP/1.1")
 
 	http2Reset = regexp.MustCompile(`^stream error: stream ID \d+; \w+; received from peer$`)
@@ -59,7 +61,9 @@ type probeResult struct {
 	request, response []byte
 	receipt           string           // from the header
 	status            int              // of the response, or 0
+	connected         bool             // something took the connection
 	begun             bool             // the link sent something
+	toldToRetry       bool             // by a header that customers' libraries obey
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
@@ -74,6 +78,14 @@ func (x probeResult) garbled() bool {
 // abandoned reports whether the checker hung up. A customer who waited longer might have got more.
 func (x probeResult) abandoned() bool {
 	return errors.Is(x.err, errStalled) || errors.Is(x.err, errNoRoom) || errors.Is(x.err, context.DeadlineExceeded)
+}
+
+// wouldBeRetried reports whether OpenAI's and Anthropic's libraries would send the request again, and could be told
+// apart from a new client.
+func (x probeResult) wouldBeRetried() bool {
+	statuses := []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
+	return slices.Contains(statuses, x.status) || x.status >= 500 || x.status >= 400 && x.toldToRetry ||
+		x.connected && x.err != nil && !x.abandoned()
 }
 
 // failure says why a probe got no receipt, in text that is safe to log.
@@ -143,7 +155,7 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	defer func() {
 		slow.Stop()
 		s.held.Add(-probeCost - int64(len(x.response)))
-		x.begun = begun.Load()
+		x.begun, x.connected = begun.Load(), connected.Load()
 		if x.err != nil && ctx.Err() != nil {
 			x.err = context.Cause(ctx)
 		}
@@ -166,16 +178,27 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	}
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
-	x.signed = signedConnection(response)
+	x.signed, x.toldToRetry = signedConnection(response), response.Header.Get("X-Should-Retry") == "true"
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
 	go s.endIfStalled(ctx, cancel, x, &received)
-	body := bufio.NewReaderSize(io.LimitReader(response.Body, probeBytes), len(openai.KeepAlive))
+	decoded, err := decompress(response)
+	if err != nil {
+		x.err = err
+		return x
+	}
+	defer decoded.Close()
+	limited := &io.LimitedReader{R: decoded, N: probeBytes}
+	body := bufio.NewReaderSize(limited, len(openai.KeepAlive))
 	x.keptAlive, x.err = skipKeepAlives(body)
 	if x.err == nil {
 		x.firstBytes, x.err = s.read(body, &received)
 	}
-	x.response = *received.Load()
+	x.response = withoutUsage(*received.Load())
+	s.held.Add(int64(len(x.response) - len(*received.Load())))
+	if limited.N == 0 {
+		x.err = errTooLong
+	}
 	if x.err == nil && len(x.response) == 0 && !response.ProtoAtLeast(1, 1) { // Go then ignores chunks, and some clients do not.
 		x.err = errOldHTTP
 	}
@@ -235,7 +258,7 @@ func (s *sender) endIfStalled(ctx context.Context, cancel context.CancelCauseFun
 	most, grew := 0, time.Now()
 	// Growth is dated by the look that finds it, and most answers come at once. So the first look is early.
 	for pause := time.Second / 2; sleep.For(ctx, pause); pause = stalledAfter / 3 {
-		x.response = *received.Load()
+		x.response = withoutUsage(*received.Load())
 		if size := x.answerSize(); size > most || len(x.response) == 0 {
 			most, grew = size, time.Now()
 		} else if time.Since(grew) >= stalledAfter {

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
@@ -30,9 +31,8 @@ func newSiblings(self *node.Self, path string) (*receipt.Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(roster.Latest().Sites, func(s evidence.Site) bool { return s.Accord == self.Accord().ID() }) {
-		self.Log.Warn("the roster does not list this site, so receipts from its sites count as a bypass", "file", path)
-		return nil, nil
+	if !listsSite(roster, self.Accord()) {
+		self.Log.Warn("until the roster lists this site, receipts from its sites count as a bypass", "file", path)
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine)}
 	transport.DisableKeepAlives = true
@@ -45,13 +45,18 @@ func newSiblings(self *node.Self, path string) (*receipt.Verifier, error) {
 	return v, nil
 }
 
+func listsSite(roster evidence.Roster, a *wire.Accord) bool {
+	return slices.ContainsFunc(roster.Latest().Sites, func(s evidence.Site) bool { return s.Accord == a.ID() })
+}
+
 // atSibling judges again a probe that has no valid receipt from this site, and was found to be as given. The result is
 // rerouted if another site has it on record. It is odd, which accuses nobody, if the office does not say within
 // lookUpFor.
 func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, found sighting) sighting {
 	_, ended, streamed := readLeniently(x.response)
 	reached := func(site *receipt.Verifier) bool { return site.Accord() != nil && x.reachedTap(site.Accord()) }
-	if found != unreceipted && slices.ContainsFunc(p.siblings.Sites(), reached) {
+	if found != unreceipted && listsSite(p.siblings.Roster(), p.self.Accord()) &&
+		slices.ContainsFunc(p.siblings.Sites(), reached) {
 		return dark
 	}
 	e := &receipt.Exchange{Request: x.request, Response: x.response, Receipt: cmp.Or(streamed, x.receipt), Sent: sent}
@@ -80,6 +85,11 @@ func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, f
 
 // askSibling has the site that gave a receipt look it up. If it is missing, that site gets a finding.
 func (p *prober) askSibling(ctx context.Context, e *receipt.Exchange) (receipt.State, error) {
+	if !listsSite(p.siblings.Roster(), p.self.Accord()) { // A later edition may.
+		if err := p.siblings.Refresh(ctx); err != nil || !listsSite(p.siblings.Roster(), p.self.Accord()) {
+			return "", cmp.Or(err, receipt.ErrInvalid)
+		}
+	}
 	site, err := p.siblings.Site(ctx, e)
 	if err != nil {
 		return "", err

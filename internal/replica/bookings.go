@@ -11,13 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
-
-var bookingAccess = rpc.Access{pb.Replica_Book_FullMethodName: {wire.Office}}
 
 // maxBookings bounds the memory that an office can take.
 const maxBookings = 4096

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -43,7 +44,7 @@ func (c companion) copyEach(ctx context.Context, sources []string) error {
 	defer cancel()
 	for _, name := range sources {
 		if _, err := c.copier.copyPeer(ctx, name, 0); err != nil {
-			return fmt.Errorf("copying the facts of %s: %v", name, err)
+			return fmt.Errorf("copying the facts of %w", lanes.SourceError{Source: name, Cause: err})
 		}
 	}
 	return nil

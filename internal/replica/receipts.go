@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -246,25 +248,32 @@ func (r *receipts) saveComplaint(release *wire.Release) error {
 
 // pursue is the task that looks up each complaint that this replica has heard, until it is an exhibit or its record turns up.
 func (r *receipts) pursue(ctx context.Context, state rules.State) error {
-	for release := range state.SavedComplaints() {
-		state, err := r.copier.fresh(ctx)
-		if err != nil {
+	complaints := slices.Collect(state.SavedComplaints())
+	errs := make([]error, len(complaints))
+	for _, i := range rand.Perm(len(complaints)) { // One that keeps failing, however slowly, must hold up no other.
+		errs[i] = r.pursueOne(ctx, complaints[i])
+	}
+	return errors.Join(errs...)
+}
+
+func (r *receipts) pursueOne(ctx context.Context, release *wire.Release) error {
+	state, err := r.copier.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	lookups, err := r.lookUp(ctx, state, []wire.Release{*release})
+	if err != nil {
+		return err
+	}
+	missing := lookups[0].status.State == ledger.Missing
+	if missing {
+		if err := r.complain(ctx, state, &lookups[0]); err != nil {
 			return err
 		}
-		lookups, err := r.lookUp(ctx, state, []wire.Release{*release})
-		if err != nil {
-			return err
-		}
-		missing := lookups[0].status.State == ledger.Missing
-		if missing {
-			if err := r.complain(ctx, state, &lookups[0]); err != nil {
-				return err
-			}
-		}
-		// While the lane is open, an exhibit that claims less may be a liar's, and the complaint may yet prove more.
-		if !missing || state.HasExhibit(release.Lane, evidence.ReceiptMissing) || !lookups[0].Unsealed() && state.HasExhibit(release.Lane, evidence.ReceiptUnproven) {
-			r.change(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
-		}
+	}
+	// While the lane is open, an exhibit that claims less may be a liar's, and the complaint may yet prove more.
+	if !missing || state.HasExhibit(release.Lane, evidence.ReceiptMissing) || !lookups[0].Unsealed() && state.HasExhibit(release.Lane, evidence.ReceiptUnproven) {
+		r.change(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
 	}
 	return nil
 }

@@ -54,6 +54,7 @@ var access = rpc.Access{
 	pb.Replica_Draw_FullMethodName:       {wire.Office, wire.Checker},
 	pb.Replica_Remind_FullMethodName:     {wire.Office, wire.Checker, wire.Tap},
 	pb.Replica_Orders_FullMethodName:     {wire.Office},
+	pb.Replica_Book_FullMethodName:       {wire.Office},
 	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
 	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 
@@ -89,7 +90,7 @@ type reading func(context.Context) (rules.State, error)
 func (s *service) evidenceOf(first, last uint64) reading {
 	return func(ctx context.Context) (rules.State, error) {
 		if ledger.AsksForSavedOnly(ctx) {
-			return s.local(), s.guard.checkReady()
+			return s.local(), nil // Even before it has caught up: the reader takes it only as proof of a violation.
 		}
 		state, err := s.copier.fresh(ctx)
 		if err != nil {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tapseal/tapseal/core/parallel"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -22,6 +25,7 @@ var ballotAccess = rpc.Access{
 	ballotpb.Ballots_Vote_FullMethodName:   {wire.Replica},
 	ballotpb.Ballots_Lead_FullMethodName:   {wire.Replica},
 
+	ballotpb.Ballots_CloseAll_FullMethodName:      {wire.Replica},
 	ballotpb.Ballots_CosignBacklog_FullMethodName: {wire.Replica},
 }
 
@@ -30,7 +34,8 @@ var ballotAccess = rpc.Access{
 type voter struct {
 	ballotpb.UnimplementedBallotsServer
 	*decider
-	forItself bool // the caller is this replica, whoever's call ctx is from
+	copying   *sleep.Mutex // if set, the slots of one call take turns to catch up
+	forItself bool         // the caller is this replica, whoever's call ctx is from
 }
 
 func (v voter) caller(ctx context.Context) string {
@@ -42,6 +47,10 @@ func (v voter) caller(ctx context.Context) string {
 
 // catchUp copies the caller's facts, if a slot is still ahead of this replica.
 func (v voter) catchUp(ctx context.Context, slot evidence.Slot) error {
+	if v.copying != nil {
+		v.copying.Lock()
+		defer v.copying.Unlock()
+	}
 	if state := v.local(); v.forItself || state.IsDecided(slot) || state.NextSlot(slot.Matter, slot.Epoch) == slot {
 		return nil
 	}
@@ -64,9 +73,27 @@ func (v voter) Latest(context.Context, *ballotpb.Empty) (*ballotpb.Round, error)
 	return &ballotpb.Round{Number: v.local().LatestRound()}, nil
 }
 
-// Close first lets the rounds run out, or a liar could cut each one short. It need not if the slot has no proposal,
-// and cannot if ledger time stands still, as it may until the caller has started.
 func (v voter) Close(ctx context.Context, req *ballotpb.Closing) (*ballotpb.Tally, error) {
+	lock, err := v.close(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return lock, toStatus(v.store.Sync())
+}
+
+func (v voter) CloseAll(ctx context.Context, req *ballotpb.Closings) (*ballotpb.Tallies, error) {
+	if len(req.Closings) > quorum.MaxBatch {
+		return nil, toStatus(errBatch)
+	}
+	v.copying = new(sleep.Mutex)
+	locks, errs := make([]*ballotpb.Tally, len(req.Closings)), make([]error, len(req.Closings))
+	parallel.Each(req.Closings, func(i int, one *ballotpb.Closing) { locks[i], errs[i] = v.close(ctx, one) })
+	return &ballotpb.Tallies{Tallies: locks}, cmp.Or(cmp.Or(errs...), toStatus(v.store.Sync()))
+}
+
+// close first lets the rounds run out, or a liar could cut each one short. It need not if the slot has no proposal,
+// and cannot if ledger time stands still, as it may until the caller has started.
+func (v voter) close(ctx context.Context, req *ballotpb.Closing) (*ballotpb.Tally, error) {
 	var named evidence.Certificate
 	if err := wire.Unmarshal(req.Slot, &named); err != nil {
 		return nil, toStatus(rejected(err))
@@ -89,8 +116,7 @@ func (v voter) Close(ctx context.Context, req *ballotpb.Closing) (*ballotpb.Tall
 		}
 	}
 	v.change(func(state rules.State) kv.Txn { return state.Close(slot, before) })
-	lock := v.local().Lock(slot)
-	return &ballotpb.Tally{Tally: lock.Marshal()}, toStatus(v.store.Sync())
+	return &ballotpb.Tally{Tally: v.local().Lock(slot).Marshal()}, nil
 }
 
 // Vote waits for the round to begin here too. Its commit point is the sync: a ballot that a crash loses was never sent.

@@ -153,6 +153,94 @@ func (x *Closing) GetBefore() uint64 {
 	return 0
 }
 
+type Closings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Closings      []*Closing             `protobuf:"bytes,1,rep,name=closings,proto3" json:"closings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closings) Reset() {
+	*x = Closings{}
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closings) ProtoMessage() {}
+
+func (x *Closings) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closings.ProtoReflect.Descriptor instead.
+func (*Closings) Descriptor() ([]byte, []int) {
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Closings) GetClosings() []*Closing {
+	if x != nil {
+		return x.Closings
+	}
+	return nil
+}
+
+type Tallies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tallies       []*Tally               `protobuf:"bytes,1,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tallies) Reset() {
+	*x = Tallies{}
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tallies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tallies) ProtoMessage() {}
+
+func (x *Tallies) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tallies.ProtoReflect.Descriptor instead.
+func (*Tallies) Descriptor() ([]byte, []int) {
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tallies) GetTallies() []*Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
 type Motion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`        // a rules.Step
@@ -164,7 +252,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[3]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +264,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[3]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +277,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{3}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Motion) GetStep() uint64 {
@@ -223,7 +311,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[4]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +323,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[4]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +336,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{4}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leading) GetRound() uint64 {
@@ -274,7 +362,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[5]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +374,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[5]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +387,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{5}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ballot) GetBallot() []byte {
@@ -318,7 +406,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +418,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[6]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +431,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{6}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backlog) GetEnd() uint64 {
@@ -362,7 +450,7 @@ type Cosignatures struct {
 
 func (x *Cosignatures) Reset() {
 	*x = Cosignatures{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +462,7 @@ func (x *Cosignatures) String() string {
 func (*Cosignatures) ProtoMessage() {}
 
 func (x *Cosignatures) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[7]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +475,7 @@ func (x *Cosignatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cosignatures.ProtoReflect.Descriptor instead.
 func (*Cosignatures) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{7}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cosignatures) GetSignatures() [][]byte {
@@ -406,7 +494,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +506,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_ballotpb_ballot_proto_msgTypes[8]
+	mi := &file_proto_ballotpb_ballot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +519,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{8}
+	return file_proto_ballotpb_ballot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tally) GetTally() []byte {
@@ -451,7 +539,11 @@ const file_proto_ballotpb_ballot_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"5\n" +
 	"\aClosing\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\fR\x04slot\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"N\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"?\n" +
+	"\bClosings\x123\n" +
+	"\bclosings\x18\x01 \x03(\v2\x17.tapseal.ballot.ClosingR\bclosings\":\n" +
+	"\aTallies\x12/\n" +
+	"\atallies\x18\x01 \x03(\v2\x15.tapseal.ballot.TallyR\atallies\"N\n" +
 	"\x06Motion\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\fR\bproposal\x12\x14\n" +
@@ -468,10 +560,11 @@ const file_proto_ballotpb_ballot_proto_rawDesc = "" +
 	"signatures\x18\x01 \x03(\fR\n" +
 	"signatures\"\x1d\n" +
 	"\x05Tally\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\fR\x05tally2\xb2\x02\n" +
+	"\x05tally\x18\x01 \x01(\fR\x05tally2\xf1\x02\n" +
 	"\aBallots\x126\n" +
 	"\x06Latest\x12\x15.tapseal.ballot.Empty\x1a\x15.tapseal.ballot.Round\x127\n" +
-	"\x05Close\x12\x17.tapseal.ballot.Closing\x1a\x15.tapseal.ballot.Tally\x126\n" +
+	"\x05Close\x12\x17.tapseal.ballot.Closing\x1a\x15.tapseal.ballot.Tally\x12=\n" +
+	"\bCloseAll\x12\x18.tapseal.ballot.Closings\x1a\x17.tapseal.ballot.Tallies\x126\n" +
 	"\x04Vote\x12\x16.tapseal.ballot.Motion\x1a\x16.tapseal.ballot.Ballot\x126\n" +
 	"\x04Lead\x12\x17.tapseal.ballot.Leading\x1a\x15.tapseal.ballot.Tally\x12F\n" +
 	"\rCosignBacklog\x12\x17.tapseal.ballot.Backlog\x1a\x1c.tapseal.ballot.CosignaturesB+Z)github.com/tapseal/tapseal/proto/ballotpbb\x06proto3"
@@ -488,34 +581,40 @@ func file_proto_ballotpb_ballot_proto_rawDescGZIP() []byte {
 	return file_proto_ballotpb_ballot_proto_rawDescData
 }
 
-var file_proto_ballotpb_ballot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_proto_ballotpb_ballot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_ballotpb_ballot_proto_goTypes = []any{
 	(*Empty)(nil),        // 0: tapseal.ballot.Empty
 	(*Round)(nil),        // 1: tapseal.ballot.Round
 	(*Closing)(nil),      // 2: tapseal.ballot.Closing
-	(*Motion)(nil),       // 3: tapseal.ballot.Motion
-	(*Leading)(nil),      // 4: tapseal.ballot.Leading
-	(*Ballot)(nil),       // 5: tapseal.ballot.Ballot
-	(*Backlog)(nil),      // 6: tapseal.ballot.Backlog
-	(*Cosignatures)(nil), // 7: tapseal.ballot.Cosignatures
-	(*Tally)(nil),        // 8: tapseal.ballot.Tally
+	(*Closings)(nil),     // 3: tapseal.ballot.Closings
+	(*Tallies)(nil),      // 4: tapseal.ballot.Tallies
+	(*Motion)(nil),       // 5: tapseal.ballot.Motion
+	(*Leading)(nil),      // 6: tapseal.ballot.Leading
+	(*Ballot)(nil),       // 7: tapseal.ballot.Ballot
+	(*Backlog)(nil),      // 8: tapseal.ballot.Backlog
+	(*Cosignatures)(nil), // 9: tapseal.ballot.Cosignatures
+	(*Tally)(nil),        // 10: tapseal.ballot.Tally
 }
 var file_proto_ballotpb_ballot_proto_depIdxs = []int32{
-	0, // 0: tapseal.ballot.Ballots.Latest:input_type -> tapseal.ballot.Empty
-	2, // 1: tapseal.ballot.Ballots.Close:input_type -> tapseal.ballot.Closing
-	3, // 2: tapseal.ballot.Ballots.Vote:input_type -> tapseal.ballot.Motion
-	4, // 3: tapseal.ballot.Ballots.Lead:input_type -> tapseal.ballot.Leading
-	6, // 4: tapseal.ballot.Ballots.CosignBacklog:input_type -> tapseal.ballot.Backlog
-	1, // 5: tapseal.ballot.Ballots.Latest:output_type -> tapseal.ballot.Round
-	8, // 6: tapseal.ballot.Ballots.Close:output_type -> tapseal.ballot.Tally
-	5, // 7: tapseal.ballot.Ballots.Vote:output_type -> tapseal.ballot.Ballot
-	8, // 8: tapseal.ballot.Ballots.Lead:output_type -> tapseal.ballot.Tally
-	7, // 9: tapseal.ballot.Ballots.CosignBacklog:output_type -> tapseal.ballot.Cosignatures
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: tapseal.ballot.Closings.closings:type_name -> tapseal.ballot.Closing
+	10, // 1: tapseal.ballot.Tallies.tallies:type_name -> tapseal.ballot.Tally
+	0,  // 2: tapseal.ballot.Ballots.Latest:input_type -> tapseal.ballot.Empty
+	2,  // 3: tapseal.ballot.Ballots.Close:input_type -> tapseal.ballot.Closing
+	3,  // 4: tapseal.ballot.Ballots.CloseAll:input_type -> tapseal.ballot.Closings
+	5,  // 5: tapseal.ballot.Ballots.Vote:input_type -> tapseal.ballot.Motion
+	6,  // 6: tapseal.ballot.Ballots.Lead:input_type -> tapseal.ballot.Leading
+	8,  // 7: tapseal.ballot.Ballots.CosignBacklog:input_type -> tapseal.ballot.Backlog
+	1,  // 8: tapseal.ballot.Ballots.Latest:output_type -> tapseal.ballot.Round
+	10, // 9: tapseal.ballot.Ballots.Close:output_type -> tapseal.ballot.Tally
+	4,  // 10: tapseal.ballot.Ballots.CloseAll:output_type -> tapseal.ballot.Tallies
+	7,  // 11: tapseal.ballot.Ballots.Vote:output_type -> tapseal.ballot.Ballot
+	10, // 12: tapseal.ballot.Ballots.Lead:output_type -> tapseal.ballot.Tally
+	9,  // 13: tapseal.ballot.Ballots.CosignBacklog:output_type -> tapseal.ballot.Cosignatures
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_proto_ballotpb_ballot_proto_init() }
@@ -529,7 +628,7 @@ func file_proto_ballotpb_ballot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_ballotpb_ballot_proto_rawDesc), len(file_proto_ballotpb_ballot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

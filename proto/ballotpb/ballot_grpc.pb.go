@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Ballots_Latest_FullMethodName        = "/tapseal.ballot.Ballots/Latest"
 	Ballots_Close_FullMethodName         = "/tapseal.ballot.Ballots/Close"
+	Ballots_CloseAll_FullMethodName      = "/tapseal.ballot.Ballots/CloseAll"
 	Ballots_Vote_FullMethodName          = "/tapseal.ballot.Ballots/Vote"
 	Ballots_Lead_FullMethodName          = "/tapseal.ballot.Ballots/Lead"
 	Ballots_CosignBacklog_FullMethodName = "/tapseal.ballot.Ballots/CosignBacklog"
@@ -36,6 +37,8 @@ type BallotsClient interface {
 	Latest(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Round, error)
 	// Close has the replica sign nothing more in a slot's earlier rounds, and returns its lock.
 	Close(ctx context.Context, in *Closing, opts ...grpc.CallOption) (*Tally, error)
+	// CloseAll is like Close for many slots, with one sync.
+	CloseAll(ctx context.Context, in *Closings, opts ...grpc.CallOption) (*Tallies, error)
 	// Vote returns the replica's ballot for a proposal.
 	Vote(ctx context.Context, in *Motion, opts ...grpc.CallOption) (*Ballot, error)
 	// Lead has the replica run a round that it leads, and returns the tally that chooses a proposal.
@@ -66,6 +69,16 @@ func (c *ballotsClient) Close(ctx context.Context, in *Closing, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Tally)
 	err := c.cc.Invoke(ctx, Ballots_Close_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ballotsClient) CloseAll(ctx context.Context, in *Closings, opts ...grpc.CallOption) (*Tallies, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Tallies)
+	err := c.cc.Invoke(ctx, Ballots_CloseAll_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +125,8 @@ type BallotsServer interface {
 	Latest(context.Context, *Empty) (*Round, error)
 	// Close has the replica sign nothing more in a slot's earlier rounds, and returns its lock.
 	Close(context.Context, *Closing) (*Tally, error)
+	// CloseAll is like Close for many slots, with one sync.
+	CloseAll(context.Context, *Closings) (*Tallies, error)
 	// Vote returns the replica's ballot for a proposal.
 	Vote(context.Context, *Motion) (*Ballot, error)
 	// Lead has the replica run a round that it leads, and returns the tally that chooses a proposal.
@@ -133,6 +148,9 @@ func (UnimplementedBallotsServer) Latest(context.Context, *Empty) (*Round, error
 }
 func (UnimplementedBallotsServer) Close(context.Context, *Closing) (*Tally, error) {
 	return nil, status.Error(codes.Unimplemented, "method Close not implemented")
+}
+func (UnimplementedBallotsServer) CloseAll(context.Context, *Closings) (*Tallies, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseAll not implemented")
 }
 func (UnimplementedBallotsServer) Vote(context.Context, *Motion) (*Ballot, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vote not implemented")
@@ -196,6 +214,24 @@ func _Ballots_Close_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BallotsServer).Close(ctx, req.(*Closing))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ballots_CloseAll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Closings)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BallotsServer).CloseAll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ballots_CloseAll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BallotsServer).CloseAll(ctx, req.(*Closings))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -268,6 +304,10 @@ var Ballots_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Close",
 			Handler:    _Ballots_Close_Handler,
+		},
+		{
+			MethodName: "CloseAll",
+			Handler:    _Ballots_CloseAll_Handler,
 		},
 		{
 			MethodName: "Vote",

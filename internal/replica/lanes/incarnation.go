@@ -83,6 +83,8 @@ type incarnation struct {
 	cold   atomic.Bool           // it is starting together with most of the others; see join
 	space  atomic.Pointer[space] // the free space on the disk, as last measured
 
+	failedJoins map[int]int // by source, how many attempts to catch up it has failed; only join uses it
+
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
 	predecessor predecessor             // set by open, and then constant
@@ -106,7 +108,7 @@ type hearing struct {
 // The random number becomes the run id, and also makes this start's journal distinct (see logstore.Open).
 func (env *environment) open(random uint64) (*incarnation, error) {
 	inc := &incarnation{
-		environment: env, runID: random,
+		environment: env, runID: random, failedJoins: map[int]int{},
 		lastHeard: map[wire.LaneID]hearing{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
 	}
 	var inLanes, inBlobs []error

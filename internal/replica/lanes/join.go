@@ -24,6 +24,18 @@ var errTooFew = errors.New("waiting for all other replicas, or for a majority th
 // on disk, so it ends if the lost disks turn up again.
 var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes or facts")
 
+// A SourceError is how a [Companion] says which source has failed it.
+type SourceError struct {
+	Source string
+	Cause  error
+}
+
+func (e SourceError) Error() string { return fmt.Sprintf("%s: %v", e.Source, e.Cause) }
+
+// sourceTries is how many attempts a source may fail before one is made as if it were silent. A replica that answers
+// but cannot help must not be worse than a dead one.
+const sourceTries = 3
+
 // join makes one attempt to catch up, and the incarnation is ready if it succeeds. It assumes that this disk may be
 // an old copy. Whatever it copies is kept even if it fails, so that repeated attempts make progress.
 //
@@ -51,6 +63,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 			return nil
 		}
 		if !inc.meetEveryQuorum(len(sources)) || !inc.isWhole() || len(inc.damagedTiles()) > 0 {
+			clear(inc.failedJoins)
 			return handover.Explain(err, resuming)
 		}
 	}
@@ -71,6 +84,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 		return ErrDisksLost
 	}
 	if tooFew != nil && inc.isLost(inc.ownDisk(), sources) {
+		clear(inc.failedJoins)
 		return tooFew
 	}
 	inc.learnNumbers(sources)
@@ -131,6 +145,9 @@ func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
 		names = append(names, inc.accord().Names(wire.Replica)[r.from])
 	}
 	if err := inc.Facts.Copy(ctx, names); err != nil {
+		if failed, ok := errors.AsType[SourceError](err); ok {
+			inc.failedJoins[slices.Index(inc.accord().Names(wire.Replica), failed.Source)]++
+		}
 		return err
 	}
 	if _, err := inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}); err != nil {
@@ -169,6 +186,9 @@ var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Invento
 func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 	var all, caughtUp []reply
 	for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
+		if inc.failedJoins[r.from] >= sourceTries {
+			continue
+		}
 		all = append(all, r)
 		if r.CaughtUp {
 			caughtUp = append(caughtUp, r)

@@ -127,7 +127,8 @@ type Link struct {
 	Silence time.Duration // for how long, in ledger time
 }
 
-// Links returns the state of every tap that should be recording, now or later.
+// Links returns the state of every tap that should be recording. Until a link's first epoch, anything may be at its
+// address.
 func (s State) Links(heard LastHeard) (links []Link) {
 	lastHeard := map[string]time.Duration{} // on any live lane, since a claim alone does not end the one before
 	for id, at := range heard {
@@ -136,6 +137,9 @@ func (s State) Links(heard LastHeard) (links []Link) {
 		}
 	}
 	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) {
+		if _, begun := s.Accord.At(s.LastSealed() + 1).Node(tap); !begun {
+			continue
+		}
 		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
 		if s.HasGap(id) {

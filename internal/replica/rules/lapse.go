@@ -52,6 +52,10 @@ const longestStep = 2 * wire.StandbyEvery
 // must then reconnect.
 const handInAgain = 5 * time.Second
 
+// mostSetBacks is how often one tap sets the count back, between two openings, while the vaults could use another. A
+// tap in a crash loop would otherwise put the misses off for ever.
+const mostSetBacks = 3
+
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 type Stopwatch struct {
@@ -101,7 +105,8 @@ type silence struct {
 	givenUp   bool          // at that call, some tap had lately said that a vault has given up the epoch
 	givenUpAt time.Duration // when one last did
 
-	restarts uint64 // as in the epoch's review, when length was last set to zero
+	restarts uint64         // as in the epoch's review, when length was last set to zero
+	setBacks map[string]int // how often each tap has started afresh since then
 }
 
 // A standbyCall is a tap's latest call.
@@ -124,13 +129,14 @@ func (w *Stopwatch) Follow(s State) {
 	for epoch, drawn := w.settled+1, s.LastDrawn(); epoch <= drawn; epoch++ {
 		e := before[epoch]
 		if e == nil {
-			e = &silence{window: s.window(epoch)}
+			e = &silence{window: s.window(epoch), setBacks: map[string]int{}}
 			if saved := putOffKey.get(s); saved.epoch == epoch {
 				e.putOff = saved.length
 			}
 		}
 		if restarts := reviews.at(epoch).get(s).restarts; restarts != e.restarts {
 			e.length, e.restarts = 0, restarts
+			clear(e.setBacks)
 		}
 		w.epochs[epoch] = e
 	}
@@ -151,7 +157,8 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st wire.Standby, nonc
 
 	for epoch, silence := range w.epochs {
 		silence.waiting = w.openingWaits(epoch, now)
-		if last.standby.Offers(epoch) && afresh {
+		if last.standby.Offers(epoch) && afresh && (silence.setBacks[tap] < mostSetBacks || !w.hasSteadyTap(epoch, now)) {
+			silence.setBacks[tap]++
 			silence.length = max(0, silence.length-handInAgain)
 		}
 		if st.Offers(epoch) && !silence.everOffered {
@@ -202,6 +209,17 @@ func (w *Stopwatch) Unfetched(now time.Duration) bool {
 	defer w.mu.Unlock()
 	s := w.epochs[w.settled+1]
 	return s != nil && s.everOffered && now-s.fetchedAt > wire.StandbyWithin
+}
+
+// hasSteadyTap reports whether a tap that is in no crash loop has lately offered an epoch's draw to a vault.
+func (w *Stopwatch) hasSteadyTap(epoch uint64, now time.Duration) bool {
+	for tap, call := range w.taps {
+		offers := call.standby.Offers(epoch) && now-call.at <= wire.StandbyWithin
+		if offers && w.epochs[epoch].setBacks[tap] < mostSetBacks {
+			return true
+		}
+	}
+	return false
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.

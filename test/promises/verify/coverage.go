@@ -77,7 +77,7 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	body := r.at
 	epoch := r.u64()
 	var doubted []string
-	isSmall := epoch == 1<<64-1
+	isSmall, hasExcused, excused := epoch >= 1<<64-2, epoch == 1<<64-2, 0
 	if epoch == 0 || isSmall { // the second form
 		epoch = r.count()
 		var waiting uint64
@@ -116,8 +116,14 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	r.each(func() {
 		all, good := probes(), probes()
 		r.require(good <= all, "more receipts than probes")
+		if hasExcused {
+			n := probes()
+			r.require(good+n <= all, "more receipts and excuses than probes")
+			excused += n
+		}
 		sent, receipted, links = sent+all, receipted+good, links+1
 	})
+	r.require(hasExcused == (excused > 0), "the report must have an earlier form")
 	r.require(links == len(taps), "the report does not count each link")
 	r.each(func() {
 		tap := r.name()
