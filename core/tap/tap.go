@@ -3,7 +3,7 @@
 // answer to the client until the hash is committed, which means that a majority of replicas has synced it.
 //
 // The hashes go into a lane, an append-only log that only this tap writes and that the replicas store.
-// A tap never resumes a lane, so it needs no disk for one (memory.go has the one thing that it saves). It opens a new lane each time it starts, and
+// A tap never resumes a lane, so it needs no disk for one (memory.go has what it saves). It opens a new lane each time it starts, and
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
 // The tap's wall clock has three uses. It gives each request a date, which is committed, for chat templates that read one.
@@ -47,6 +47,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/relay"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -194,10 +195,18 @@ func (t *tap) superseded() bool {
 	return cause != nil && !errors.Is(cause, node.ErrRetired)
 }
 
+// Until its first epoch a link is neither probed nor held to any budget, so it must not serve.
+var errNotBegun = errors.New("the tap has not heard that its link's first epoch has begun")
+
 // openLanes runs one session after another until ctx ends, each on a new lane.
 func (t *tap) openLanes(ctx context.Context) {
 	client := quorum.New(t.self)
 	for ctx.Err() == nil && !t.superseded() {
+		if _, begun := t.self.Accord().At(t.self.Epoch()).LastListed(t.self.Name); !begun {
+			t.noLane.Store(&laneRefusal{errNotBegun, time.Now()})
+			sleep.For(ctx, sleep.Tick)
+			continue
+		}
 		opened, err := t.openLane(ctx, client)
 		if err != nil {
 			t.noLane.Store(&laneRefusal{err, time.Now()})
@@ -212,6 +221,7 @@ func (t *tap) openLanes(ctx context.Context) {
 		t.relay.BeginLane(id)
 		s := t.newSession(lane, opened)
 		writer := s.writer
+		t.memory.keepRecords(opened.Claim, writer)
 		committed := func() uint64 { _, committed := writer.Sizes(); return committed }
 		t.seals.add(&releasedLane{id: id, committed: committed, end: drop})
 		t.session.Store(s)
