@@ -34,6 +34,7 @@ func TestTapsGiveBackTheRecordsThatRestoredReplicasLack(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				restore()
 				if test.crashes {
+					time.Sleep(2 * time.Second) // for its last sync
 					c.Crash("tap-0")
 				}
 				c.Restart("replica")
