@@ -95,9 +95,10 @@ type answer struct {
 	fits      func(text []byte) bool // if set, it must allow an answer that the model has ended
 	emitted   []byte                 // the text so far, if fits or recovers is set
 
-	stopsCalls, recovers bool // as the dialect says
-	spoken               int  // how many tokens it took to give the text so far
-	awaitsCount          bool // spoken may be too low
+	stopsCalls, recovers, countsReasoning bool // as the dialect says
+	spoken                                int  // how many tokens it took to give the text so far
+	reasoned                              int  // how many had been reported by the last reasoning
+	awaitsCount                           bool // spoken may be too low
 
 	next      link.Piece // what has not been emitted yet
 	hasOutput bool       // some piece has been emitted
@@ -170,6 +171,7 @@ func (a *answer) add(c *chunk) error {
 	a.noteProgress(c, delta.Content != "" || delta.ReasoningContent != "" || delta.Reasoning != "")
 	if reasoning := cmp.Or(delta.ReasoningContent, delta.Reasoning); reasoning != "" && !a.stops.found {
 		ok = ok && a.write(link.Content, a.stops.release()) && a.write(link.Reasoning, reasoning)
+		a.reasoned = a.state.tokens
 	}
 	if !a.stops.found {
 		echo, content := a.stops.cutEcho(delta.Content+choice.Text, choice.Logprobs.Content)
@@ -254,6 +256,9 @@ func (a *answer) complete() error {
 	}
 	if a.task != nil && a.task.MaxTokens == 0 { // vLLM counts a token that it has discarded
 		a.usage.Completion = 0
+	}
+	if a.countsReasoning && a.usage.Reasoning == 0 {
+		a.usage.Reasoning = min(uint32(a.reasoned), a.usage.Completion)
 	}
 	if !a.x.Stream {
 		a.next.Text = link.Collate(a.next.Text)

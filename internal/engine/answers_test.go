@@ -213,3 +213,30 @@ func TestATemplateThatWantsShortIDsTakesBackThoseOfATap(t *testing.T) {
 		t.Errorf("the second turn ends as %v, under %s: %v", got, m.Accepts, m.Check())
 	}
 }
+
+func TestAResponseFormatDoesNotSwitchARequiredToolOff(t *testing.T) {
+	t.Parallel()
+	s, x := startLlama(t, enginetest.Config{}), exchange(false)
+	m := describe(t, s)
+	x.MaxTokens, x.Temperature = 60, 0
+	for _, members := range []string{
+		`"tool_choice":"auto","response_format":{"type":"json_object"},`,
+		`"tool_choice":"required","response_format":{"type":"json_object"},`,
+		`"tool_choice":"required","response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"type":"object"}}},`,
+	} {
+		x.Prompt = []byte(strings.Replace(featurePrompts[wire.Tools], `"messages"`, members+`"messages"`, 1))
+		x.Prompt = bytes.Replace(x.Prompt, []byte(`"parameters"`), []byte(`"description":"Get the weather in a city.","parameters"`), 1)
+		if content, calls := readText(serve(t, m, x, nil, s).Text); len(calls) == 0 {
+			t.Errorf("with %s there is no call, but %q", members, content)
+		}
+	}
+}
+
+func TestReasoningIsCountedThoughTheEngineDoesNot(t *testing.T) {
+	s := scripted(t, Options{}, respond(200, strings.Repeat(event(`"reasoning_content":"Hm"`, 1), 2)+hello+ending("stop", 3)))
+	for engine, want := range map[string]uint32{LlamaCpp: 2, secondLlamaCpp: 0} {
+		if got := serve(t, declared(engine), exchange(false), nil, s).Usage.Reasoning; got != want {
+			t.Errorf("%s counts %d, want %d", engine, got, want)
+		}
+	}
+}

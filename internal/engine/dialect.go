@@ -93,6 +93,10 @@ type dialect struct {
 	countsLackEffort bool
 	// stopsCalls says that the adapter notes a stop string that has ended a call.
 	stopsCalls bool
+	// countsReasoning says that the adapter counts the tokens of reasoning, if the engine does not.
+	countsReasoning bool
+	// schemaHidesTools says that the engine calls no tool if a response format has a schema.
+	schemaHidesTools bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
@@ -102,7 +106,7 @@ var dialects = map[string]*dialect{
 		owner: "llamacpp", aboutPath: "/props", repetitionPenalty: "repeat_penalty",
 		rejectsWith500: true, ignoresNamedTool: true, rules: latestRules, ignoresJSONObject: true, dropsHeldText: true, byInput: llamaCppByInput,
 		replaysAsk: askForDrafts, countPath: chatPath + "/input_tokens", renderPath: "/apply-template",
-		holdsCalls: true, continuesQuietly: true,
+		holdsCalls: true, continuesQuietly: true, countsReasoning: true, schemaHidesTools: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -115,7 +119,7 @@ var dialects = map[string]*dialect{
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
 		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: vllmByInput,
 		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4,
-		renderPath: "/tokenize", holdsCalls: true, countsLackEffort: true, stopsCalls: true,
+		renderPath: "/tokenize", holdsCalls: true, countsLackEffort: true, stopsCalls: true, countsReasoning: true,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
@@ -135,6 +139,7 @@ func init() {
 		d := *dialects[latest]
 		d.gatewayRules, d.rules = d.rules, min(d.rules, secondRules)
 		d.holdsCalls, d.continuesQuietly, d.countsLackEffort, d.stopsCalls = false, false, false, false
+		d.countsReasoning, d.schemaHidesTools = false, false
 		dialects[name] = &d
 	}
 	dialects[firstLlamaCpp] = earlier(secondLlamaCpp, firstRules)
@@ -247,8 +252,23 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if d.dropsHeldText {
 		prompt = withoutStops(prompt)
 	}
-	if d.ignoresJSONObject {
-		prompt = requireObject(prompt)
+	var options struct {
+		Tools  jsontext.Value `json:"tools"`
+		Choice jsontext.Value `json:"tool_choice"`
+		Format jsontext.Value `json:"response_format"`
+	}
+	if d.schemaHidesTools && hasOption(prompt, `"response_format":`) && readOptions(prompt, &options) != nil {
+		return nil, errBadPrompt
+	}
+	switch choice := cmp.Or(string(options.Choice), `"auto"`); {
+	case options.Tools == nil || options.Format == nil || choice == `"none"`:
+		if d.ignoresJSONObject {
+			prompt = requireObject(prompt)
+		}
+	case choice != `"auto"`: // There must be a call, so the format has nothing to shape.
+		before, _ := split(prompt)
+		at := bytes.LastIndex(before, options.Format)
+		prompt = slices.Concat(prompt[:at], []byte(`{"type":"text"}`), prompt[at+len(options.Format):])
 	}
 	if d.ignoresNamedTool && hasOption(prompt, `"tool_choice":{`) {
 		return requireNamedTool(prompt)

@@ -46,7 +46,7 @@ func definitionsOf(prompt []byte) (d definitions, err error) {
 
 // promisesSchema reports whether [Fits] may have anything to check.
 func promisesSchema(prompt []byte) bool {
-	return hasOption(prompt, `"json_schema":`) || hasOption(prompt, `"strict":true`)
+	return hasOption(prompt, `"response_format":`) || hasOption(prompt, `"strict":true`)
 }
 
 // Fits reports whether an answer that the model has ended obeys its prompt's response format and strict tools.
@@ -56,6 +56,9 @@ func Fits(m *wire.Model, prompt, text []byte) bool {
 	content, calls := readText(text)
 	if len(calls) == 0 && all.Format != nil {
 		format := all.Format.JSONSchema
+		if format.Schema == nil {
+			format.Schema = []byte(`{"type":"object"}`)
+		}
 		return newValidator(format.Strict, ignoresPatterns).allows(format.Schema, content)
 	}
 	arguments := map[string][]string{}

@@ -256,6 +256,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		a.stops = stops{words: stopsOf(x.Prompt), echo: !d.continuesQuietly && continues(x.Prompt)}
 	}
 	a.recovers, a.stopsCalls, a.state.withRunnerUp = d.recovers(x), d.stopsCalls, earns(x, &t.model.Profile)
+	a.countsReasoning = d.countsReasoning
 	if !t.replaying && promisesSchema(x.Prompt) {
 		a.fits = func(text []byte) bool { return Fits(t.model, x.Prompt, text) }
 	}
