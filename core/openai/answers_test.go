@@ -49,3 +49,13 @@ func TestNoChoicesFirstChunkHasLogProbabilities(t *testing.T) {
 		t.Errorf("got %s", stream)
 	}
 }
+
+func TestLogProbabilitiesDoNotLowerALimitThatTheClientChose(t *testing.T) {
+	m := &wire.Model{Profile: wire.Profile{Context: 1 << 17, Accepts: wire.TaskFeatures}}
+	for limit, want := range map[string]uint32{"13000": 13000, "null": 12192} {
+		q, err := Parse(Chat{}, []byte(with(`"logprobs":true,"top_logprobs":20,"max_tokens":`+limit)), 1<<17)
+		if err != nil || q.CheckFeatures(m) != nil || q.Task.MaxTokens != want {
+			t.Errorf("a limit of %s becomes %d: %v", limit, q.Task.MaxTokens, err)
+		}
+	}
+}

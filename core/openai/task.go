@@ -166,7 +166,7 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 		}
 		q.MaxTokens = uint32((q.inputs*each + tokenBytes - 1) / tokenBytes)
 	default:
-		if e := q.shareAmongChoices(policyTokens); e != nil {
+		if e := q.shareAmongChoices(policyTokens, int(m.Context)); e != nil {
 			return e
 		}
 	}
@@ -174,8 +174,9 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 	return nil
 }
 
-// shareAmongChoices lowers the limit on each choice until all of them fit in one answer, with their notes.
-func (q *Request) shareAmongChoices(policyTokens int) *Error {
+// shareAmongChoices lowers the limit on each choice until all of them fit in one answer, with their notes. The
+// notes' size is only an estimate, so it does not lower a limit that the client has chosen.
+func (q *Request) shareAmongChoices(policyTokens, context int) *Error {
 	t, n := &q.Task, max(int(q.Task.N), 1)
 	choices, reported, echoed := q.Choices(), 0, 0
 	if t.Logprobs != nil {
@@ -194,6 +195,8 @@ func (q *Request) shareAmongChoices(policyTokens int) *Error {
 			"would be larger than the accord allows. Send less, or ask for fewer log-probabilities."}
 	case q.onlyEcho:
 		each = 0
+	case int(q.MaxTokens) < min(policyTokens, context):
+		each = min(int(q.MaxTokens), policyTokens/choices)
 	}
 	if int(t.MinTokens) > each {
 		return invalidTask("min_tokens", fmt.Sprintf("may be at most the limit on tokens, which is %d", each))
