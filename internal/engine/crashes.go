@@ -160,14 +160,15 @@ func (l *crashLog) confines(client tenant.ID) bool {
 	}
 }
 
-// countsAsAlive reports whether a server is in service, or is being restarted. A spare that is switched off is neither.
-func (m *member) countsAsAlive() bool { return m.served.Load() && m.excused.Load() }
+// aliveOf returns the members that are in service, or are being restarted. A spare that is switched off is neither.
+func aliveOf(members []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.served.Load() || !m.excused.Load() })
+}
 
 // penOf returns the pen, which is the same at every gateway. It stays where it is while it restarts, or each crash
 // would move it to a fresh server.
 func penOf(members []*member) []*member {
-	alive := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.countsAsAlive() })
-	return lowest(alive, 1+len(members)/penShare, func(m *member) uint64 { return m.placed.Rank(0) })
+	return lowest(aliveOf(members), 1+len(members)/penShare, func(m *member) uint64 { return m.placed.Rank(0) })
 }
 
 // A hangUp is a request that its client has left. The server may yet crash on it.
@@ -269,21 +270,36 @@ func (l *crashLog) usePen(pen []*member) {
 	}
 }
 
-// mustWait reports whether a confined client is kept off a server that others cannot do without. After each crash it
-// waits several times as long as the restart took, so that they have the server for most of the time.
-func (l *crashLog) mustWait(client tenant.ID, only *member) bool {
-	h := l.clients[client]
-	if h.answers == 0 && l.newcomer.struck.After(h.struck) {
+// mustWait reports whether a client is kept off a model's only server. After each crash a confined one waits several
+// times as long as the restart took, so that the others have the server for most of the time.
+//
+// Its requests then go to other gateways. So one strike is enough if another has just confined somebody there.
+func (l *crashLog) mustWait(client tenant.ID, members []*member) bool {
+	h, confined := l.clients[client], l.confines(client)
+	if !confined && h.trust() >= 1 {
+		return false
+	}
+	alive := aliveOf(members)
+	if len(alive) != 1 {
+		return false
+	}
+	crashed := alive[0].placed.Abused()
+	if confined && h.answers == 0 && l.newcomer.struck.After(h.struck) {
 		h.struck = l.newcomer.struck
 	}
-	restart := min(only.sight.lastCameBack().Sub(h.struck), longestRestart)
-	return h.answers < l.answers && time.Since(h.struck) < max(lately, waitsPerRestart*restart)
+	if confined && h.struck.After(crashed) {
+		crashed = h.struck
+	}
+	restart := min(alive[0].sight.lastCameBack().Sub(crashed), longestRestart)
+	return time.Since(crashed) < max(lately, waitsPerRestart*restart)
 }
 
 // allowed returns those of the candidates that a client may use. It may overwrite the others.
 func (l *crashLog) allowed(client tenant.ID, all []candidate, members []*member) []candidate {
 	confined := l.confines(client)
-	if !confined && time.Since(l.penUsed) > lately {
+	if l.mustWait(client, members) {
+		return nil
+	} else if !confined && time.Since(l.penUsed) > lately {
 		return all
 	}
 	pen := penOf(members)
@@ -293,10 +309,6 @@ func (l *crashLog) allowed(client tenant.ID, all []candidate, members []*member)
 	// A restart can outlast the time for which others avoid it.
 	if confined || slices.ContainsFunc(pen, func(m *member) bool { return m.inService.Load() == nil }) {
 		l.usePen(pen)
-	}
-	spare := func(m *member) bool { return m.countsAsAlive() && !slices.Contains(pen, m) }
-	if confined && len(pen) > 0 && !slices.ContainsFunc(members, spare) && l.mustWait(client, pen[0]) {
-		return nil
 	}
 	barred := func(c candidate) bool { return slices.Contains(pen, c.member) != confined }
 	if !confined && !slices.ContainsFunc(all, func(c candidate) bool { return !barred(c) }) {

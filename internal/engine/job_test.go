@@ -356,3 +356,18 @@ func TestChatsThatBeginAlikeAreSharedAmongProfiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatMustWaitGetsOnlyOneCrashFromEachOtherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := imitate(1)
+		servers[0].run.Store("one")
+		pools := gateways(t, 2, declared(VLLM), servers)
+		for _, gateway := range []int{0, 0, 1, 1, 0} {
+			serveOn(t, pools[gateway], asking("bad", "fatal"), nil)
+			time.Sleep(loadingTime + 3*time.Second)
+		}
+		if n := crashesOf(servers); n != 3 {
+			t.Errorf("it crashed the server %d times", n)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -41,3 +42,6 @@ func (t *Table) LeastTrustElsewhere(s *Server) float64 {
 	defer t.mu.Unlock()
 	return s.suspect.recentTrust()
 }
+
+// Abused returns when another gateway last told of a crash there under a client that had run out of trust already.
+func (s *Server) Abused() time.Time { return *cmp.Or(s.abused.Load(), new(time.Time)) }

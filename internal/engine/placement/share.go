@@ -97,8 +97,12 @@ func (t *Table) Hear(receive func() (*fleetpb.News, error)) {
 			theirs[s] = n
 		}
 		for id, trust := range news.Crashed {
-			if s := t.server(ServerID(id)); trust <= s.suspect.recentTrust() {
+			s := t.server(ServerID(id))
+			if trust <= s.suspect.recentTrust() {
 				s.suspect = suspect{trust, time.Now()}
+			}
+			if trust < 1 {
+				s.abused.Store(new(time.Now()))
 			}
 		}
 		t.mu.Unlock()

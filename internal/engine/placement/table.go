@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A ServerID stands for a server's URL. It is never 0.
@@ -21,7 +22,8 @@ type Server struct {
 	ID      ServerID
 	own     Load // this gateway's share; guarded by Table.mu
 	running atomic.Int64
-	suspect suspect // guarded by Table.mu
+	abused  atomic.Pointer[time.Time] // see [Server.Abused]
+	suspect suspect                   // guarded by Table.mu
 }
 
 // A Load is a number of exchanges times 2^40, plus the bytes of their prompts. So the bytes only break ties.
