@@ -102,7 +102,8 @@ func TestAReadingIsAsOldAsItsListings(t *testing.T) {
 		r := next(t, reader, new(recount.Reading))
 		c.WaitSealed(3)
 		machine.SetDistance(1200 * time.Millisecond) // so that a reading takes over ten seconds
-		if r = next(t, reader, r); r.Doubt(time.Now()) == "" {
+		r = next(t, reader, r)
+		if r.Doubt(time.Now()) == "" {
 			t.Errorf("a reading that began %v ago counts as fresh", time.Since(r.Read))
 		}
 	})
