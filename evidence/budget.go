@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -23,7 +24,8 @@ import (
 // operator blames on the input, since any client can cause those at will. A release schedule adds a budget for the
 // operator's own stalls and cuts, which can be signals.
 //
-// Any one epoch may have had a crash, so it gets [wire.Policy.CrashBudget] too. The standing checks how often.
+// Any one epoch may have had a crash, so it gets [wire.Policy.CrashBudget] too, and [wire.Extra.Crash]. The standing
+// checks how often.
 //
 // A lane with no records is no restart, because a lying replica can get a tap to claim lanes that it never uses.
 func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published) (found []*Finding) {
@@ -40,11 +42,12 @@ func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published)
 		if u.restarts > uint64(policy.RestartBudget) {
 			find(Finding{Cause: RestartsOverBudget, Count: u.restarts})
 		}
-		if u.refused > policy.RefusalBudget || u.unanswered[wire.ByOperator] > mostBytes ||
+		if Growth(u.crash.Refused, u.refused) > policy.RefusalBudget || u.unanswered[wire.ByOperator] > mostBytes ||
 			u.unserved > policy.GapBudget.Duration {
 			find(Finding{Cause: InputOverBudget, Length: u.unserved, Count: u.refused, Unanswered: u.unanswered})
 		}
-		if u.aborted > policy.AbortBudget || u.abortedBytes > mostBytes {
+		tooLarge := u.abortedBytes > mostBytes && Growth(u.crash.AbortedBytes, u.abortedBytes) > policy.UnansweredBudget
+		if Growth(u.crash.Aborted, u.aborted) > policy.AbortBudget || tooLarge {
 			find(Finding{Cause: AbortsOverBudget, Count: u.aborted, Unanswered: [wire.Parties]uint64{wire.ByOperator: u.abortedBytes}})
 		}
 		if signalled[tap] > policy.Schedule.Budget {
@@ -60,18 +63,27 @@ type usage struct {
 	restarts                       uint64
 	unanswered                     [wire.Parties]uint64 // bytes of requests, by who ended them
 	refused, aborted, abortedBytes uint64               // by the operator
+	crash                          wire.Crash           // the part of those that may be excused
 }
 
 // usageOf returns each link's usage between two seals. before is nil for the first epoch.
 func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
-	used := map[string]usage{}
+	used, before := map[string]usage{}, cmp.Or(before, new(wire.Seal))
 	for _, e := range s.Cut {
 		u, from, to := used[e.Head.Lane.Tap], new(wire.Counters), &e.Head.Counters
-		if before != nil && before.Entry(e.Head.Lane) != nil {
-			from = &before.Entry(e.Head.Lane).Head.Counters
+		restarted := s.Ended(&e) && e.Head.Size > 0
+		if was := before.Entry(e.Head.Lane); was != nil {
+			from = &was.Head.Counters
+			counted := s.Rules == wire.CurrentRules && before.Superseded(was) && was.Head.Size > 0
+			restarted = restarted && !counted
 		}
-		if e.Closed && e.Head.Size > 0 && !RetiredBy(a, e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
+		if restarted && !RetiredBy(a, e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
 			u.restarts++
+		}
+		if a.TermsAt(s.Epoch).Policy.CrashBudget > 0 {
+			u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
+			u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
+			u.crash.AbortedBytes += Growth(from.Extra.Crash.AbortedBytes, to.Extra.Crash.AbortedBytes)
 		}
 		for by := range wire.Parties {
 			u.unanswered[by] += Growth(from.Unanswered[by], to.Unanswered[by])
@@ -92,6 +104,8 @@ type Interruption struct {
 	Unserved time.Duration
 
 	Refused, RefusedBytes, Aborted, AbortedBytes uint64 // by the operator
+
+	Crash wire.Crash // the part of those that a lost connection cost
 }
 
 func (i *Interruption) counts() [5]*uint64 {
@@ -115,10 +129,24 @@ func (i *Interruption) Exceeds(p *wire.Policy) bool {
 // Bytes returns how much of [wire.Policy.UnansweredBudget] it uses.
 func (i *Interruption) Bytes() uint64 { return max(i.RefusedBytes, i.AbortedBytes) }
 
-// ExcuseCrash takes away the bytes that one crash may have cost.
+// In returns only its use of the budgets that another has used too.
+func (i *Interruption) In(other Interruption) *Interruption {
+	shared := *i
+	if other.Unserved == 0 {
+		shared.Unserved = 0
+	}
+	for k, n := range shared.counts() {
+		*n *= min(*other.counts()[k], 1)
+	}
+	return &shared
+}
+
+// ExcuseCrash takes away what one crash may have cost.
 func (i *Interruption) ExcuseCrash(p *wire.Policy) {
 	i.RefusedBytes -= min(i.RefusedBytes, uint64(p.CrashBudget))
-	i.AbortedBytes -= min(i.AbortedBytes, uint64(p.CrashBudget))
+	i.AbortedBytes -= min(i.AbortedBytes, max(uint64(p.CrashBudget), i.Crash.AbortedBytes))
+	i.Refused -= min(i.Refused, i.Crash.Refused)
+	i.Aborted -= min(i.Aborted, i.Crash.Aborted)
 }
 
 // Interruptions lists the links that had any, by name.
@@ -130,7 +158,20 @@ func (l *Interruptions) Code(c *canon.Coder) {
 		for _, n := range i.counts() {
 			c.U64(n)
 		}
-		canon.I64(c, &i.Unserved)
+		const crashFollows = 1 << 63
+		unserved := uint64(i.Unserved)
+		if i.Crash != (wire.Crash{}) {
+			unserved |= crashFollows
+		}
+		c.U64(&unserved)
+		if c.Reading() {
+			i.Unserved = time.Duration(unserved &^ crashFollows)
+		}
+		if unserved&crashFollows != 0 {
+			c.U64(&i.Crash.Refused)
+			c.U64(&i.Crash.Aborted)
+			c.U64(&i.Crash.AbortedBytes)
+		}
 	})
 }
 
@@ -140,7 +181,7 @@ func interruptionsOf(a *wire.Accord, s, before *wire.Seal) (l Interruptions) {
 		u := used[tap]
 		i := Interruption{
 			Tap: tap, Restarts: u.restarts, Unserved: u.unserved, Aborted: u.aborted, AbortedBytes: u.abortedBytes,
-			Refused: u.refused, RefusedBytes: u.unanswered[wire.ByOperator],
+			Refused: u.refused, RefusedBytes: u.unanswered[wire.ByOperator], Crash: u.crash,
 		}
 		if i != (Interruption{Tap: tap}) {
 			l = append(l, i)

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -66,22 +67,43 @@ type Participation struct {
 // Unfinished counts the answers that had output but no record when an epoch was sealed. Their bytes are in the draw, but
 // no sample by request can fall on them.
 type Unfinished struct {
-	Unended uint64 // in lanes that the epoch closed; these will never have a record
+	Unended uint64 // in lanes that have ended; each counts in one epoch only, and may never have a record
 	Open    uint64 // in the other lanes, whichever epoch they began in
+
+	UnendedWork, OpenWork uint64 // their prompts' work, on which no sample by work can fall
 }
 
-// UnfinishedAt returns the answers that had begun at the cut, and had not ended.
+// UnfinishedAt returns the answers that had begun at the cut, and had not ended. With only one seal, it cannot tell
+// when a lane ended, and so takes each for open until it is closed.
 func UnfinishedAt(s *wire.Seal) (u Unfinished) {
 	for i := range s.Cut {
-		e := &s.Cut[i]
-		n := Growth(e.Head.Counters.Exchanges, e.Head.Counters.Begun)
-		if e.Closed {
-			u.Unended += n
-		} else {
-			u.Open += n
-		}
+		u.add(&s.Cut[i], s.Cut[i].Closed, new(wire.Entry))
 	}
 	return u
+}
+
+// unfinishedIn is like [UnfinishedAt], for a reader that has the seal before, which is nil for the first epoch.
+func unfinishedIn(s, prev *wire.Seal) (u Unfinished) {
+	prev = cmp.Or(prev, new(wire.Seal))
+	for i := range s.Cut {
+		counted := prev.Entry(s.Cut[i].Head.Lane)
+		if counted == nil || !prev.Ended(counted) {
+			counted = new(wire.Entry)
+		}
+		u.add(&s.Cut[i], s.Ended(&s.Cut[i]), counted)
+	}
+	return u
+}
+
+// add adds a lane's unfinished answers, less those of an earlier entry that have been counted as unended.
+func (u *Unfinished) add(e *wire.Entry, ended bool, counted *wire.Entry) {
+	answers, work := &u.Open, &u.OpenWork
+	if ended {
+		answers, work = &u.Unended, &u.UnendedWork
+	}
+	from, to := &counted.Head.Counters, &e.Head.Counters
+	*answers += Growth(Growth(from.Exchanges, from.Begun), Growth(to.Exchanges, to.Begun))
+	*work += Growth(Growth(from.Work, from.Extra.BegunWork), Growth(to.Work, to.Extra.BegunWork))
 }
 
 // Service says what clients got in an epoch, and what idle work earned, from the taps' [wire.Counters].
@@ -95,8 +117,9 @@ type Service struct {
 	Unserved   time.Duration        // for how long that was the operator's doing, added up over the links
 	Shed       uint64               // see [wire.Counters.Shed]
 
-	IdleCredit uint64 // the rest of the epoch's credit is that of answers
-	Unearned   uint64 // see [wire.Counters.Unearned]
+	IdleCredit uint64        // the rest of the epoch's credit is that of answers
+	Unearned   uint64        // see [wire.Counters.Unearned]
+	Withheld   wire.Withheld // see [wire.Extra.Withheld]
 
 	Choices     wire.Choices // zero unless the accord sets a [wire.Schedule]
 	MostOwnBits uint64       // the highest [wire.Choices.OwnBits] of any one link
@@ -112,6 +135,8 @@ func ServiceOf(s *wire.Seal, prev *wire.Seal) (v Service) {
 		v.Delivered += Growth(from.Delivered, to.Delivered)
 		v.IdleCredit += min(Growth(from.IdleCredit, to.IdleCredit), s.Cut[i].Added().Credit)
 		v.Unearned += min(Growth(from.Unearned, to.Unearned), math.MaxUint64-v.Unearned)
+		v.Withheld.Idle += Growth(from.Extra.Withheld.Idle, to.Extra.Withheld.Idle)
+		v.Withheld.Served += Growth(from.Extra.Withheld.Served, to.Extra.Withheld.Served)
 		addGrowth(&v.Choices, from.Choices, to.Choices)
 		if s.Cut[i].Closed && to.Choices != (wire.Choices{}) { // the operator can choose the tick at which a tap loses its power
 			addGrowth(&v.Choices, wire.Choices{}, wire.Choices{Errors: 1})
@@ -141,6 +166,7 @@ func ServiceOf(s *wire.Seal, prev *wire.Seal) (v Service) {
 // on request.
 type Summary struct {
 	Epoch        uint64
+	Rules        wire.RuleSet // the encoding does not tell Format3Rules from Format4Rules
 	Root         wire.Hash
 	Previous     wire.Hash
 	Earlier      wire.CompactRange // the seal's, which leads from Root to what was cosigned
@@ -188,7 +214,7 @@ func (*Summary) Kind() string  { return "summary" }
 func (s *Summary) Key() string { return fmt.Sprintf("archive/%010d", s.Epoch) }
 
 func (s *Summary) Body(c *canon.Coder) {
-	c.U64(&s.Epoch)
+	wire.CodeEpoch(c, &s.Epoch, &s.Rules)
 	s.Root.Code(c)
 	s.Previous.Code(c)
 	s.Earlier.Code(c)
@@ -249,6 +275,12 @@ func (s *Summary) Body(c *canon.Coder) {
 		c.U32(&t.Dissents)
 	})
 	s.Bundle.Code(c)
+	if s.Rules == wire.CurrentRules {
+		codeCount(c, &s.Unfinished.UnendedWork)
+		codeCount(c, &s.Unfinished.OpenWork)
+		codeCount(c, &s.Service.Withheld.Idle)
+		codeCount(c, &s.Service.Withheld.Served)
+	}
 }
 
 // codeCount encodes or decodes a number that is usually small: a byte that gives its length, and then its big-endian bytes
@@ -282,7 +314,7 @@ func SummaryOf(p *wire.Published) *Summary {
 	return &Summary{
 		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
 		Time: time.UnixMilli(int64(p.Seal.UnixMilli)).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
-		Unfinished: UnfinishedAt(&p.Seal),
+		Unfinished: UnfinishedAt(&p.Seal), Rules: p.Seal.Rules,
 	}
 }
 
@@ -296,7 +328,10 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	}
 	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
 	s.Where, s.Interruptions = b.breakdown(a), interruptionsOf(a, &b.Published.Seal, prev)
-	s.Timesheet = b.Timing.Timesheet()
+	s.Timesheet, s.Unfinished = b.Timing.Timesheet(), unfinishedIn(&b.Published.Seal, prev)
+	if b.format3 && s.Rules == wire.Format4Rules {
+		s.Rules = wire.Format3Rules
+	}
 	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}

@@ -122,6 +122,7 @@ export function readEntry(r) {
     const fields = { lane: readLane(r), size: r.u64(), root: r.hash() };
     r.take((readTotals(r).hasCredit ? 25 : 24) * 8); // the other Counters
     const follow = r.u8();
+    for (let extra = follow & 16 ? r.u8() : 0; extra; extra >>= 1) r.take((extra & 1) * 8); // Extra
     r.take((follow & 4 ? 8 : 0) + (follow & 2 ? 8 : 0) + (follow & 1 ? 7 * 8 : 0)); // Rare
     return fields;
   });

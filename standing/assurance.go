@@ -50,11 +50,11 @@ func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
 // The amount of bytes is padded, since the draw is. Its share is of the bytes that were delivered, and not of the padded
 // ones, which the operator can multiply at no cost by sending many small frames.
 func Bound(confidence float64, epochs ...*evidence.Summary) Bounds {
-	return bound(confidence, epochs, Undrawable(epochs...))
+	return bound(confidence, epochs, Undrawable(epochs...), undrawableWork(epochs))
 }
 
 // bound is like [Bound], for epochs that may be those of several sites.
-func bound(confidence float64, epochs []*evidence.Summary, undrawable uint64) Bounds {
+func bound(confidence float64, epochs []*evidence.Summary, undrawable, undrawableWork uint64) Bounds {
 	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
 	work := make([]Sampled, len(epochs))
 	var drawable, delivered, allWork uint64
@@ -67,7 +67,12 @@ func bound(confidence float64, epochs []*evidence.Summary, undrawable uint64) Bo
 		confidence, AssureAlways(confidence, requests...), AssureAlways(confidence, bytes...),
 		AssureAlways(confidence, work...),
 	}
-	b.Work.Share = float64(b.Work.Amount) / float64(max(allWork, 1))
+	b.Work.Amount += undrawableWork
+	b.Work.Share = float64(b.Work.Amount) / float64(max(allWork+undrawableWork, 1))
+	uncounted := func(e *evidence.Summary) bool { return e.Rules == wire.Format3Rules && e.Totals.HasOutput() }
+	if slices.ContainsFunc(epochs, uncounted) { // Nothing bounds the work of their prompts.
+		b.Work.Share = 1
+	}
 	if undrawable > 0 {
 		b.Requests.Amount += undrawable
 		b.Requests.Share = min(1, float64(b.Requests.Amount)/float64(drawable+undrawable))
@@ -77,7 +82,7 @@ func bound(confidence float64, epochs []*evidence.Summary, undrawable uint64) Bo
 }
 
 // Undrawable returns how many answers had output in the given consecutive epochs, and could not be drawn by request in
-// any of them: those whose lane closed before they ended, and those that were still open at the last seal. The latter
+// any of them: those whose lane ended before they did, and those that were still open at the last seal. The latter
 // are drawn in the epoch in which they end, but an operator need never end them.
 func Undrawable(epochs ...*evidence.Summary) (n uint64) {
 	for _, e := range epochs {
@@ -85,6 +90,17 @@ func Undrawable(epochs ...*evidence.Summary) (n uint64) {
 	}
 	if len(epochs) > 0 {
 		n += epochs[len(epochs)-1].Unfinished.Open
+	}
+	return n
+}
+
+// undrawableWork returns the work of the prompts of the [Undrawable] answers.
+func undrawableWork(epochs []*evidence.Summary) (n uint64) {
+	for _, e := range epochs {
+		n += e.Unfinished.UnendedWork
+	}
+	if len(epochs) > 0 {
+		n += epochs[len(epochs)-1].Unfinished.OpenWork
 	}
 	return n
 }

@@ -18,6 +18,7 @@ func ComputeItem(epoch uint64) evidence.CaseItem {
 // Concealment is never explained, since one finding also stands for any later concealment in its lane. Nor is anything
 // while verdicts are overdue or the evidence is in doubt, which could hide a new failure.
 func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
+	s.unseen = e.Doubt != "" || s.UnreadThrough > 0 || e.stalled(a) != ""
 	if s.Grade != GradeViolation && s.Grade != GradeOverBudget {
 		return
 	}
@@ -25,15 +26,14 @@ func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
 	for _, epoch := range e.Period.Of(e.Epochs) {
 		items = append(items, epoch.FailedItems(nil)...)
 	}
-	if failed := len(items); s.Claims.Compute.EpochsOverBudget > 0 || s.Claims.Compute.OverBudgetAt > 0 {
-		for _, over := range ComputeFindings(a, e.Epochs) {
+	if failed, c := len(items), &s.Claims.Compute; c.shortfalls > 0 || c.OverBudgetAt > 0 {
+		for _, over := range ComputeShortfalls(a, e.Epochs) {
 			if e.Period.Includes(over.LastEpoch) {
 				items = append(items, ComputeItem(over.LastEpoch))
 			}
 		}
-		if len(items) == failed && s.Claims.Compute.OverBudgetAt > 0 { // only as a whole, which no case can list
-			s.Open++
-		}
+		// No case can list an epoch before its timesheet is certified, or a period that is over budget only as a whole.
+		s.Open += uint64(max(max(c.shortfalls, 1)-(len(items)-failed), 0))
 	}
 	for _, item := range items {
 		var open int
@@ -42,6 +42,5 @@ func (s *Standing) countExplained(a *wire.Accord, e Evidence) {
 		}
 		s.Open, s.Closed = s.Open+uint64(open), s.Closed+uint64(max(len(item.Challenges), 1)-open)
 	}
-	unseen := e.Doubt != "" || s.UnreadThrough > 0 || e.stalled(a) != ""
-	s.Explained = len(items) > 0 && s.Open == 0 && s.Claims.Coverage.State != Violated && !unseen
+	s.Explained = len(items) > 0 && s.Open == 0 && s.Claims.Coverage.State != Violated && !s.unseen
 }

@@ -67,8 +67,14 @@ type ComputeAccount struct {
 	// Missing is Unexplained without the margin for the credit that was not sampled.
 	Missing float64 `json:"missing"`
 
+	// open is the part of Unearned for which the accord declares no [wire.Compute.ServingPercent].
+	open float64
+	// format3 says that the account is of one epoch under [wire.Format3Rules], and that those give it a finding.
+	format3 bool
+
 	checked       bool          // like Closed, but a timesheet need not be certified yet
 	length        time.Duration // of the epochs, in real time
+	drawnHours    float64       // the most that the credit from which samples were drawn can be worth
 	verifiedHours float64       // a lower bound with no cap, less what gateways were holding when the first epoch began
 }
 
@@ -94,7 +100,7 @@ func (c ComputeAccount) OverBudget() bool { return c.Unexplained > c.Budget }
 func (c ComputeAccount) FallsShort() bool { return c.excess() > 0 }
 
 // SuggestsTraining reports whether the account falls short by more than outages and clients' requests can explain.
-func (c ComputeAccount) SuggestsTraining() bool { return c.ownExcess() > 0 }
+func (c ComputeAccount) SuggestsTraining() bool { return c.format3 || c.ownExcess() > 0 }
 
 // WithinAStall reports whether one stall at a seal could explain the shortfall. See [lasting].
 func (c ComputeAccount) WithinAStall() bool { return c.excess() <= evidence.LongestStall }
@@ -109,6 +115,17 @@ func (c ComputeAccount) ownExcess() time.Duration {
 	return c.excess() - time.Duration((c.Excused*(1-c.Budget)+c.Unearned)*float64(c.length))
 }
 
+// gradedExcess is like ownExcess, but leaves in the time of open requests that the accord does not allow for. An
+// operator can keep requests open at will, so that must not pass for an ordinary doubt.
+func (c ComputeAccount) gradedExcess() time.Duration {
+	return c.ownExcess() + time.Duration(c.open*float64(c.length))
+}
+
+// unexcusedExcess is like excess, but leaves out the outages.
+func (c ComputeAccount) unexcusedExcess() time.Duration {
+	return c.ownExcess() + time.Duration(c.Unearned*float64(c.length))
+}
+
 // longestRun is how far [lasting] looks back, so that a reader of long epochs needs only one before its period.
 const longestRun = time.Minute
 
@@ -120,6 +137,10 @@ const longestRun = time.Minute
 // can touch them all.
 func lasting(accounts []ComputeAccount, excess func(ComputeAccount) time.Duration) (over []ComputeAccount) {
 	for last, c := range accounts {
+		if c.format3 {
+			over = append(over, c)
+			continue
+		}
 		var total, between time.Duration
 		for i := last; i >= 0 && between <= longestRun && accounts[i].checked && excess(accounts[i]) > 0; i-- {
 			total += excess(accounts[i])
@@ -135,14 +156,17 @@ func lasting(accounts []ComputeAccount, excess func(ComputeAccount) time.Duratio
 	return over
 }
 
+func (c ComputeAccount) epochs() string {
+	if c.FirstEpoch < c.LastEpoch {
+		return fmt.Sprintf("epochs %d to %d", c.FirstEpoch, c.LastEpoch)
+	}
+	return fmt.Sprintf("epoch %d", c.LastEpoch)
+}
+
 // Detail describes the account in one sentence, which starts in lower case and has no full stop.
 func (c ComputeAccount) Detail() string {
-	epochs := fmt.Sprintf("epoch %d", c.LastEpoch)
-	if c.FirstEpoch < c.LastEpoch {
-		epochs = fmt.Sprintf("epochs %d to %d", c.FirstEpoch, c.LastEpoch)
-	}
 	detail := fmt.Sprintf("up to %s of the %ss' time in %s is unexplained, and the budget is %s; up to %s is not proved by idle work",
-		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), epochs, FormatShare(c.Budget), FormatShare(c.Unproved))
+		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), c.epochs(), FormatShare(c.Budget), FormatShare(c.Unproved))
 	if c.FirstEpoch == 1 {
 		detail += fmt.Sprintf("; %s of that time is allowed for the nodes to start", FormatShare(c.Excused))
 	} else if c.Excused >= 0.001 {
@@ -174,13 +198,14 @@ func FormatHours(hours float64) string {
 }
 
 // ComputeAccounts returns an account of each of some consecutive epochs for which the accord declares a capacity. The
-// first of them gets one only if it has a timesheet. Epoch 1 must also suggest training, because the parties start
-// their nodes at different times.
+// first of them gets one only if it has a timesheet. Epoch 1 must also fall short by more than the time that the
+// parties are given to start their nodes.
 func ComputeAccounts(a *wire.Accord, epochs []*evidence.Summary) (accounts []ComputeAccount) {
 	var before *evidence.Summary
 	for i, e := range epochs {
 		c := account(a, Assure, before, epochs[i:i+1])
-		if c.FirstEpoch > 0 && (i > 0 || e.Timesheet != nil) && (e.Epoch > 1 || c.checked && c.SuggestsTraining()) {
+		counts := e.Epoch > 1 || c.checked && (c.format3 || c.unexcusedExcess() > 0)
+		if c.FirstEpoch > 0 && (i > 0 || e.Timesheet != nil) && counts {
 			accounts = append(accounts, c)
 		}
 		before = e
@@ -193,6 +218,13 @@ func ComputeAccounts(a *wire.Accord, epochs []*evidence.Summary) (accounts []Com
 // [ComputeAccounts].
 func ComputeFindings(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
 	found := lasting(ComputeAccounts(a, epochs), ComputeAccount.ownExcess)
+	return slices.DeleteFunc(found, func(c ComputeAccount) bool { return !c.Closed })
+}
+
+// ComputeShortfalls is like [ComputeFindings], but also has the epochs whose finding only clients' requests withhold.
+// A case may ask about any of them.
+func ComputeShortfalls(a *wire.Accord, epochs []*evidence.Summary) []ComputeAccount {
+	found := lasting(ComputeAccounts(a, epochs), ComputeAccount.unexcusedExcess)
 	return slices.DeleteFunc(found, func(c ComputeAccount) bool { return !c.Closed })
 }
 
@@ -224,7 +256,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
 	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true, checked: true}
 	var sampled []Sampled
-	var toleratedHours, excusedHours, unearnedHours, failedHours, heldHours float64
+	var toleratedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
 	for _, e := range epochs {
 		policy := &a.TermsAt(e.Epoch).Policy
 		terms, length := policy.Compute, realLength(before, e)
@@ -240,28 +272,36 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		capacity := float64(terms.Accelerators) * length.Hours()
 		c.CapacityHours += capacity
 		toleratedHours += terms.Budget * capacity
-		c.length, unearnedHours = evidence.SaturatingAdd(c.length, length),
-			unearnedHours+min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
+		c.length = evidence.SaturatingAdd(c.length, length)
+		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
+		if terms.ServingPercent > 0 {
+			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
+		} else if e.Rules == wire.CurrentRules {
+			openHours += unearned
+		}
+		unearnedHours += unearned
 		if t := e.Timesheet; t != nil {
 			c.Closed, excusedHours = c.Closed && t.Certified, excusedHours+float64(terms.Accelerators)*t.Excused.Hours()
 			c.checked = c.checked && (t.Certified || !t.End.IsZero()) // One with no dates rests on no watch.
 		}
-		c.ClaimedHours += float64(e.Totals.Credit) / microsecondsPerHour
+		earned := creditOf(a, e)
+		c.ClaimedHours += earned.all / microsecondsPerHour
+		c.drawnHours += float64(earned.sampled.Population) / microsecondsPerHour
 		if e.ByCredit.Challenges > 0 { // before the draw a reader cannot tell the two kinds apart, and all credit counts as bad
-			served := float64(evidence.Growth(e.Service.IdleCredit, e.Totals.Credit)) / microsecondsPerHour
+			served := earned.served / microsecondsPerHour
 			failed := float64(e.ByCredit.Mismatch+e.ByCredit.Missed) / float64(e.ByCredit.Challenges)
-			failedHours += failed * float64(e.Totals.Credit) / microsecondsPerHour
+			failedHours += failed * earned.all / microsecondsPerHour
 			c.ServedHours += served
 			c.OverCapHours += max(served-terms.ServedCap*capacity, 0)
 		}
 		c.Imitated = c.Imitated || terms.Imitated
-		sampled = append(sampled, SampledIn(e, wire.ByCredit))
+		sampled = append(sampled, earned.sampled)
 	}
 	if c.CapacityHours > 0 {
 		// A seed can be a little ahead of its epoch's terms, or outlast them. A seal proves the next epoch's.
 		c.Banded = HasHadBands(a.At(c.LastEpoch + 1))
 		bad := c.badPerFailure() * bound(StandingConfidence, sampled...).Share
-		c.verifiedHours, failedHours = max(c.ClaimedHours*(1-bad)-heldHours, 0), c.badPerFailure()*failedHours
+		c.verifiedHours, failedHours = max(c.ClaimedHours-c.drawnHours*bad-heldHours, 0), c.badPerFailure()*failedHours
 		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
 		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
@@ -269,7 +309,42 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.Missing = min(max(1-explainedHours/c.CapacityHours, 0), c.Unexplained)
 		c.Unearned = min((unearnedHours+c.OverCapHours)/c.CapacityHours, c.Missing)
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
+		c.open = c.Unearned - min((unearnedHours-openHours+c.OverCapHours)/c.CapacityHours, c.Unearned)
+		if len(epochs) == 1 && epochs[0].Rules == wire.Format3Rules && c.checked {
+			short := c.Missing
+			if failedHours > 0 || epochs[0].ByCredit.Challenges == 0 {
+				short = c.Unexplained
+			}
+			c.format3 = short-c.Excused > c.Budget*(1-c.Excused)
+		}
 	}
+	return c
+}
+
+// A credit is what an epoch's work is worth at that epoch's own rates, in accelerator-microseconds.
+type credit struct {
+	all, served float64
+	sampled     Sampled // as if each sample stood for credit from which the most was withheld
+}
+
+// creditOf adds to an epoch's credit what taps withheld because the next epoch has a higher rate.
+func creditOf(a *wire.Accord, e *evidence.Summary) credit {
+	terms := a.TermsAt(e.Epoch).Policy.Compute
+	rise := func(format string) float64 {
+		return float64(a.HighestRate(format, e.Epoch, e.Epoch+1))/float64(terms.RateOf(format)) - 1
+	}
+	served := float64(evidence.Growth(e.Service.IdleCredit, e.Totals.Credit))
+	c := credit{float64(e.Totals.Credit), served, SampledIn(e, wire.ByCredit)}
+	if e.Service.Withheld == (wire.Withheld{}) {
+		return c
+	}
+	most := rise("")
+	for format := range terms.Rates.ByFormat() {
+		most = max(most, rise(format))
+	}
+	c.served += min(float64(e.Service.Withheld.Served), served*most)
+	c.all += c.served - served + min(float64(e.Service.Withheld.Idle), float64(e.Service.IdleCredit)*rise(""))
+	c.sampled.Population += uint64(float64(e.Totals.Credit) * most)
 	return c
 }
 

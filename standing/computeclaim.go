@@ -27,8 +27,11 @@ type ComputeClaim struct {
 	// EpochsOverBudget counts the period's epochs that fall short, and not just by a stall.
 	EpochsOverBudget int `json:"epochs_over_budget"`
 	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget, in a way that suggests
-	// training. It is then the share that is unexplained, in the period or else in the worst epoch with a finding.
+	// training. It is then the share that is unexplained, in the period or else in the worst such epoch.
 	OverBudgetAt float64 `json:"over_budget_at,omitempty"`
+
+	shortfalls int            // the epochs that fall short by more than their outages
+	beyond     ComputeAccount // one with more work than its capacity can do, if there is any
 }
 
 // assessCompute computes the compute claim. Only a failed sample by credit violates it. A shortfall leaves it unconfirmed,
@@ -48,7 +51,10 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 
 	over, found := c.measure(a, e)
 	c.ByCredit = EstimateIn(Due(a, period, e.Age), wire.ByCredit)
-	const innocent = " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
+	innocent := " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
+	if c.open >= 0.001 {
+		innocent += " Open requests do not lower this grade, since the accord declares no serving_percent."
+	}
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
 		switch {
@@ -72,7 +78,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{Unconfirmed, unreplayed}
 	case c.FirstEpoch == 0:
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
-	case c.ownExcess() > evidence.LongestStall || c.SuggestsTraining() && len(found) > 0:
+	case c.gradedExcess() > evidence.LongestStall || c.gradedExcess() > 0 && len(found) > 0:
 		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
 		c.OverBudgetAt = c.Unexplained
 	case len(found) > 0:
@@ -83,9 +89,9 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = inDoubt(worst(over))
 	case c.OverBudget():
 		c.Claim = inDoubt(c.ComputeAccount)
-	case c.verifiedHours > c.CapacityHours*(1+c.Budget):
-		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, some work has a shortcut, or work was held back from before this period, and the figures bound nothing.",
-			FormatHours(c.verifiedHours), c.Unit(), FormatHours(c.CapacityHours))}
+	case c.beyond.FirstEpoch > 0:
+		c.Claim = Claim{Unconfirmed, fmt.Sprintf("In %s, the operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, some work has a shortcut, or work was held back from before, and the figures bound nothing.",
+			c.beyond.epochs(), FormatHours(c.beyond.verifiedHours), c.Unit(), FormatHours(c.beyond.CapacityHours))}
 	case !declaredNow && !e.Period.Ended || slices.ContainsFunc(period,
 		func(epoch *evidence.Summary) bool { return !declares(epoch) }):
 		c.Claim = Claim{NotChecked, "For part of this period the accord declares no capacity, so training would not be seen. For the rest, the compute is within its budget."}
@@ -105,7 +111,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 }
 
 // measure fills in the claim's figures, from the period's epochs that are due. It returns the accounts of those that
-// fall short, and of those that make a finding.
+// fall short, and of those that do so in a way that suggests training.
 func (c *ComputeClaim) measure(a *wire.Accord, e Evidence) (over, found []ComputeAccount) {
 	period := e.Period.Of(e.Epochs)
 	first := len(e.Epochs) - len(period)
@@ -132,10 +138,36 @@ func (c *ComputeClaim) measure(a *wire.Accord, e Evidence) (over, found []Comput
 	}
 	outside := func(one ComputeAccount) bool { return one.LastEpoch < c.FirstEpoch || !one.checked }
 	over = slices.DeleteFunc(lasting(accounts, ComputeAccount.excess), outside)
-	found = slices.DeleteFunc(lasting(accounts, ComputeAccount.ownExcess), outside)
+	found = slices.DeleteFunc(lasting(accounts, ComputeAccount.gradedExcess), outside)
+	c.shortfalls = len(slices.DeleteFunc(lasting(accounts, ComputeAccount.unexcusedExcess), outside))
+	c.beyond = beyondCapacity(a, c.ComputeAccount, slices.DeleteFunc(slices.Clone(accounts), outside))
 	c.Worst, c.EpochsOverBudget = worst(slices.DeleteFunc(accounts, outside)), len(over)
 	c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, epochs[max(first-1, 0):])
 	return over, found
+}
+
+// beyondCapacity returns the account of a period, or else of one of its epochs, if that has more verified work than the
+// declared capacity can do. It allows for what an honest operator can carry over a seal: a stall's worth of idle work,
+// or after a fault all that has not expired, and the answers that were open.
+func beyondCapacity(a *wire.Accord, period ComputeAccount, epochs []ComputeAccount) ComputeAccount {
+	const clockError = 0.001 // NTP may change a clock's speed by half as much
+	allowed := func(c ComputeAccount, idle time.Duration) float64 {
+		before := a.TermsAt(max(c.FirstEpoch-1, 1)).Policy
+		accelerators := float64(max(before.Compute.Accelerators, a.TermsAt(c.FirstEpoch).Policy.Compute.Accelerators))
+		answers := min(c.ServedHours, accelerators*(before.MaxAge.Duration+wire.CancelTime).Hours())
+		return accelerators*idle.Hours() + answers + clockError*c.CapacityHours
+	}
+	most := min(allowed(period, evidence.LongestStall), period.Budget*period.CapacityHours)
+	if period.verifiedHours > period.CapacityHours+most {
+		return period
+	}
+	for _, c := range epochs {
+		expiry := a.TermsAt(max(c.FirstEpoch-1, 1)).Policy.Compute.Expiry.Duration
+		if c.verifiedHours > c.CapacityHours+allowed(c, expiry+evidence.LongestStall) {
+			return c
+		}
+	}
+	return ComputeAccount{}
 }
 
 // worst returns the first of the accounts that have the largest share missing, or the zero value.

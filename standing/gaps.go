@@ -131,11 +131,11 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 }
 
 // judgeWindows returns a sentence if a link was over a budget in some epochs that all ended within one
-// [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply the budgets. An epoch that is over one by itself
-// has a finding instead. A window may begin before the period, or short periods would multiply them too.
+// [wire.Policy.BudgetWindow]. Short epochs would otherwise multiply the budgets. An epoch of the period that is over one
+// by itself has a finding instead. A window may begin before the period, or short periods would multiply them too.
 //
-// If a window has too many bytes, its worst epoch is taken for a crash, unless the link's last was within the hour.
-// The second result lists the links that needed that in the period.
+// If a window has too much unanswered, its worst epoch is taken for a crash, unless the link's last was within the
+// hour. The second result lists the links that needed that in the period.
 func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string) {
 	type dated struct {
 		evidence.Interruption
@@ -161,23 +161,31 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
 			alone := in
 			alone.ExcuseCrash(p)
-			if alone.Exceeds(p) {
+			if counts && alone.Exceeds(p) {
 				continue
 			}
 			w = slices.DeleteFunc(w, func(d dated) bool { return now-d.at >= p.BudgetWindow.Duration })
 			w = append(w, dated{in, now})
 			windows[in.Tap] = w
 			worst := slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(d.Bytes(), e.Bytes()) })
-			if sum(w).Bytes() > p.UnansweredBudget && p.CrashBudget > 0 && worst.at >= nextCrash[in.Tap] {
+			all := sum(w)
+			needed := all.Bytes() > p.UnansweredBudget
+			if !needed && (all.Refused > p.RefusalBudget || all.Aborted > p.AbortBudget) {
+				lost := func(d dated) uint64 { return d.Crash.Refused + d.Crash.Aborted }
+				worst = slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(lost(d), lost(e)) })
+				needed = lost(worst) > 0
+			}
+			if needed && p.CrashBudget > 0 && worst.at >= nextCrash[in.Tap] {
 				w[slices.Index(w, worst)].ExcuseCrash(p)
 				nextCrash[in.Tap] = evidence.SaturatingAdd(worst.at, max(time.Hour, p.BudgetWindow.Duration))
-				if counts && judged.First > 1 && p.BudgetWindow.Duration < time.Hour && worst.at < time.Hour {
+				if counts && all.Bytes() > p.UnansweredBudget && judged.First > 1 &&
+					p.BudgetWindow.Duration < time.Hour && worst.at < time.Hour {
 					unchecked[in.Tap] = true
 				} else if counts {
 					excused[in.Tap] = true
 				}
 			}
-			if counts && sum(w).Exceeds(p) {
+			if counts && sum(w).In(in).Exceeds(p) {
 				over[in.Tap] = true
 			}
 		}

@@ -21,6 +21,10 @@ type Period struct {
 	early  bool // it begins before the first timesheet that was read
 	twice  bool // epochs after it were sealed at its dates too
 	future bool // it was given a start that the replicas' clocks have not reached
+
+	// undated is 0, or the first epoch that has no timesheet, if the period's dates may leave that out. Such an epoch
+	// must neither pass nor accuse.
+	undated uint64
 }
 
 // Between returns the period of the epochs that overlap the time between two dates, either of which may be zero. The
@@ -28,6 +32,9 @@ type Period struct {
 func (t Timeline) Between(from, to time.Time) Period {
 	p := Period{First: 1}
 	if len(t) == 0 {
+		if !from.IsZero() || !to.IsZero() {
+			p.undated = 1
+		}
 		return p
 	}
 	first := min(sort.Search(len(t), func(i int) bool { return t[i].End.After(from) }), len(t)-1)
@@ -49,6 +56,8 @@ func (t Timeline) Between(from, to time.Time) Period {
 			shown := s.End.Add(-s.Ahead)
 			return s.Ahead > 0 && shown.After(from) && shown.Add(-s.Length).Before(to)
 		})
+	case !to.IsZero() || p.future:
+		p.undated = t.last() + 1
 	}
 	return p
 }
@@ -62,7 +71,9 @@ func (t Timeline) Latest(length time.Duration) Period {
 // Includes reports whether an epoch is in the period.
 func (p Period) Includes(epoch uint64) bool { return max(epoch, 1) >= p.First && !p.isAfter(epoch) }
 
-func (p Period) isAfter(epoch uint64) bool { return p.Ended && epoch > p.Last }
+func (p Period) isAfter(epoch uint64) bool {
+	return p.Ended && epoch > p.Last || p.undated > 0 && epoch >= p.undated
+}
 
 // Of returns those of some consecutive epochs that are in the period.
 func (p Period) Of(epochs []*evidence.Summary) []*evidence.Summary {
@@ -110,6 +121,9 @@ func (e CoverageEvidence) periodDoubt(a *wire.Accord) string {
 	case e.unread(a) > 0:
 		return fmt.Sprintf("Epochs up to %d have not been read yet, so nothing is claimed for this period, and the "+
 			"figures leave them out.", e.unread(a))
+	case e.Period.undated == 1 || e.Period.undated > 0 && e.Period.undated <= lastOf(e.Epochs):
+		return fmt.Sprintf("The dates of the epochs from %d on could not be read, so they are left out of this period. "+
+			"They may hold violations: ask for the whole life too.", e.Period.undated)
 	case len(e.Timeline) > 0 && e.Timeline.last() < lastOf(e.Period.upToEnd(e.Epochs)):
 		return fmt.Sprintf("The replicas have not yet reported on the time after epoch %d.", e.Timeline.last())
 	case e.Period.future:

@@ -26,6 +26,9 @@ type Site struct {
 	Accord *wire.Accord        `json:"-"` // nil only if it is silent, and has no epochs
 	Epochs []*evidence.Summary `json:"-"` // those of the period
 	Age    time.Duration       `json:"-"` // how long ago the last of them was cut
+
+	// Present is what the replicas' clocks showed when the site was last read, or zero if it is no longer running.
+	Present time.Time `json:"-"`
 }
 
 // Why returns the first sentence of the reason for the site's standing.
@@ -82,10 +85,11 @@ func AssessSites(sites []Site) AllSites {
 			all.Claims.All()[i].Because += " " + c.Because
 		}
 	}
-	all.Explained = len(sites) > 0 && sites[0].Explained
+	all.Explained = doubtAtAllSites(sites) == "" && sites[0].Explained
 	for _, s := range sites {
 		all.Open += s.Open
-		all.Explained = all.Explained && !s.Silent && (s.Explained || s.Grade != GradeViolation && s.Grade != GradeOverBudget)
+		inOrder := s.Grade != GradeViolation && s.Grade != GradeOverBudget && s.Claims.Compute.shortfalls == 0
+		all.Explained = all.Explained && !s.Silent && !s.unseen && (s.Explained || inOrder)
 	}
 	return all
 }
@@ -142,22 +146,23 @@ func doubtAtAllSites(sites []Site) string {
 	var silent []string
 	var running []Site
 	for _, s := range sites {
+		s.Present = cmp.Or(s.Present, s.present())
 		if s.Silent {
 			silent = append(silent, s.Name)
-		} else if !s.present().IsZero() {
+		} else if !s.Present.IsZero() {
 			running = append(running, s)
 		}
 	}
-	slices.SortFunc(running, func(x, y Site) int { return x.present().Compare(y.present()) })
+	slices.SortFunc(running, func(x, y Site) int { return x.Present.Compare(y.Present) })
 	switch n := len(running); {
 	case len(sites) == 0:
 		return noSites
 	case len(silent) > 0:
 		return "The record of " + evidence.ListNames(silent) + " cannot all be read. Nothing bounds the rest of that " +
 			"traffic, so the amounts cover only what was read before."
-	case n > 0 && running[n-1].present().Sub(running[0].present()) > ClockSpread:
+	case n > 0 && running[n-1].Present.Sub(running[0].Present) > ClockSpread:
 		return fmt.Sprintf("The replicas' clocks at %s are %s ahead of those at %s, so their epochs cannot be put in order.",
-			running[n-1].Name, spell(running[n-1].present().Sub(running[0].present())), running[0].Name)
+			running[n-1].Name, spell(running[n-1].Present.Sub(running[0].Present)), running[0].Name)
 	}
 	return ""
 }
@@ -279,10 +284,12 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 		c.EpochsOverBudget, c.OverBudgetAt = c.EpochsOverBudget+own.EpochsOverBudget, max(c.OverBudgetAt, own.OverBudgetAt)
 		c.Worst = worst([]ComputeAccount{c.Worst, own.Worst})
 		if own.FirstEpoch == 0 {
+			whole = false
 			continue
 		}
 		part := account(s.Accord, unbounded, nil, Period{First: own.FirstEpoch}.Of(due[i]))
 		if part.CapacityHours == 0 {
+			whole = false
 			continue
 		}
 		c.FirstEpoch, c.LastEpoch = max(c.FirstEpoch, part.FirstEpoch), max(c.LastEpoch, part.LastEpoch)
@@ -290,6 +297,7 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 		c.Banded = c.Banded || part.Banded
 		c.CapacityHours += part.CapacityHours
 		c.ClaimedHours += part.ClaimedHours
+		c.drawnHours += part.drawnHours
 		c.ServedHours += part.ServedHours
 		c.OverCapHours += part.OverCapHours
 		c.UnprovedHours += part.UnprovedHours
@@ -304,7 +312,7 @@ func computeAtAllSites(sites []Site, due [][]*evidence.Summary) ComputeClaim {
 	}
 	c.Budget = toleratedHours / c.CapacityHours
 	c.Missing = min((c.UnexplainedHours+c.badPerFailure()*c.ByCredit.About*c.ClaimedHours)/c.CapacityHours, 1)
-	badHours := c.badPerFailure() * c.ClaimedHours * AssureAlways(StandingConfidence, sampled...).Share
+	badHours := c.badPerFailure() * c.drawnHours * AssureAlways(StandingConfidence, sampled...).Share
 	for _, hours := range []*float64{&c.UnprovedHours, &c.UnexplainedHours, &c.OtherWorkHours} {
 		*hours = min(*hours+badHours, c.CapacityHours)
 	}

@@ -147,6 +147,8 @@ type Standing struct {
 	// UnreadThrough is 0 unless the period needs epochs that have not been read yet. It is then the last of those. No claim
 	// holds, and the figures are only those of the later epochs.
 	UnreadThrough uint64 `json:"unread_through_epoch,omitempty"`
+
+	unseen bool // verdicts are overdue or the evidence is in doubt, which could hide a failure
 }
 
 // Evidence is the input to [Assess]. The caller must have verified every signature in it.
@@ -312,12 +314,14 @@ func (c *AnswersClaim) measure(sites ...[]*evidence.Summary) (match uint64) {
 		c.UnservedSeconds += epoch.Service.Unserved.Seconds()
 		c.Through = max(c.Through, epoch.Epoch)
 	}
+	var unendedWork uint64
 	for _, epochs := range sites {
 		c.Unended += Undrawable(epochs...)
+		unendedWork += undrawableWork(epochs)
 	}
 	c.Requests, c.BadShare = c.Requests+c.Unended, 1
 	if c.Requests > 0 || c.Bytes > 0 {
-		b := bound(StandingConfidence, due, c.Unended)
+		b := bound(StandingConfidence, due, c.Unended, unendedWork)
 		c.BadRequests, c.BadBytes, c.BadShare, c.BadWorkShare = b.Requests.Amount, b.Bytes.Amount, b.Worse(), b.Work.Share
 	}
 	return match

@@ -127,6 +127,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 			}
 			c.answered++
 			s.counters.Begun += uint64(min(p.Size(), 1))
+			s.counters.Extra.BegunWork += wire.WorkOf(x.input * min(p.Size(), 1))
 		}
 		x.size, x.last, x.retainedAs = x.size+p.Size(), f.Number, c.renewed
 		if p.Finish != wire.Open {
@@ -242,6 +243,7 @@ func (c *conn) disconnect() *commit {
 	var records []wire.Record
 	var nonce wire.Nonce
 	rand.Read(nonce[:])
+	counted := s.counters
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
@@ -252,6 +254,7 @@ func (c *conn) disconnect() *commit {
 			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
 		}
 	}
+	s.crash.count(&counted, &s.counters)
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		before := s.counters.Exchanges
 		records = append(records, wire.Record{Kind: wire.DisconnectRecord, Conn: c.number, Frame: c.frames})

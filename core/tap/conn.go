@@ -53,6 +53,7 @@ type conn struct {
 	awaited  atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
 	gather   atomic.Int64           // the time that the gateway would like between batches, or 0
 	refusing atomic.Bool            // the gateway says that it cannot take requests now
+	seedless atomic.Bool            // nor seeds
 	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
@@ -183,6 +184,7 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)
+		c.seedless.Store(msg.Refusing && !msg.TakesSeeds)
 		c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))
 		c.setLacks(c.session.self.Accord(), msg.Lacks)
 		if first {

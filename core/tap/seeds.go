@@ -45,8 +45,8 @@ func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
 	return seal.Epoch + 1
 }
 
-// renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out
-// none while the tap would refuse a client. The caller holds session.mu.
+// renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It does so
+// even while clients are refused, since no such time is excused. The caller holds session.mu.
 func (c *conn) renewSeeds() {
 	s, terms := c.session, c.session.compute("")
 	for _, x := range c.seeds {
@@ -54,7 +54,7 @@ func (c *conn) renewSeeds() {
 			x.cancelLocked(wire.OverAge)
 		}
 	}
-	if terms.Idle.Rows == 0 || c.refusing.Load() || s.halted.Load() {
+	if terms.Idle.Rows == 0 || c.seedless.Load() || s.halted.Load() {
 		return
 	}
 	for len(c.seeds) < link.IdleWindow && len(c.open) < maxOpen {
@@ -89,15 +89,28 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 		}
 		credit := terms.Credit(uint32(len(link.IdleResults(last.Metadata).Done())), x.unitWork)
 		s.idleCredit.Add(credit)
+		s.counters.Extra.Withheld.Idle += s.withheld(credit, terms, "")
 		return credit
 	case x.earns != nil && last.Finish.Complete():
 		terms := s.compute(x.earns.NumberFormat())
 		credit := terms.ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
 		credit = s.rounding.round(credit, terms.Credit(wire.CreditedTokens, x.earns.TokenWork))
 		s.servedCredit.Add(credit)
+		x.withheld = s.withheld(credit, terms, x.earns.NumberFormat())
 		return credit
 	case x.cancelled != wire.Open, last.Finish == wire.Rejected: // Its client may be why it earns nothing.
 		x.earns = nil
 	}
 	return 0
+}
+
+// withheld returns how much more some credit would be at the rate of the epoch that is proved to have begun. Readers add
+// that if the record does fall in that epoch.
+func (t *tap) withheld(credit uint64, given wire.Compute, format string) uint64 {
+	a := t.self.Accord()
+	own := a.TermsAt(provedBegun(a, t.lastSeal.Load())).Policy.Compute.RateOf(format)
+	if own == 0 || own >= given.Rate {
+		return 0
+	}
+	return uint64(float64(credit) * float64(given.Rate-own) / float64(own))
 }

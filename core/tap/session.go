@@ -53,7 +53,7 @@ type session struct {
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
-	halted      atomic.Bool   // the tap was refusing requests when maintain last looked, so it hands out no seeds
+	halted      atomic.Bool   // the lane could not commit when maintain last looked, so it hands out no seeds
 	offered     atomic.Bool   // some gateway has said that it is serving
 	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
 
@@ -69,6 +69,7 @@ type session struct {
 	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
 	renewal  renewal
+	crash    worstCrash
 	backlog  backlog.Link
 
 	// For resume.go, and guarded by mu.
@@ -117,6 +118,7 @@ type exchange struct {
 	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
 	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 	counted    uint64            // microseconds of its age; see unearned.go
+	withheld   uint64            // of its credit; it is counted only with its record, which padding may hold back
 
 	// Owned by the goroutine that runs conn.receive.
 	validator   link.Validator
@@ -367,7 +369,7 @@ func (s *session) maintain(ctx context.Context) error {
 		}
 		s.appended = false
 		s.expire()
-		s.halted.Store(refusing != nil)
+		s.halted.Store(err != nil)
 		for _, c := range s.conns {
 			c.dropIfSilent()
 			c.slow = c.mostlyWaiting()

@@ -10,10 +10,8 @@ import (
 // This file keeps [wire.Counters.Unearned]: the most accelerator time that clients' exchanges can have taken. No count
 // of tokens bounds that, since an engine may run at any share of the peak. How long they were open does.
 //
-// That time earns nothing, because an operator can keep exchanges open at will. It only withholds a finding.
-
-// widest is the most accelerators that one exchange is taken to occupy.
-const widest = 16
+// That time earns nothing, because an operator can keep exchanges open at will. It only withholds a finding, within
+// [wire.Compute.ServingPercent].
 
 // briefAnswer is so short that moving an answer's credit by that much cannot be told from a stall at a seal.
 const briefAnswer = time.Second
@@ -37,6 +35,7 @@ func (s *session) countOpenTime() {
 
 // countEndedTime counts the rest of an exchange whose record is being appended. The caller holds s.mu.
 func (s *session) countEndedTime(x *exchange) {
+	s.counters.Extra.Withheld.Served += x.withheld
 	if terms := s.compute(""); terms.Declared() {
 		s.counters.Unearned += x.unearned(terms, time.Since(x.admitted), true)
 	}
@@ -56,5 +55,5 @@ func (x *exchange) unearned(terms wire.Compute, age time.Duration, ended bool) u
 		total = wire.PowerOfTwo(total)
 	}
 	x.counted = max(before, total)
-	return (x.counted - before) * uint64(min(terms.Accelerators, widest))
+	return (x.counted - before) * terms.Width()
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/bits"
@@ -33,9 +34,22 @@ type Compute struct {
 	// ServedCap is the largest share of an epoch's capacity that answers can explain. So it is also the most training that
 	// a shortcut in answering can hide.
 	ServedCap float64 `toml:"served_cap"`
+	// RequestWidth is how many accelerators one request can occupy, or 0 for [DefaultRequestWidth].
+	RequestWidth int64 `toml:"request_width,omitempty"`
+	// ServingPercent is how much of an epoch's capacity open requests may excuse. If it is 0, they withhold the finding
+	// on any shortfall, but the epoch is still graded as over budget.
+	ServingPercent int64 `toml:"serving_percent,omitempty"`
 	// Imitated says that the accelerators are the stand-in's. They charge each job just what it earns, so their figures
 	// test the bookkeeping, and say nothing of real hardware.
 	Imitated bool `toml:"imitated,omitempty"`
+}
+
+// DefaultRequestWidth is [Compute.RequestWidth] unless the accord says otherwise.
+const DefaultRequestWidth = 16
+
+// Width returns how many accelerators an open request is taken to occupy.
+func (c Compute) Width() uint64 {
+	return min(uint64(c.Accelerators), uint64(cmp.Or(c.RequestWidth, DefaultRequestWidth)))
 }
 
 // Rates has a measured rate for each number format, or 0.
@@ -151,6 +165,10 @@ func (c Compute) check(p *Policy) error {
 		return errors.New("compute needs a budget, a share above 0 and at most 1; real hardware has no default, and docs/compute.md shows how to measure one")
 	case !(0 <= c.ServedCap && c.ServedCap <= 1):
 		return errors.New("compute's served_cap must be a share from 0 to 1")
+	case c.RequestWidth < 0:
+		return errors.New("compute's request_width must not be negative")
+	case c.ServingPercent < 0 || c.ServingPercent > 100:
+		return errors.New("compute's serving_percent must be from 0 to 100")
 	}
 	return nil
 }

@@ -352,6 +352,8 @@ type Counters struct {
 	Choices Choices // zero unless the accord sets a [Schedule]
 
 	Draining bool // the tap has been told to stop, so its port may be closed
+
+	Extra Extra
 }
 
 // LongestDrain is the default time for which a stopping node lets answers run on, and the most for which checkers
@@ -382,7 +384,7 @@ func (t *Counters) code(c *canon.Coder) {
 	if t.Credit > 0 {
 		c.U64(&t.IdleCredit)
 	}
-	CodeRareCounts(c, &t.Draining, &t.Shed, &t.Unearned, &t.Choices)
+	CodeRareCounts(c, t, &t.Shed, &t.Unearned, &t.Choices)
 }
 
 // A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never

@@ -14,15 +14,17 @@ import (
 // optionalKeys returns those keys, by their names in accord.toml.
 func (p *Policy) optionalKeys() map[string]*int64 {
 	keys := map[string]*int64{
-		"budget_window":  (*int64)(&p.BudgetWindow.Duration),
-		"crash_budget":   &p.CrashBudget,
-		"follow_ups":     &p.FollowUps,
-		"give_up":        (*int64)(&p.GiveUp.Duration),
-		"headroom":       &p.Headroom,
-		"hold":           &p.Hold,
-		"idle_bands":     &p.Compute.Idle.Bands,
-		"keep_failed":    (*int64)(&p.KeepFailed.Duration),
-		"volume_samples": &p.VolumeSamples,
+		"budget_window":   (*int64)(&p.BudgetWindow.Duration),
+		"crash_budget":    &p.CrashBudget,
+		"follow_ups":      &p.FollowUps,
+		"give_up":         (*int64)(&p.GiveUp.Duration),
+		"headroom":        &p.Headroom,
+		"hold":            &p.Hold,
+		"idle_bands":      &p.Compute.Idle.Bands,
+		"keep_failed":     (*int64)(&p.KeepFailed.Duration),
+		"request_width":   &p.Compute.RequestWidth,
+		"serving_percent": &p.Compute.ServingPercent,
+		"volume_samples":  &p.VolumeSamples,
 	}
 	for format, rate := range p.Compute.Rates.ByFormat() {
 		keys["rate_"+format] = rate

@@ -104,21 +104,27 @@ func (n *Choices) Counts() [7]*uint64 {
 }
 
 // CodeRareCounts describes the encoding of the [Counters] that are often zero. A byte says which of them follow.
-// draining is nil for a sum of lanes.
-func CodeRareCounts(c *canon.Coder, draining *bool, shed, unearned *uint64, n *Choices) {
+// lane has those that only a head carries, and is nil for a sum of lanes.
+func CodeRareCounts(c *canon.Coder, lane *Counters, shed, unearned *uint64, n *Choices) {
 	follow := uint8(4*min(*shed, 1) + 2*min(*unearned, 1))
 	if *n != (Choices{}) {
 		follow++
 	}
-	if draining == nil {
+	if lane == nil {
 		canon.Enum(c, &follow, 7)
 	} else {
-		if *draining {
+		if lane.Draining {
 			follow += 8
 		}
-		canon.Enum(c, &follow, 15)
+		if lane.Extra != (Extra{}) {
+			follow += 16
+		}
+		canon.Enum(c, &follow, 31)
 		if c.Reading() {
-			*draining = follow&8 != 0
+			lane.Draining = follow&8 != 0
+		}
+		if follow&16 != 0 {
+			lane.Extra.code(c)
 		}
 	}
 	if follow&4 != 0 {

@@ -41,6 +41,7 @@ func (e *Entry) Added() Totals {
 // made the seal signs it, but everything in it follows from its Reports: see reasons.go.
 type Seal struct {
 	Epoch     uint64        // from 1
+	Rules     RuleSet       // by which the epoch is judged; never Format3Rules
 	Previous  Hash          // the root of the epoch before; for the first, the accord's identity
 	Version   Hash          // of the accord, with the amendments that the ledger held when the epoch ended
 	Earlier   CompactRange  // of the epoch log, up to the epoch before
@@ -62,7 +63,7 @@ func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
 func (s *Seal) header(c *canon.Coder) {
 	const hasOrders = 1 << 63 // is set in the epoch's number if they follow
 	epoch := s.Epoch | hasOrders*uint64(min(len(s.Orders), 1))
-	c.U64(&epoch)
+	CodeEpoch(c, &epoch, &s.Rules)
 	if c.Reading() {
 		s.Epoch, s.Orders = epoch&^hasOrders, nil
 	}

@@ -23,18 +23,19 @@ const (
 
 type Message struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Data       []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                           // the canonical encoding of one of those types
-	Slice      []byte                 `protobuf:"bytes,9,opt,name=slice,proto3" json:"slice,omitempty"`                         // from the tap: a link.Slice, which comes after the batch
-	Refusing   bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`                  // from the gateway: new exchanges should go elsewhere; from the tap: the link is overloaded
-	Stuck      bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                       // from the gateway: it is refusing, and even a refusal would wait for the vaults
-	Unused     bool                   `protobuf:"varint,41,opt,name=unused,proto3" json:"unused,omitempty"`                     // from the gateway: its next heartbeat may come link.UnusedPause later than usual
-	GatherMs   uint32                 `protobuf:"varint,49,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"` // from the gateway, while frames queue up: how seldom it would like batches of requests
-	Capacity   uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`                  // from the gateway: how many exchanges this connection may have open; only the first message counts
-	Behind     bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`                      // from the gateway: this frame has a piece that is too late for the release schedule's pace
-	Lacks      []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`                         // from the gateway: the digests of the profiles for which it has no engine now, one after another
-	Amendments uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"`              // from the gateway: how many it had when it passed this frame to the vaults
-	Stored     []byte                 `protobuf:"bytes,7,opt,name=stored,proto3" json:"stored,omitempty"`                       // from the gateway, with a frame: a note for the vaults on what they have confirmed, which the tap does not read
-	Checkpoint bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`              // from the gateway: the note before this one is worth keeping too
+	Data       []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                                 // the canonical encoding of one of those types
+	Slice      []byte                 `protobuf:"bytes,9,opt,name=slice,proto3" json:"slice,omitempty"`                               // from the tap: a link.Slice, which comes after the batch
+	Refusing   bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`                        // from the gateway: new exchanges should go elsewhere; from the tap: the link is overloaded
+	Stuck      bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                             // from the gateway: it is refusing, and even a refusal would wait for the vaults
+	TakesSeeds bool                   `protobuf:"varint,42,opt,name=takes_seeds,json=takesSeeds,proto3" json:"takes_seeds,omitempty"` // from the gateway: it goes on with idle work, even if it is refusing
+	Unused     bool                   `protobuf:"varint,41,opt,name=unused,proto3" json:"unused,omitempty"`                           // from the gateway: its next heartbeat may come link.UnusedPause later than usual
+	GatherMs   uint32                 `protobuf:"varint,49,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"`       // from the gateway, while frames queue up: how seldom it would like batches of requests
+	Capacity   uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`                        // from the gateway: how many exchanges this connection may have open; only the first message counts
+	Behind     bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`                            // from the gateway: this frame has a piece that is too late for the release schedule's pace
+	Lacks      []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`                               // from the gateway: the digests of the profiles for which it has no engine now, one after another
+	Amendments uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"`                    // from the gateway: how many it had when it passed this frame to the vaults
+	Stored     []byte                 `protobuf:"bytes,7,opt,name=stored,proto3" json:"stored,omitempty"`                             // from the gateway, with a frame: a note for the vaults on what they have confirmed, which the tap does not read
+	Checkpoint bool                   `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`                    // from the gateway: the note before this one is worth keeping too
 	// From the tap: retain afresh every open exchange with a lower number, so that the vaults can prune what is older.
 	// From the gateway, in a message without data: that is done, and no later frame rests on anything older.
 	Renew uint64 `protobuf:"varint,10,opt,name=renew,proto3" json:"renew,omitempty"`
@@ -104,6 +105,13 @@ func (x *Message) GetRefusing() bool {
 func (x *Message) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Message) GetTakesSeeds() bool {
+	if x != nil {
+		return x.TakesSeeds
 	}
 	return false
 }
@@ -203,12 +211,14 @@ var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xc6\x03\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xe7\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05slice\x18\t \x01(\fR\x05slice\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x14\n" +
-	"\x05stuck\x18( \x01(\bR\x05stuck\x12\x16\n" +
+	"\x05stuck\x18( \x01(\bR\x05stuck\x12\x1f\n" +
+	"\vtakes_seeds\x18* \x01(\bR\n" +
+	"takesSeeds\x12\x16\n" +
 	"\x06unused\x18) \x01(\bR\x06unused\x12\x1b\n" +
 	"\tgather_ms\x181 \x01(\rR\bgatherMs\x12\x1a\n" +
 	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x16\n" +

@@ -30,7 +30,7 @@ func (s Selection) Items(a *wire.Accord, r *recount.Reading, p standing.Period) 
 		selected := func(f evidence.Failure) bool { return selects(e.Epoch, f.Cause(), f.Tap, f.Model) }
 		items = append(items, e.FailedItems(selected)...)
 	}
-	for _, over := range standing.ComputeFindings(a, r.Epochs) {
+	for _, over := range standing.ComputeShortfalls(a, r.Epochs) {
 		if selects(over.LastEpoch, standing.UnexplainedCompute, "", "") {
 			items = append(items, standing.ComputeItem(over.LastEpoch))
 		}

@@ -34,7 +34,7 @@ type lateVote struct{ replica, key string }
 
 func newCache(self *node.Self, path string) *cache {
 	return &cache{
-		self: self, path: path, macs: recordFile{"", self.Key.Seed(), self.Accord().Domain("verified-epoch")},
+		self: self, path: path, macs: recordFile{"", self.Key.Seed(), self.Accord().Domain("verified-epoch-5")},
 		late: map[lateVote]bool{}, reopened: map[uint64]bool{},
 	}
 }
@@ -76,6 +76,9 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 		}
 		s.Where.Code(c)
 		s.Interruptions.Code(c)
+		if s.Rules == wire.Format3Rules || c.More() {
+			canon.Enum(c, &s.Rules, wire.Format3Rules)
+		}
 	}
 }
 

@@ -384,6 +384,7 @@ func (c *conn) send(ctx context.Context) error {
 				skip += int(link.UnusedPause / link.HeartbeatInterval)
 			}
 			m.Refusing, m.Capacity, m.Lacks, m.Begun = refusing, c.capacity, lacks, c.begun.Load()
+			m.TakesSeeds = c.takesSeeds()
 			if round := time.Duration(c.round.Load()); round > longRound && len(m.Data) > 0 {
 				gather, gatherUntil = round/2, time.Now().Add(time.Second)
 				c.retention.CompressFast()

@@ -146,6 +146,12 @@ func (g *gateway) ready() error {
 	return g.retention.Err()
 }
 
+// takesSeeds reports whether the gateway can go on with idle work. One that is stopping does so until its last answer
+// ends, and one whose vaults are nearly full until they have no room at all.
+func (g *gateway) takesSeeds() bool {
+	return (!g.stopping.Load() || g.running.Load() > 0) && g.retention.SeedErr() == nil
+}
+
 // Connect serves one connection until either end breaks it.
 func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 	hello, err := stream.Recv()

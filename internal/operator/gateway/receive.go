@@ -113,7 +113,7 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 	switch retained := c.writer.Request(x); {
 	case retained == nil:
 		c.line.join(c, waiter{
-			start: func() { c.start(x, e, c.lacksSpace()) },
+			start: func() { c.start(x, e, c.lacksSpace(e)) },
 			shed:  func() { c.shed(x, e) },
 		})
 	case retained.Pending():
@@ -127,7 +127,7 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 // shed refuses a client's request that has waited too long. A seed is for another engine, and so is started.
 func (c *conn) shed(x *link.Exchange, e *exchange) {
 	if e.isSeed {
-		c.start(x, e, c.lacksSpace())
+		c.start(x, e, c.lacksSpace(e))
 		return
 	}
 	c.begun.Add(1)
@@ -136,8 +136,12 @@ func (c *conn) shed(x *link.Exchange, e *exchange) {
 
 // lacksSpace returns an error if the vaults have no space for another answer. If they are only too few, a request that
 // has been retained waits for them with the others.
-func (c *conn) lacksSpace() error {
-	if err := c.retention.Err(); err != retention.ErrTooFewVaults {
+func (c *conn) lacksSpace(e *exchange) error {
+	err := c.retention.Err()
+	if e.isSeed {
+		err = c.retention.SeedErr()
+	}
+	if err != retention.ErrTooFewVaults {
 		return err
 	}
 	return nil

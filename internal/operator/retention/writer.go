@@ -193,7 +193,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	x := &exchange{number: request.Number, request: request}
 	w.arrived = append(w.arrived, x)
 	large, backlog := w.client.sizeUp(request)
-	if err := cmp.Or(w.refusal(), backlog); err != nil {
+	if err := cmp.Or(w.refusal(request), backlog); err != nil {
 		return resolvedWith(err)
 	}
 	w.client.textBytes.Add(int64(len(request.Prompt)))
@@ -218,8 +218,11 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 // refusal returns why the vaults cannot take a new request. While they are too few, a refusal would wait for them
 // behind the connection's other answers, if it has any. The request may then as well be served. Few come, since the tap
 // is told.
-func (w *Writer) refusal() error {
+func (w *Writer) refusal(request *link.Exchange) error {
 	err, last := w.client.Err(), w.lastFrame.Load()
+	if request.Idle() {
+		err = w.client.SeedErr()
+	}
 	if err == ErrTooFewVaults && last != nil && (last.Pending() || w.streaming.Load()) {
 		return nil
 	}

@@ -28,6 +28,7 @@ type Entry struct {
 	Choices        Choices
 
 	counters [4 + 3*4 + 2 + 4 + 1]uint64 // those after Oldest
+	extra    [6]uint64
 }
 
 // A Seal is a published cut.
@@ -40,7 +41,8 @@ type Seal struct {
 	Entries        []Entry
 	Orders         []Order
 
-	time uint64
+	time    uint64
+	current bool // it is under the rules of format 5
 }
 
 // A Record is what a challenge's proof shows of its lane.
@@ -216,7 +218,8 @@ func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
 	s.Epoch, s.Previous = r.u64(), r.hash()
 	hasOrders := s.Epoch >= 1<<63
-	s.Epoch %= 1 << 63
+	s.current = s.Epoch&(1<<62) != 0
+	s.Epoch %= 1 << 62
 	r.require(a.fits(s.Epoch, r.hash()), "a seal names other terms than the accord's")
 	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
 	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
@@ -264,7 +267,7 @@ func (a *Accord) head(r *reader) Entry {
 	if e.To.Credit > 0 {
 		r.u64() // that of idle work
 	}
-	e.Choices = r.choices()
+	e.extra, e.Choices = r.rare()
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")

@@ -174,7 +174,9 @@ const unansweredAt, refusedAt, cutShortAt, abortedBytesAt, unservedAt = 4, 8, 12
 // overBudget returns how much of a budget a tap used in an epoch, and whether that was too much.
 func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used figures, over bool) {
 	var grown [len(Entry{}.counters)]uint64
+	var crash [3]uint64 // refusals, aborted answers, and their bytes
 	var closed, ownBits uint64
+	t := a.at(seal.Epoch)
 	for _, e := range seal.Entries {
 		if e.Lane.Tap != tap {
 			continue
@@ -187,20 +189,29 @@ func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used 
 			grown[i] += n - min(n, from.counters[i])
 		}
 		ownBits += e.Choices.OwnBits - min(e.Choices.OwnBits, from.Choices.OwnBits)
-		if e.Closed && e.Size > 0 {
+		for i := range crash {
+			crash[i] += (e.extra[1+i] - min(e.extra[1+i], from.extra[1+i])) * min(t.crashBudget, 1)
+		}
+		ended := e.Closed
+		if seal.current {
+			counted := from.Size > 0 && !slices.Contains(previous.Latest, e.Lane)
+			ended = (ended || !slices.Contains(seal.Latest, e.Lane)) && !counted
+		}
+		if ended && e.Size > 0 {
 			closed++
 		}
 	}
-	t := a.at(seal.Epoch)
 	switch cause {
 	case restarts:
 		return figures{count: closed}, closed > uint64(t.restartBudget) && slices.Contains(t.taps, tap)
 	case input:
 		used = figures{length: grown[unservedAt], count: grown[refusedAt], unanswered: [4]uint64(grown[unansweredAt:])}
-		return used, used.count > t.refusalBudget || used.unanswered[0] > t.unansweredBudget || used.length > t.gapBudget
+		return used, used.count > t.refusalBudget+crash[0] || used.unanswered[0] > t.unansweredBudget+t.crashBudget ||
+			used.length > t.gapBudget
 	case aborts:
 		used = figures{count: grown[cutShortAt], unanswered: [4]uint64{grown[abortedBytesAt]}}
-		return used, used.count > t.abortBudget || used.unanswered[0] > t.unansweredBudget
+		return used, used.count > t.abortBudget+crash[1] ||
+			used.unanswered[0] > t.unansweredBudget+max(t.crashBudget, crash[2])
 	case signalling:
 		return figures{count: ownBits}, t.schedule != nil && ownBits > t.schedule.budget
 	}

@@ -27,10 +27,11 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		b = []byte{0}
 	}
 	var keys [][]byte
-	inFile := strings.NewReplacer("idle_", "compute.idle.", "rate_", "compute.rates.")
+	inFile := strings.NewReplacer("idle_", "compute.idle.", "rate_", "compute.rates.",
+		"request_", "compute.request_", "serving_", "compute.serving_")
 	for _, key := range []string{
 		"budget_window", "crash_budget", "follow_ups", "give_up", "headroom", "hold", "idle_bands", "keep_failed",
-		"rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8", "volume_samples",
+		"rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8", "request_width", "serving_percent", "volume_samples",
 	} {
 		if value := number(inFile.Replace(key)); value != 0 {
 			keys = append(keys, slices.Concat(name(key), u64(value)))
@@ -66,9 +67,19 @@ func (r *reader) schedule() (s *schedule, keys map[string]uint64) {
 // Choices are a lane's counts under a release schedule.
 type Choices struct{ Begins, Waits, OnTime, Stalls, Errors, SteeringBits, OwnBits uint64 }
 
-func (r *reader) choices() (c Choices) {
+func (r *reader) rare() (extra [6]uint64, c Choices) {
 	follow := r.u8()
-	r.require(follow < 16, "unknown counts follow")
+	r.require(follow < 32, "unknown counts follow")
+	if follow&16 != 0 {
+		present := r.u8()
+		r.require(0 < present && present < 64, "the extra counts are empty or unknown")
+		for i := range extra {
+			if present&(1<<i) != 0 {
+				extra[i] = r.u64()
+				r.require(extra[i] > 0, "an empty count is not left out")
+			}
+		}
+	}
 	const shed, unearned = 4, 2
 	for _, count := range []uint8{shed, unearned} {
 		r.require(follow&count == 0 || r.u64() > 0, "an empty count is not left out")
@@ -77,7 +88,7 @@ func (r *reader) choices() (c Choices) {
 		c = Choices{r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64()}
 		r.require(c != Choices{}, "empty choices are not left out")
 	}
-	return c
+	return extra, c
 }
 
 // Scheduled reports whether the accord sets a release schedule.

@@ -29,7 +29,7 @@ type terms struct {
 	mostByWork         uint32
 	restartBudget      uint32
 
-	gapBudget, unansweredBudget, refusalBudget, abortBudget uint64
+	gapBudget, unansweredBudget, crashBudget, refusalBudget, abortBudget uint64
 
 	schedule *schedule // nil if there is none
 	models   map[string][]Hash
@@ -69,7 +69,7 @@ func (r *reader) terms() terms {
 	t.schedule, keys = r.schedule()
 	t.hold, t.followUps = keys["hold"], cmp.Or(keys["follow_ups"], 24)
 	t.volumeSamples = keys["volume_samples"]
-	t.unansweredBudget += keys["crash_budget"] // No finding depends on either alone.
+	t.crashBudget = keys["crash_budget"]
 	t.mostByWork = t.maxSamples
 	t.maxSamples = uint32(min(uint64(t.maxSamples)*max(keys["headroom"], 1), 1<<20))
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")

@@ -1,0 +1,52 @@
+package cheats
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+// Taps credit the epoch before a higher rate at that rate. The account must neither blame that nor hide training in it.
+func TestTheEpochBeforeAHigherRateIsJudgedAtItsOwn(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=1", "--accelerators=2", "--epoch=4s", "--samples=10", "--cheat=covert-training=0.2")
+		from := c.Amend(func(terms *wire.Terms) {
+			terms.Policy.Compute.Accelerators, terms.Policy.Compute.Rate = 1, 2*terms.Policy.Compute.Rate
+		})
+		c.WaitClosed(from - 1)
+		missing := -1.0
+		for _, account := range standing.ComputeAccounts(c.Accord(), c.Reading().Epochs) {
+			if account.LastEpoch == from-1 {
+				missing = account.Missing
+			}
+		}
+		if missing < 0.15 || missing > 0.3 {
+			t.Errorf("%.2f of epoch %d is missing, and 0.2 went to training", missing, from-1)
+		}
+	})
+}
+
+func TestADrainingGatewayGoesOnWithIdleWork(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=1", "--gateways=1", "--accelerators=1", "--epoch=4s", "--samples=10", "--pace=5")
+		c.WaitSealed(1)
+		go c.Post("tap-0", `{"model":"nano","stream":true,"max_tokens":60,"ignore_eos":true,`+
+			`"messages":[{"role":"user","content":"Hello"}]}`)
+		time.Sleep(time.Second)
+		during := c.Progress().Sealed + 2
+		c.Stop("gateway-0")
+		if earned := c.WaitClosed(during)[during-1].Service.IdleCredit; earned < 3_500_000 {
+			t.Errorf("idle work earned %d µs in an epoch of 4 s", earned)
+		}
+	})
+}
