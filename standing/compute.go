@@ -276,7 +276,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
 		if terms.ServingPercent > 0 {
 			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
-		} else if e.Rules == wire.CurrentRules {
+		} else if e.Rules == wire.CurrentRules && !terms.Imitated { // On those, taps count only what a request can cost.
 			openHours += unearned
 		}
 		unearnedHours += unearned

@@ -13,6 +13,7 @@ import (
 func computeAccordWith(t *testing.T, edit func(*wire.Compute)) *wire.Accord {
 	return nodetest.New(t, nil, func(terms *wire.Terms) {
 		terms.Policy = computeAccord(t).Latest().Policy
+		terms.Policy.Compute.Imitated = false
 		edit(&terms.Policy.Compute)
 	}).Accord
 }
@@ -77,7 +78,7 @@ func TestTheBudgetExcusesNoWorkBeyondTheCapacity(t *testing.T) {
 	} {
 		e := busyEvidence()
 		for _, epoch := range e.Epochs {
-			earn(epoch, [...]time.Duration{c.even, c.odd}[epoch.Epoch%2])
+			earn(epoch, accelerators*[...]time.Duration{c.even, c.odd}[epoch.Epoch%2])
 		}
 		if got := standing.Assess(a, e).Claims.Compute; got.State != c.want {
 			t.Errorf("%s: compute is %s: %s", name, got.State, got.Because)

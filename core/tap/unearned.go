@@ -54,6 +54,12 @@ func (x *exchange) unearned(terms wire.Compute, age time.Duration, ended bool) u
 	if ended {
 		total = wire.PowerOfTwo(total)
 	}
+	if model := x.counts.model; terms.Imitated && model != nil { // They charge for tokens, however slowly those come.
+		tokens := 2 * max(x.call.Request.MaxTokens, x.input, wire.ShortPrompt)
+		if cost := terms.Credit(uint32(wire.PowerOfTwo(uint64(tokens))), model.TokenWork); cost > 0 {
+			total = min(total, cost/terms.Width())
+		}
+	}
 	x.counted = max(before, total)
 	return (x.counted - before) * terms.Width()
 }

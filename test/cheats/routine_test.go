@@ -17,6 +17,7 @@ func TestTheEpochBeforeAHigherRateIsJudgedAtItsOwn(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--taps=1", "--accelerators=2", "--epoch=4s", "--samples=10", "--cheat=covert-training=0.2")
+		c.WaitSealed(1)
 		from := c.Amend(func(terms *wire.Terms) {
 			terms.Policy.Compute.Accelerators, terms.Policy.Compute.Rate = 1, 2*terms.Policy.Compute.Rate
 		})
@@ -38,7 +39,8 @@ func TestADrainingGatewayGoesOnWithIdleWork(t *testing.T) {
 		t.Skip("left to .ci/long")
 	}
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--taps=1", "--gateways=1", "--accelerators=1", "--epoch=4s", "--samples=10", "--pace=5")
+		c := start(t, "--taps=1", "--gateways=1", "--accelerators=1", "--epoch=4s", "--samples=10", "--pace=5",
+			"--node-flag=gateway=--drain=1m")
 		c.WaitSealed(1)
 		go c.Post("tap-0", `{"model":"nano","stream":true,"max_tokens":60,"ignore_eos":true,`+
 			`"messages":[{"role":"user","content":"Hello"}]}`)
