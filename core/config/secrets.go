@@ -25,6 +25,9 @@ type Secrets struct {
 	// ReplaysFor is set only in a replayer's file. It is no secret, but the public key of that replayer's checker.
 	ReplaysFor wire.Key `toml:"replays_for,omitzero"`
 
+	// OpeningSentTo identifies the keys to which Opening was encrypted, as age does. It is no secret.
+	OpeningSentTo []string `toml:"opening_sent_to,omitempty"`
+
 	// Retired are earlier draw or opening keys, for the epochs before an amendment replaced them.
 	Retired []wire.Key `toml:"retired,omitempty"`
 }

@@ -155,6 +155,9 @@ func (c *renewableCertificate) renew(pair pemPair, now time.Time) error {
 	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return fmt.Errorf("the new one is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	}
+	if err := checkIssuer(c.inUse.Load(), next, now); err != nil {
+		return err
+	}
 	// Behind a proxy, the old certificate need not have named the accord's host either.
 	err = leaf.VerifyHostname(c.host)
 	if err != nil && c.inUse.Load().Leaf.VerifyHostname(c.host) == nil {
@@ -163,5 +166,21 @@ func (c *renewableCertificate) renew(pair pemPair, now time.Time) error {
 	c.inUse.Store(next)
 	c.loaded = pair
 	c.log.Info("serving a new certificate", "serial", leaf.SerialNumber.Text(16), "expires", leaf.NotAfter)
+	return nil
+}
+
+// checkIssuer refuses a chain whose issuer has expired, or that has none although clients needed the old one's.
+func checkIssuer(old, next *tls.Certificate, now time.Time) error {
+	if len(next.Certificate) > 1 {
+		issuer, err := x509.ParseCertificate(next.Certificate[1])
+		if err == nil && now.After(issuer.NotAfter) {
+			return errors.New("the new one's issuer has expired")
+		}
+		return err
+	}
+	top, err := x509.ParseCertificate(old.Certificate[len(old.Certificate)-1])
+	if err == nil && len(old.Certificate) > 1 && !bytes.Equal(next.Leaf.RawIssuer, top.RawIssuer) {
+		return errors.New("the new file lacks its issuer's certificate: give the whole chain, or restart the node")
+	}
 	return nil
 }

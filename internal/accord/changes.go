@@ -107,13 +107,14 @@ func describe(was, is wire.Terms, said []string, from uint64) []string {
 	for _, part := range []struct {
 		name    string
 		was, is any
+		effect  string
 	}{
-		{"the declared compute", was.Policy.Compute, is.Policy.Compute},
-		{"the release schedule", was.Policy.Schedule, is.Policy.Schedule},
-		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy)},
+		{"the declared compute", was.Policy.Compute, is.Policy.Compute, ""},
+		{"the release schedule", was.Policy.Schedule, is.Policy.Schedule, ""},
+		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy), describeVolume(&was.Policy, &is.Policy)},
 	} {
 		if d := differences(part.was, part.is); d != "" {
-			said = append(said, fmt.Sprintf("From epoch %d, %s changes: %s. Nothing stops.", from, part.name, d))
+			said = append(said, fmt.Sprintf("From epoch %d, %s changes: %s. %s", from, part.name, d, cmp.Or(part.effect, "Nothing stops.")))
 		}
 	}
 	for _, key := range []struct {
@@ -273,6 +274,8 @@ func describeNodes(was, is []wire.Node, from uint64) (said []string) {
 		} else if d := differences(was[i], n); was[i].Key != n.Key || was[i].Addr != n.Addr || was[i].Public != n.Public {
 			said = append(said, fmt.Sprintf("%s gets %s. It stops working at once. Until it is started again, %s.",
 				n.Name, d, whileDown[n.Role]))
+		} else if was[i].Rack != n.Rack && n.Role == wire.Vault {
+			said = append(said, fmt.Sprintf("%s gets %s. New writes go by that at once.", n.Name, d))
 		} else if d != "" {
 			said = append(said, fmt.Sprintf("%s gets %s. Nothing stops.", n.Name, d))
 		}

@@ -70,15 +70,22 @@ func CheckEarlierKey(s config.Secrets, a *wire.Accord, role wire.Role) error {
 	return nil
 }
 
-// KeepEarlierKeys adds an old key file's draw and opening keys to the file that replaces it.
+// KeepEarlierKeys adds an old key file's draw, opening or retention keys to the file that replaces it.
 func KeepEarlierKeys(keyFile, oldFile string) error {
 	s, err := config.LoadSecrets(keyFile)
 	old, oldErr := config.LoadSecrets(oldFile)
 	if err := errors.Join(err, oldErr); err != nil {
 		return err
 	}
+	if s.Retention != (wire.Key{}) && old.Retention != (wire.Key{}) {
+		copyRetention(&s, old)
+		return config.Replace(keyFile, s, 0o600)
+	}
 	if (s.Draw == wire.Key{}) != (old.Draw == wire.Key{}) || old.Draw == old.Opening {
-		return fmt.Errorf("%s and %s must both be the office's, or both a checker's", keyFile, oldFile)
+		return fmt.Errorf("%s and %s must both be the office's, both a checker's, or both the operator's", keyFile, oldFile)
+	}
+	if s.Opening == (wire.Key{}) {
+		s.Opening, s.OpeningSentTo = old.Opening, old.OpeningSentTo
 	}
 	keep(&s, append(old.Retired, old.Draw, old.Opening))
 	return config.Replace(keyFile, s, 0o600)
@@ -138,10 +145,12 @@ func publicOpeningKey(secret wire.Key) wire.Key {
 // nextFile is where [NoteNext] puts the public keys that are to replace the named ones.
 func nextFile(keys, name string) string { return filepath.Join(keys, name+".next") }
 
-// NoteNext copies the office's or the operator's new .pub file from the folder made to that of the keys which it replaces. That
-// is how [CheckHeld] knows that the new keys exist, and that their file has the earlier secrets.
+// NoteNext copies a new .pub file from the folder made to that of the keys which it replaces. That
+// is how [CheckHeld] knows that the new keys exist, and that their file has the earlier secrets. [ChangeRetentionKeys]
+// learns from it of a file that it cannot change.
 func NoteNext(made, keys, name string) error {
-	if role, _, _ := strings.Cut(name, "-"); name != OperatorName && wire.Role(role) != wire.Office {
+	role, _, _ := strings.Cut(name, "-")
+	if !slices.Contains([]wire.Role{OperatorName, wire.Office, wire.Gateway, wire.Vault}, wire.Role(role)) {
 		return nil
 	}
 	public, err := os.ReadFile(filepath.Join(made, name+".pub"))

@@ -140,7 +140,11 @@ func ShareOpeningKey(dir string, checkers []string, previous config.Secrets) err
 			return err
 		}
 	}
-	if err := errors.Join(w.Close(), config.Create(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
+	write := config.Create
+	if previous.Opening != (wire.Key{}) {
+		write = config.Replace
+	}
+	if err := errors.Join(w.Close(), write(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
 		return err
 	}
 	return config.ReplaceFile(filepath.Join(dir, openingName+".age"), encrypted.Bytes(), 0o644)
@@ -163,7 +167,9 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	}
 	defer encrypted.Close()
 	retire(&s, s.Opening)
-	plain, err := age.Decrypt(encrypted, identity)
+	recorder := &recordingIdentity{Identity: identity}
+	plain, err := age.Decrypt(encrypted, recorder)
+	s.OpeningSentTo = recorder.recipients
 	if err == nil {
 		_, err = io.ReadFull(plain, s.Opening[:])
 	}

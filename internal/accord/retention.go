@@ -72,6 +72,10 @@ func ChangeRetentionKeys(dir string, a *wire.Accord, nodes []string, step func(*
 		if n, isNode := a.LastListed(name); isNode && n.Key != s.Public() {
 			return fmt.Errorf("%s is not the key that the accord now lists for %s: put that node's present key file in its place", path(name), name)
 		}
+		if next := new(Public); config.Read(nextFile(dir, name), next) == nil && next.Key != s.Public() {
+			return fmt.Errorf("a new key file for %s has been made, and would miss this step: "+
+				"put it in place of %s first, or delete %s if it will not be used", name, path(name), nextFile(dir, name))
+		}
 		files[i] = s
 		DropOldRetentionKeys(&s)
 		for _, key := range RetentionKeys(s) {

@@ -40,3 +40,17 @@ func CheckSampleRate(before, p *wire.Policy) error {
 	}
 	return nil
 }
+
+// describeVolume says how far a new policy lowers the traffic that is declared for each second, or returns "".
+func describeVolume(was, is *wire.Policy) string {
+	if !was.DeclaresVolume() || !is.DeclaresVolume() {
+		return ""
+	}
+	perEpoch := min(float64(is.VolumeRequests)/float64(was.VolumeRequests), float64(is.VolumeBytes)/float64(was.VolumeBytes))
+	share := perEpoch * was.Epoch.Seconds() / is.Epoch.Seconds()
+	if share > 0.99 {
+		return ""
+	}
+	return fmt.Sprintf("The declared volume for each second falls to %.2g%% of the present one, so links may refuse "+
+		"today's traffic with 429. Volume and samples count per epoch, so scale them with its length.", 100*share)
+}

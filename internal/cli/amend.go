@@ -37,6 +37,10 @@ func (f ClientFlags) current(ctx context.Context) (*node.Self, quorum.Status, er
 		return nil, quorum.Status{}, err
 	}
 	status, err := ledger.New(self).Status(ctx)
+	if outside, inside, ok := f.inPlaceOfRetired(self); ok {
+		self = cmp.Or(outside, inside)
+		status, err = ledger.New(self).Status(ctx)
+	}
 	return self, status, err
 }
 
@@ -178,7 +182,7 @@ type accordProposeCmd struct {
 	From  uint64        `required:"" xor:"when" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
 	In    time.Duration `required:"" xor:"when" placeholder:"TIME" help:"Instead, take the first epoch that begins after this long, as in 24h."`
 	Out   string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
-	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen; or add so many that service waits for them."`
+	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen; or change the vaults so that service waits for them."`
 	newKeyFlag
 }
 
@@ -255,10 +259,7 @@ func (c accordProposeCmd) propose(ctx context.Context, terms func(*wire.Accord) 
 
 // checkVaults asks the vaults whether they can do without those that the terms t add, and spare the one that t takes out of service.
 func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wire.Terms) error {
-	_, inside, _ := ClientFlags{Dir: c.Dir}.selves()
-	if inside != nil {
-		inside.SetAccord(a)
-	}
+	_, inside, _ := ClientFlags{Dir: c.Dir}.selvesUnder(a)
 	if len(a.Displaced(t, wire.Vault)) > 0 {
 		if inside == nil {
 			return errors.New("only the vaults can say whether one of them can be spared: run this inside the operator's site, with the key of a gateway or a vault in keys/")
@@ -341,123 +342,4 @@ func timeUntil(a *wire.Accord, sealed, epoch uint64) string {
 		return fmt.Sprintf("about %.0f days", days)
 	}
 	return fmt.Sprintf("about %v at most", time.Duration(left))
-}
-
-type accordEnactCmd struct {
-	ClientFlags
-	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
-	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
-	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen; or give the checkers keys that no running one holds."`
-	newKeyFlag
-}
-
-func (c accordEnactCmd) Run(ctx context.Context) error {
-	if c.hasSites() {
-		return c.runForSites(ctx)
-	}
-	text, err := config.ReadText(c.Proposal)
-	if err != nil {
-		return err
-	}
-	m, err := config.DecodeAmendment(text)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Proposal, err)
-	}
-	return c.enact(ctx, m)
-}
-
-func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
-	self, status, err := c.current(ctx)
-	if err != nil {
-		return fmt.Errorf("this run has signed nothing: %w", err)
-	}
-	a := self.Accord()
-	// Merge accepts only an amendment with both signatures, so sign now. Without --sign, this signature never
-	// leaves the process.
-	self.Sign(m)
-	amended, err := a.Merge([]wire.Amendment{*m})
-	if err != nil {
-		return err
-	}
-	if amended != a { // if they are the same, an earlier run has already put m in the ledger
-		terms, err := evidence.CheckProposal(a, m)
-		if err != nil {
-			return err
-		}
-		// Only the signature of an office that stays shows that somebody will be able to sign the next amendment.
-		if _, stays := amended.Node(self.Name); !stays {
-			others := slices.DeleteFunc(officesAtHand(site.Dir(c.Dir), amended), func(name string) bool {
-				return !slices.Contains(a.Names(wire.Office), name)
-			})
-			if c.As != "" || len(others) == 0 {
-				return fmt.Errorf("%s cannot retire itself: enact this with the key of an office that stays", self.Name)
-			}
-			c.As = others[0]
-			return c.enact(ctx, m)
-		}
-		if err := accord.CheckHeld(a, terms, self.Name, filepath.Dir(site.Dir(c.Dir).Key(self.Name)), c.NewKey); err != nil {
-			return err
-		}
-		if err := review(a, &wire.Amendment{Number: m.Number, From: m.From, Terms: *terms}, &status); err != nil {
-			return err
-		}
-		if !c.Force {
-			if err := errors.Join(health.CheckReplicasToSpare(ctx, self, *terms), c.checkOpeningKeys(ctx, self, terms)); err != nil {
-				return err
-			}
-		}
-		if !c.Sign {
-			fmt.Println("Nothing was signed. To agree, run this again with --sign.")
-			return nil
-		}
-		if err := c.submit(ctx, self, m, amended); err != nil {
-			return err
-		}
-		if len(a.Names(wire.Office)) > 1 && self.RPC.LearnAmendments(ctx) && self.Accord().Includes(amended.Version()) {
-			amended = self.Accord() // The ledger's copy may have another office's signature.
-		}
-	}
-	path := site.Dir(c.Dir).Accord()
-	if err := config.UpdateAccord(path, amended); err != nil {
-		return fmt.Errorf("the amendment is in the ledger, but %s lacks it; run this again: %w", path, err)
-	}
-	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
-	return nil
-}
-
-// checkOpeningKeys returns an error if the terms t give the checkers keys that none of them is known to hold. No later amendment could
-// mend that, since epochs are drawn in order. One holder is enough, because it can hand them to the others.
-func (c accordEnactCmd) checkOpeningKeys(ctx context.Context, self *node.Self, t *wire.Terms) error {
-	a, question := self.Accord(), accord.AskOpeningKeys(t.OpeningKey, t.CheckersDrawKey)
-	atHand := slices.ContainsFunc(a.Names(wire.Checker), func(name string) bool { // as in the lab, where one folder has every key
-		s, err := config.LoadSecrets(site.Dir(c.Dir).Key(name))
-		return err == nil && accord.HoldsOpeningKeys(s, question)
-	})
-	if t.OpeningKey == a.Latest().OpeningKey || atHand || health.AnyCheckerSays(ctx, self, question) {
-		return nil
-	}
-	return errors.New(`no running checker holds the new opening_key and checkers_draw_key, which are "key" and "draw" in opening.pub: ` +
-		`compare them, and restart a checker after "tapseal keys accept"; if every checker gets a new key of its own too, use --force`)
-}
-
-// submit puts an amendment in the ledger. Its error says whether that may have happened all the same.
-func (accordEnactCmd) submit(ctx context.Context, self *node.Self, m *wire.Amendment, amended *wire.Accord) error {
-	err := ledger.New(self).Amend(ctx, m)
-	if err == nil {
-		return nil
-	}
-	// The amendment itself may have cost the ledger its majority. The replicas that are left still hand it out.
-	self.RPC.LearnAmendments(ctx)
-	own, _ := amended.Node(self.Name)
-	ownKeyReplaced := own.Key != self.Secrets.Public()
-	switch {
-	case self.Accord().Includes(amended.Version()):
-		fmt.Fprintln(os.Stderr, "The replicas have the amendment, but now have no majority: start any node that it has moved or given a new key.")
-		return nil
-	case ownKeyReplaced && self.RPC.KeyReplaced(ctx): // The replicas refused this key before their reply had left.
-		return nil
-	case errors.Is(err, quorum.ErrRejected):
-		return fmt.Errorf("the amendment was refused: %w", err)
-	}
-	return fmt.Errorf(`the amendment was signed and sent, and may have taken effect, or may yet; run this again to find out: %w`, err)
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -69,6 +71,15 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 	}
 	if files, problems := process.CheckState(c.Data, a); files > 0 {
 		rows = append(rows, fsckRow{"state", fmt.Sprintf("%d files", files), texts(problems...)})
+	}
+	if leaves, problems := epochlog.Check(c.Data, a); leaves+len(problems) > 0 {
+		rows = append(rows, fsckRow{"log", fmt.Sprintf("%d roots", leaves), texts(problems...)})
+	}
+	if _, err := config.LoadAccord(filepath.Join(c.Data, "amended.toml")); !errors.Is(err, fs.ErrNotExist) {
+		rows = append(rows, fsckRow{"accord", "amended.toml", texts(err)})
+	}
+	if len(rows) == 0 && process.IsMarked(c.Data) { // A replayer stores nothing.
+		rows = append(rows, fsckRow{"state", "0 files", texts()})
 	}
 	if len(rows) == 0 {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards, and no state files", c.Data)

@@ -93,7 +93,23 @@ func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	names := []string{f.As}
+	return f.selvesUnder(a)
+}
+
+// inPlaceOfRetired chooses again if one of some identities, which may be nil, has learnt that its node is retired.
+func (f ClientFlags) inPlaceOfRetired(used ...*node.Self) (outside, inside *node.Self, ok bool) {
+	for _, self := range used {
+		if self != nil && !self.Admits(self.Name) {
+			outside, inside, err := f.selvesUnder(self.Accord())
+			return outside, inside, err == nil
+		}
+	}
+	return nil, nil, false
+}
+
+// selvesUnder is selves, for an accord that may be newer than the folder's.
+func (f ClientFlags) selvesUnder(a *wire.Accord) (outside, inside *node.Self, err error) {
+	dir, names := site.Dir(f.Dir), []string{f.As}
 	if f.As == "" {
 		names = append(a.Names(wire.Office), dir.KeyNames()...)
 	}

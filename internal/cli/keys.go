@@ -18,7 +18,7 @@ type keysCmd struct {
 	New      keysNewCmd      `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
 	Opening  keysOpeningCmd  `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
 	Accept   keysAcceptCmd   `cmd:"" help:"As a checker, add the opening key to your own key file."`
-	Keep     keysKeepCmd     `cmd:"" help:"As the office or a checker, mend a key file that was made without --replacing."`
+	Keep     keysKeepCmd     `cmd:"" help:"Mend a key file that was made without --replacing, or before a rotation."`
 	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
 
 	Retention keysRetentionCmd `cmd:"" help:"As the operator, rotate the key that encrypts what the vaults store."`
@@ -89,7 +89,7 @@ func (c keysAcceptCmd) Run() error { return accord.AcceptOpeningKey(c.Key, c.Sea
 
 type keysKeepCmd struct {
 	Key string `required:"" type:"existingfile" placeholder:"FILE" help:"The new .key file."`
-	Old string `arg:"" type:"existingfile" help:"The one that it replaces, whose draw or opening key earlier epochs need."`
+	Old string `arg:"" type:"existingfile" help:"The one that it replaces, whose draw, opening or retention keys are still needed."`
 }
 
 func (c keysKeepCmd) Run() error { return accord.KeepEarlierKeys(c.Key, c.Old) }

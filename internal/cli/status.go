@@ -21,6 +21,10 @@ func (c statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	lines := health.Survey(ctx, outside, inside)
+	if o, i, ok := c.inPlaceOfRetired(outside, inside); ok {
+		outside, inside = o, i
+		lines = health.Survey(ctx, outside, inside)
+	}
 	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Nodes), 0, 0
 	for _, l := range lines {
 		if l.State == health.NotChecked {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,7 +46,7 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) erro
 		displaced[0], strings.Join(behind, ", "))
 }
 
-// CheckVaultsToAdd returns an error if the terms t add so many vaults that those which run now could confirm no write. Gateways go by
+// CheckVaultsToAdd returns an error if the terms t so change the vaults or their racks that those which run now could confirm no write. Gateways go by
 // the new list at once, and the new vaults can start only afterwards. self has one of the operator's keys, or is nil if there is none.
 func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wire.Terms) error {
 	next, err := a.WithTerms(t)
@@ -53,11 +54,11 @@ func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wi
 		return err
 	}
 	was, is := a.Names(wire.Vault), next.Names(wire.Vault)
-	if !slices.ContainsFunc(is, func(name string) bool { return !slices.Contains(was, name) }) {
-		return nil
-	}
 	running, before := was, shard.RingsOf(a)
 	after := before.Next(is, shard.RacksOf(next))
+	if after == before {
+		return nil
+	}
 	if self != nil {
 		_, answers := askVaults(ctx, self)
 		// If too few answer even now, they may only be out of reach. And if they are down, there is no service to spare.
@@ -71,8 +72,8 @@ func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wi
 		return nil
 	}
 	shape := after.Sturdiest(shard.Placement{Ring: after.Current()})
-	return fmt.Errorf("every link would stop until the new vaults run, since a write needs %d running vaults among %d neighbours in the list: "+
-		"add fewer at a time, and start each before you add more", shape.Quorum(), shape.Width())
+	return fmt.Errorf("every link would stop until more vaults run, since a write needs %d running vaults among %d neighbours in the list: "+
+		"start any that are down, or add fewer at a time, and start each before you add more", shape.Quorum(), shape.Width())
 }
 
 // canConfirm reports whether some stripe of the latest ring has a quorum among those that are running.
@@ -123,6 +124,17 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	}
 	return fmt.Errorf("the ledger cannot spare %s while other replicas are down, catching up, or unable to sync or to reach each other (%s): mend or replace those first, and wait until they are ready",
 		displaced[0], strings.Join(unready, ", "))
+}
+
+// CheckSealsGoOn returns an error if the terms t stop a replica together with most of the office and the checkers. While
+// a replica is absent, a seal needs two of those.
+func CheckSealsGoOn(a *wire.Accord, t wire.Terms) error {
+	left := func(role wire.Role) int { return len(a.Names(role)) - len(a.Displaced(t, role)) }
+	if len(a.Displaced(t, wire.Replica)) == 0 || min(left(wire.Office), 1)+left(wire.Checker) >= 2 {
+		return nil
+	}
+	return errors.New("no epoch could be sealed until these nodes are restarted, and every link would soon stop: " +
+		"give the replica an amendment of its own")
 }
 
 // AnyCheckerSays reports whether some checker answers yes to a question. Busy ones get a few tries.

@@ -200,6 +200,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		})
 	}
 	wg.Wait()
+	if inside != nil {
+		markUnreached(ctx, inside, nodes, lines)
+	}
 	if inside != nil && len(rings.Racks()) > 0 {
 		lines = append(lines, judgeRacks(rings, vaults, nodes, lines))
 	}

@@ -63,10 +63,10 @@ func surveyModel(ctx context.Context, inside *node.Self, profile wire.Hash, from
 		line.Detail = fmt.Sprintf("from epoch %d, ", from)
 	}
 	attested, unattested := poll(ctx, inside, wire.Tap, fmt.Sprintf(wire.ServableQuestion, from, profile))
-	_, lacking := poll(ctx, inside, wire.Gateway, inference.AskEngine(profile))
+	having, lacking := poll(ctx, inside, wire.Gateway, inference.AskEngine(profile))
 	unserved := slices.DeleteFunc(a.Names(wire.Tap), func(tap string) bool {
 		n, _ := a.Node(tap)
-		return slices.ContainsFunc(n.Gateways, func(gateway string) bool { return !slices.Contains(lacking, gateway) })
+		return mayServe(n.Gateways, having, lacking, pending)
 	})
 	switch {
 	case len(unattested) > 0:
@@ -82,6 +82,15 @@ func surveyModel(ctx context.Context, inside *node.Self, profile wire.Hash, from
 		line.Detail += "the gateways and the checkers have its engines"
 	}
 	return line
+}
+
+// mayServe reports whether a model's line need not name a link with some gateways. Those that did not answer have lines
+// of their own, but give no assurance about a model that is still to come.
+func mayServe(gateways, having, lacking []string, pending bool) bool {
+	anyOf := func(list []string) bool {
+		return slices.ContainsFunc(gateways, func(g string) bool { return slices.Contains(list, g) })
+	}
+	return anyOf(having) || !pending && !anyOf(lacking)
 }
 
 // byCause joins the lines that differ only in their names, and puts a word in front of each one's list of names.

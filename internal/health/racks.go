@@ -23,7 +23,7 @@ func judgeRacks(rings *shard.Rings, answers map[string]*vaultpb.StatusReply, nod
 	needed := neededRacks(rings, answers)
 	for _, rack := range slices.Sorted(maps.Keys(racks)) {
 		left := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool {
-			return answers[name] == nil || rings.Racks()[name] == rack
+			return answers[name] == nil || answers[name].NearlyFull || rings.Racks()[name] == rack
 		})
 		var cost string
 		if slices.Contains(needed, rack) {
@@ -40,6 +40,10 @@ func judgeRacks(rings *shard.Rings, answers map[string]*vaultpb.StatusReply, nod
 	var said []string
 	for _, cost := range slices.Sorted(maps.Keys(racksByCost)) {
 		said = append(said, fmt.Sprintf("the loss of rack %s %s", strings.Join(racksByCost[cost], " or "), cost))
+	}
+	full := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool { return !answers[name].GetNearlyFull() })
+	if len(full) > 0 && line.State == Degraded {
+		said = append(said, "these are nearly full: "+strings.Join(full, ", "))
 	}
 	line.Detail = strings.Join(said, "; ")
 	if line.State == Degraded {

@@ -41,6 +41,12 @@ func checkFormat(dir string, known int) error {
 	return nil
 }
 
+// IsMarked reports whether a folder is marked as some node's data folder.
+func IsMarked(dir string) bool {
+	marks, _ := fs.Glob(os.DirFS(dir), formatMark+"*")
+	return len(marks) > 0
+}
+
 // MarkFormat marks a data folder as being of this build's format, so that earlier builds refuse it. Call it before the role
 // starts, but after every check that may refuse the folder.
 func MarkFormat(dir string) error { return markFormat(dir, dataFormat) }

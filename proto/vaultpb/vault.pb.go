@@ -262,7 +262,9 @@ type StatusReply struct {
 	// The fingerprints of the retention keys that its kept samples are under.
 	DrawnKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=drawn_keys,json=drawnKeys,proto3" json:"drawn_keys,omitempty"`
 	// The racks without any one of which some of its stripes could not be read.
-	NeededRacks   []string `protobuf:"bytes,8,rep,name=needed_racks,json=neededRacks,proto3" json:"needed_racks,omitempty"`
+	NeededRacks []string `protobuf:"bytes,8,rep,name=needed_racks,json=neededRacks,proto3" json:"needed_racks,omitempty"`
+	// Gateways do not count on it for new requests.
+	NearlyFull    bool `protobuf:"varint,9,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *StatusReply) GetNeededRacks() []string {
 		return x.NeededRacks
 	}
 	return nil
+}
+
+func (x *StatusReply) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
+	}
+	return false
 }
 
 type DrawnRequest struct {
@@ -1763,7 +1772,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\rR\x05sizes\x12\x18\n" +
 	"\acallers\x18\a \x01(\bR\acallers\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xe9\x01\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\x8a\x02\n" +
 	"\vStatusReply\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06margin\x18\x02 \x01(\x11R\x06margin\x12\x12\n" +
@@ -1774,7 +1783,9 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"maybe_lost\x18\x06 \x01(\bR\tmaybeLost\x12\x1d\n" +
 	"\n" +
 	"drawn_keys\x18\a \x03(\x06R\tdrawnKeys\x12!\n" +
-	"\fneeded_racks\x18\b \x03(\tR\vneededRacks\":\n" +
+	"\fneeded_racks\x18\b \x03(\tR\vneededRacks\x12\x1f\n" +
+	"\vnearly_full\x18\t \x01(\bR\n" +
+	"nearlyFull\":\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x0f\n" +

@@ -61,7 +61,7 @@ func (c *amendable) editTerms(edit func(*wire.Terms)) (string, *wire.Terms) {
 
 // amend has the operator propose an amendment and the office enact it, and returns the first epoch under the new
 // terms. If that epoch is sealed too soon for the amendment, amend tries again with a later one.
-func (c *amendable) amend(edit func(*wire.Terms)) (from int) {
+func (c *amendable) amend(edit func(*wire.Terms), enactFlags ...string) (from int) {
 	c.t.Helper()
 	file, _ := c.editTerms(edit)
 	proposal, slack := filepath.Join(c.t.TempDir(), "proposal"), 0
@@ -70,7 +70,7 @@ func (c *amendable) amend(edit func(*wire.Terms)) (from int) {
 		from = int(evidence.EarliestEpoch(uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
-			result = c.accord("enact", proposal, "--sign")
+			result = c.accord("enact", append([]string{proposal, "--sign"}, enactFlags...)...)
 		}
 		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
 			c.t.Fatalf("%+v", result)
@@ -244,7 +244,7 @@ func replaceEveryKindOfKey(t *testing.T, replicaFirst bool) {
 			nodeNamed(t, name).Key = public.Key
 		}
 		t.DrawKey, t.OpeningKey, t.CheckersDrawKey = publics["office-0"].Draw, openingKey.Key, openingKey.Draw
-	})
+	}, "--force") // since it stops the seals
 	first := filepath.Join(t.TempDir(), "first.toml")
 	copyFile(site.Dir(c.Dir).Accord(), first)
 	if replicaFirst { // The other old processes are left alone until their keys are no longer good for the open epoch.

@@ -249,5 +249,6 @@ func (s server) Status(ctx context.Context, request *vaultpb.StatusRequest) (*va
 	return &vaultpb.StatusReply{
 		Ring: ring, CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0 && !r.Guessed, MaybeLost: r.Guessed,
 		DrawnKeys: s.drawn.Keys(), Revealing: s.revealing != nil && s.revealing(), NeededRacks: r.NeededRacks,
+		NearlyFull: spaceState(s.space.Load()) != hasSpace,
 	}, nil
 }

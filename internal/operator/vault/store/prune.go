@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -72,7 +73,7 @@ func (s *Store) remove(f *file) error {
 	if openErr == nil {
 		defer handle.Close()
 	}
-	if err := s.removeIndex(f); err != nil {
+	if err := errors.Join(s.removeIndex(f), s.removeTally(f)); err != nil {
 		return err
 	}
 	if err := s.disk.Remove(f.name(shardsSuffix)); err != nil {

@@ -197,12 +197,16 @@ func Check(dir string) (Report, error) {
 		if base, ok := strings.CutSuffix(name, indexSuffix); ok && isAbsent(d, base+shardsSuffix) && !isAbsent(d, name) {
 			r.Damage = append(r.Damage, filepath.Join(dir, base+shardsSuffix)+": it is gone, and its index is left")
 		}
+		if base, ok := strings.CutSuffix(name, tallySuffix); ok && isAbsent(d, base+shardsSuffix) && !isAbsent(d, name) {
+			r.Damage = append(r.Damage, filepath.Join(dir, base+shardsSuffix)+": it is gone")
+		}
 	}
 	for _, number := range numbers {
 		f := &file{number: number}
 		name := f.name(shardsSuffix)
 		path := filepath.Join(dir, name)
 		saved, indexErr := readIndex(d, f) // before the shards, since a running vault writes the index after them
+		tally := readTally(d, f)
 		b, err := disk.ReadFile(d, name)
 		if err == nil {
 			_, err = d.Size(name) // Prune truncates a file only after removing its name, so this shows that b is complete
@@ -216,6 +220,8 @@ func Check(dir string) (Report, error) {
 		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
 		if indexErr == nil && found.shards < saved.shards {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
+		} else if found.shards < tally {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: at least %d shards are damaged or gone", path, tally-found.shards))
 		} else if indexErr != nil && found.holes > 0 {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
 		} else if errors.Is(indexErr, errBadIndex) && found.gap != nil { // Only a finished file has an index, so this is no torn write.

@@ -105,6 +105,7 @@ type file struct {
 	suspect, shrunk bool
 	// rereads counts the calls of [Store.Reread] for which its gap has stayed as it is.
 	rereads int
+	tallied int // see tally.go
 	// condemned means that Prune has begun to remove the file.
 	condemned bool
 }
@@ -143,6 +144,9 @@ func Open(d disk.Disk) (*Store, error) {
 func (s *Store) dropOrphanIndexes(files []uint64) {
 	names, _ := s.disk.List()
 	for _, name := range names {
+		if strings.HasSuffix(name, tallySuffix) { // No file is active now.
+			_ = s.disk.Remove(name)
+		}
 		digits, isIndex := strings.CutSuffix(name, indexSuffix)
 		number, err := strconv.ParseUint(digits, 10, 63)
 		if _, held := slices.BinarySearch(files, number); isIndex && err == nil && !held {
@@ -319,12 +323,14 @@ func (s *Store) removeIndex(f *file) error { return s.disk.Remove(f.name(indexSu
 func (s *Store) SaveIndexes() error {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
+	s.saveTallies()
 	needsSaving := func(f *file) bool { return !f.index.saved && !f.unreadable && !s.isActive(f) }
 	for _, f := range s.selectFiles(needsSaving) {
 		f.index.finishedBy = f.finishedBy
 		if err := disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode()); err != nil {
 			return err
 		}
+		_ = s.removeTally(f) // Otherwise it goes with the file.
 		sections := slices.Collect(maps.Values(f.index.sections))
 		slices.SortFunc(sections, func(a, b *section) int { return cmp.Compare(a.newest, b.newest) })
 		s.mu.Lock()
