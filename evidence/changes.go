@@ -213,6 +213,9 @@ func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error 
 	if l.Predecessor != a.ID() {
 		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.ID())
 	}
+	if before := a.Loss(); before != nil && l.Violations < before.Violations {
+		return errors.New("it leaves out violations under earlier accords")
+	}
 	if !slices.Equal(l.Earlier, a.Loss().Ended()) {
 		return errors.New("it does not list the accords that ended before this one: declare the loss again")
 	}

@@ -21,12 +21,14 @@ import (
 // Both signatures cover both identities, so a Loss ends exactly one accord and starts exactly one
 // successor.
 type Loss struct {
-	Predecessor Hash      `toml:"predecessor"`       // the identity of the accord that ended
-	Earlier     []Hash    `toml:"earlier,omitempty"` // those of the accords before that one, oldest first
-	Epoch       uint64    `toml:"epoch"`             // the last epoch that the office had accepted, or 0
-	Root        Hash      `toml:"root"`              // of that epoch
-	Office      Signature `toml:"office"`
-	Operator    Signature `toml:"operator"`
+	Predecessor Hash   `toml:"predecessor"`       // the identity of the accord that ended
+	Earlier     []Hash `toml:"earlier,omitempty"` // those of the accords before that one, oldest first
+	Epoch       uint64 `toml:"epoch"`             // the last epoch that the office had accepted, or 0
+	Root        Hash   `toml:"root"`              // of that epoch
+	// Violations counts those that the office had verified, under all the accords that have ended.
+	Violations uint64    `toml:"violations,omitempty"`
+	Office     Signature `toml:"office"`
+	Operator   Signature `toml:"operator"`
 }
 
 // Ended returns the identities of all the accords that have ended, oldest first. l may be nil.
@@ -52,6 +54,9 @@ func (l *Loss) message(successor *Accord) []byte {
 		l.Root.Code(c)
 		for i := range l.Earlier {
 			l.Earlier[i].Code(c)
+		}
+		if l.Violations > 0 {
+			c.U64(&l.Violations)
 		}
 	})
 }

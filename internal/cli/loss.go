@@ -23,6 +23,8 @@ import (
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/site"
 )
@@ -87,6 +89,18 @@ func (f lossFlags) newestAccepted(a *wire.Accord) (epoch uint64, root wire.Hash,
 		}
 	}
 	return epoch, root, nil
+}
+
+// violations counts those that the offices on this host have verified, under the accord and those before it.
+func (f lossFlags) violations(a *wire.Accord) (most uint64, _ error) {
+	for _, name := range officesAtHand(site.Dir(f.Dir), a) {
+		kept, err := recount.NewKeeper(a, filepath.Join(f.data(name), console.ViolationsFile)).Recall()
+		if err != nil {
+			return 0, fmt.Errorf("cannot read the violations that %s has kept, so nothing was signed: %w", name, err)
+		}
+		most = max(most, kept.Violations())
+	}
+	return most + cmp.Or(a.Loss(), new(wire.Loss)).Violations, nil
 }
 
 // lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros if there is
@@ -171,6 +185,9 @@ func describeChanges(a, successor *wire.Accord, l *wire.Loss) {
 func describeLoss(l *wire.Loss) {
 	fmt.Printf("succeeds  %s, whose replicas lost its history\n", l.Predecessor)
 	fmt.Printf("          the office had accepted it up to epoch %d, with the root %s\n", l.Epoch, l.Root)
+	if l.Violations > 0 {
+		fmt.Printf("carries   %d proven violations, whose evidence stays in the office's old data folder\n", l.Violations)
+	}
 }
 
 type lossDeclareCmd struct {
@@ -200,6 +217,9 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	}
 	if loss.Epoch == 0 && !c.NothingAccepted {
 		return fmt.Errorf("%s has no root that the office accepted, so nothing was signed: check --data; if the office has really accepted none, or its disk is lost too, add --nothing-accepted", self.Dir)
+	}
+	if loss.Violations, err = c.violations(a); err != nil {
+		return err
 	}
 	terms := *a.Latest()
 	terms.Nonce = accord.NewSuccessorNonce()

@@ -70,7 +70,7 @@ func (c *amendable) amend(edit func(*wire.Terms), enactFlags ...string) (from in
 		from = int(evidence.EarliestEpoch(uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
-			result = c.accord("enact", append([]string{proposal, "--sign"}, enactFlags...)...)
+			result = c.accord(append([]string{"enact", proposal, "--sign"}, enactFlags...)...)
 		}
 		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
 			c.t.Fatalf("%+v", result)

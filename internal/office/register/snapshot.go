@@ -62,7 +62,7 @@ func (p *Checkpoint) code(c *canon.Coder) {
 	if !c.Reading() {
 		loss = p.Accord.Loss()
 	}
-	canon.Optional(c, &loss, codeLoss)
+	codeLoss(&loss, c)
 	c.Nested(func() []byte { return evidence.MarshalAccord(p.Accord) }, func(data []byte) (err error) {
 		p.Accord, err = evidence.ParseAccord(data)
 		if err == nil && loss != nil {
@@ -75,7 +75,22 @@ func (p *Checkpoint) code(c *canon.Coder) {
 	c.Bool(&p.Violation)
 }
 
-func codeLoss(l *wire.Loss, c *canon.Coder) {
+// codeLoss codes a byte, which is 0 for no loss, 1 for one without violations and 2 for one with some, and then the loss.
+func codeLoss(loss **wire.Loss, c *canon.Coder) {
+	var form uint8
+	if *loss != nil {
+		form = 1 + uint8(min((*loss).Violations, 1))
+	}
+	canon.Enum(c, &form, 2)
+	if form == 0 {
+		return
+	}
+	*loss = cmp.Or(*loss, new(wire.Loss))
+	l := *loss
+	if form == 2 {
+		c.U64(&l.Violations)
+		c.Require(l.Violations > 0, "a loss counts no violations")
+	}
 	l.Predecessor.Code(c)
 	canon.List(c, &l.Earlier, (*wire.Hash).Code)
 	c.U64(&l.Epoch)
