@@ -59,7 +59,13 @@ func Following(follow, role Role) Role {
 		running, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		reportStopping(running, self)
-		go func() { stop(follow(running, self)) }()
+		go func() {
+			err := follow(running, self)
+			if self.Node().Role == wire.Replica { // It signs no more, but may alone have the amendment that replaced it.
+				sleep.For(running, time.Second)
+			}
+			stop(err)
+		}()
 		err := role(running, self)
 		if errors.Is(err, syscall.EADDRINUSE) && self.RPC.LearnAmendments(running) && self.Current().Err() != nil {
 			<-running.Done() // An amendment has taken that address from this node, and Follow saves it for the next start.

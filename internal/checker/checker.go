@@ -143,7 +143,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })
-	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.HoldsOpeningKeys(self.Secrets, question) }})
+	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.AnswerAsChecker(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.serve(ctx) })
 	remind := func(ctx context.Context) { quorum.LoadMemory(c.self).Run(ctx, (*quorum.Client).Remind) }
