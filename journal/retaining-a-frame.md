@@ -21,7 +21,7 @@ A frame also sent 10.5 messages, and not 9. When a gateway moved along the ring,
 A gateway knows only the vaults that it uses, and a vault cannot see its own network's queues. So each message says how long the last took, and each vault tells all gateways the upper quartile of that.
 We did not build probes of unused vaults: they would be few, would have no sync, and would cost an idle cluster a message for each pair.
 
-[The measurement](../experiments/slowvaults/doc.go) runs the real writers and vaults on the fake clock, **with a queue in place of each vault's machine**. An even share just saturates two neighbours. Three runs each, in ms:
+[The measurement](../internal/operator/retention/swamp_test.go) runs the real writers and vaults on the fake clock, **with a queue in place of each vault's machine**. An even share just saturates two neighbours. Three runs each, in ms:
 
 | | p50 | p90 | p99 |
 |---|---|---|---|

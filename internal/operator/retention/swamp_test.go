@@ -1,4 +1,4 @@
-package slowvaults
+package retention_test
 
 import (
 	"fmt"
@@ -17,8 +17,6 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
-
-const wideRing = 18
 
 func inThreeRacks(terms *wire.Terms) {
 	for i := range terms.Nodes {
@@ -75,7 +73,7 @@ func (h *host) after(deliver func()) {
 
 // An even share would keep two neighbours busy all of the time, and each of the others over half of it. So gateways
 // must neither stay on the slow vaults nor all leave them.
-func TestHowLongFramesWait(t *testing.T) {
+func TestGatewaysSpareSlowVaultsWithoutSwampingTheOthers(t *testing.T) {
 	longtest.Only(t)
 	sim.Test(t, func(t *testing.T) {
 		const gateways, period = 64, 32 * time.Millisecond
@@ -96,7 +94,7 @@ func TestHowLongFramesWait(t *testing.T) {
 		for i := range waits {
 			l := hookedLink(t, ring, uint64(i+1), viaHost)
 			running.Go(func() {
-				time.Sleep(time.Second + rand.N(period)) // until the greetings have passed
+				time.Sleep(rand.N(period))
 				exchangeFor(t, l, 15*time.Second, period)
 				waits[i] = exchangeFor(t, l, 30*time.Second, period)
 			})
@@ -105,5 +103,8 @@ func TestHowLongFramesWait(t *testing.T) {
 		all := slices.Concat(waits...)
 		slices.Sort(all)
 		t.Log("p50, p90 and p99:", all[len(all)/2], all[len(all)*9/10], all[len(all)*99/100])
+		if all[len(all)*9/10] > 6*time.Millisecond {
+			t.Error("a tenth of the frames waited for a swamped vault")
+		}
 	})
 }
