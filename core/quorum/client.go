@@ -303,15 +303,10 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 		select {
 		case <-time.After(wait):
 			behind := min(rpc.FairTime(carried.size()), rpc.AnswerTimeout) // A check shares the link with the bytes.
-			check, cancel := context.WithTimeout(ctx, CheckEvery+behind)
-			_, err := r.Status(metadata.AppendToOutgoingContext(check, checkKey, "yes"), &replicapb.StatusRequest{})
-			cancel()
-			if ctx.Err() != nil {
-				return
-			}
-			if err == nil {
-				lastAlive.Store(new(time.Now()))
+			if passesCheck(ctx, r, CheckEvery+behind, lastAlive) {
 				continue
+			} else if ctx.Err() != nil {
+				return
 			}
 		case <-stuck:
 			if left := timeout + rpc.FairTime(carried.size()) - time.Since(began); left > 0 {
@@ -325,6 +320,29 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 		case stalls <- struct{}{}:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// passesCheck reports whether a replica passes a check within a limit. A later pass still counts in lastAlive, so that
+// a call is not given up while all the replicas are merely slow.
+func passesCheck(
+	ctx context.Context, r replicapb.ReplicaClient, limit time.Duration, lastAlive *atomic.Pointer[time.Time],
+) bool {
+	passed := make(chan bool, 1)
+	go func() {
+		check, cancel := context.WithTimeout(ctx, max(limit, rpc.AnswerTimeout))
+		defer cancel()
+		_, err := r.Status(metadata.AppendToOutgoingContext(check, checkKey, "yes"), &replicapb.StatusRequest{})
+		if err == nil {
+			lastAlive.Store(new(time.Now()))
+		}
+		passed <- err == nil
+	}()
+	select {
+	case ok := <-passed:
+		return ok
+	case <-time.After(limit):
+		return false
 	}
 }
 

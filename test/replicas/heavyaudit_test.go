@@ -1,12 +1,19 @@
 package replicas
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -41,5 +48,26 @@ func TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved(t *testing.T) {
 			t.Errorf("an answer took %v", slowest)
 		}
 		c.WantClean()
+	})
+}
+
+func TestACallIsNotGivenUpWhileEveryReplicaIsMerelySlow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=5m", "--policy=probe=1000h")
+		slowly := func(
+			ctx context.Context, method string, in, out any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
+		) error {
+			delay := time.Second
+			if method == replicapb.Replica_Links_FullMethodName {
+				delay += quorum.GiveUpAfter + time.Second
+			}
+			sleep.For(ctx, delay)
+			return call(ctx, method, in, out, conn, o...)
+		}
+		office := c.As("office-0")
+		office.RPC.Hooks.Dial = append(office.RPC.Hooks.Dial, grpc.WithChainUnaryInterceptor(slowly))
+		if _, err := ledger.New(office).Links(t.Context()); err != nil {
+			t.Error(err)
+		}
 	})
 }
