@@ -87,7 +87,8 @@ func TestTheFormsRecordWhatTheInspectorMeant(t *testing.T) {
 		b.script(`$("#closure").closest("details").open = true; $("[value=unexplained]").click()`)
 		as(t, c, "operator", "case", "reply", name, "--cause=hardware-fault")
 		b.sees("The operator replied")
-		if tick := run(b, chromedp.Evaluate[string](`document.querySelector(":checked")?.value ?? ""`)); tick != "unexplained" {
+		tick := run(b, chromedp.Evaluate[string](`document.querySelector(":checked")?.value ?? ""`))
+		if tick != "unexplained" {
 			t.Errorf("the tick is at %q", tick)
 		}
 	})

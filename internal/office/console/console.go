@@ -456,7 +456,8 @@ func (c *console) render(w http.ResponseWriter, q *query, status int, name strin
 	var page bytes.Buffer
 	f := pageData{name, q.accord, cmp.Or(q.snapshot.Complete, q.snapshot.Read), q.now, q.stale(), q.snapshot.Range.Skip,
 		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy,
-		q.Method == http.MethodGet && name != "new-case" && !slices.Contains(lastingRefusals, status), len(q.snapshot.Holes())}
+		q.Method == http.MethodGet && name != "new-case" && !slices.Contains(lastingRefusals, status),
+		len(q.snapshot.Holes())}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -368,13 +368,16 @@ func TestOffLoopbackTheConsoleNeedsTheToken(t *testing.T) {
 		"no token set, a quieter proxy": {open, 403, header("X-Real-Ip", "192.0.2.1")},
 		"no token set, a bare nginx":    {open, 403, func(r *http.Request) { r.ProtoMinor = 0 }},
 		"no token set, a rebound name":  {open, 403, func(r *http.Request) { r.Host = "evil.example" }},
-		"no token set, an empty one":    {open, 403, func(r *http.Request) { remote(r); cookie(open.sessions.begin(1 << 40))(r) }},
-		"nothing":                       {locked, 401, func(*http.Request) {}},
-		"the token":                     {locked, 200, header("Authorization", "Bearer "+token)},
-		"another token":                 {locked, 401, header("Authorization", "Bearer "+token[1:])},
-		"a session":                     {locked, 200, cookie(session)},
-		"a lengthened session":          {locked, 401, cookie("9" + session)},
-		"an expired session":            {locked, 401, cookie(locked.sessions.begin(time.Now().Unix() - 1))},
+		"no token set, an empty one": {open, 403, func(r *http.Request) {
+			remote(r)
+			cookie(open.sessions.begin(1 << 40))(r)
+		}},
+		"nothing":              {locked, 401, func(*http.Request) {}},
+		"the token":            {locked, 200, header("Authorization", "Bearer "+token)},
+		"another token":        {locked, 401, header("Authorization", "Bearer "+token[1:])},
+		"a session":            {locked, 200, cookie(session)},
+		"a lengthened session": {locked, 401, cookie("9" + session)},
+		"an expired session":   {locked, 401, cookie(locked.sessions.begin(time.Now().Unix() - 1))},
 	} {
 		for _, path := range []string{"/", "/epochs", apiPrefix + "/overview", apiPrefix + "/findings"} {
 			if w := c.console.do("GET", path, "", c.edit); w.Code != c.want || c.want != 200 && strings.Contains(w.Body.String(), "tap-0") {

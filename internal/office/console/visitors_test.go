@@ -100,7 +100,8 @@ func TestSigningOutEndsEveryCopyOfThatSessionAndNoOther(t *testing.T) {
 	}
 	ended, other := signIn(), signIn()
 	c.do("POST", "/logout", "", ended)
-	if copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code; copied != http.StatusUnauthorized || kept != http.StatusOK {
+	copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code
+	if copied != http.StatusUnauthorized || kept != http.StatusOK {
 		t.Errorf("the ended session got %d, and the other %d", copied, kept)
 	}
 }
@@ -245,7 +246,8 @@ func TestASessionOpensNoOtherProcessWithTheSameTokenAndKey(t *testing.T) {
 	c := newWorld(1).console(t, Options{Token: testToken})
 	cookie := c.do("POST", "/login", "token="+testToken).Result().Cookies()[0]
 	other := newConsole(c.self, c.Options, c.alarm)
-	if w := other.do("GET", "/guide", "", func(r *http.Request) { r.AddCookie(cookie) }); w.Code != http.StatusUnauthorized {
+	w := other.do("GET", "/guide", "", func(r *http.Request) { r.AddCookie(cookie) })
+	if w.Code != http.StatusUnauthorized {
 		t.Errorf("it got %d", w.Code)
 	}
 }

@@ -160,7 +160,8 @@ func TestARetiredOfficeExportsNoDossierThatWouldBeUnsound(t *testing.T) {
 		retired := c.As("office-1")
 		c.WaitSealed(c.Amend(c.Retire("office-1")) - 1)
 		var file bytes.Buffer
-		if _, err := recount.NewReader(retired, "").WriteDossier(t.Context(), &file, recount.Span{Last: time.Hour}); err != nil {
+		_, err := recount.NewReader(retired, "").WriteDossier(t.Context(), &file, recount.Span{Last: time.Hour})
+		if err != nil {
 			return
 		}
 		if _, err := recount.ReadDossier(c.Accord(), &file); err != nil {

@@ -99,7 +99,7 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 		return new(standing.UnreadSite(s.Name, fmt.Sprintf("Nothing can be read of this site: %v.", v.Err)))
 	}
 	if v.unknown != nil {
-		stale = strings.TrimSpace(fmt.Sprintf("What the office has kept of this site cannot be read: %v. %s", v.unknown, stale))
+		stale = strings.TrimSpace(fmt.Sprintf("What was kept of this site cannot be read: %v. %s", v.unknown, stale))
 	}
 	if len(v.Replaced) > 0 {
 		stale = strings.TrimSpace(twoHistories + " " + stale)
@@ -152,7 +152,8 @@ func (v *View) lastEpoch(s evidence.Site) uint64 {
 	}
 	_, first := v.Observed.Timeline.Needs(v.Accord, standing.Period{First: last + 1})
 	epochs := standing.Period{First: first}.Of(v.Epochs)
-	if i := slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(s.Left) }); i >= 0 {
+	later := func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(s.Left) }
+	if i := slices.IndexFunc(epochs, later); i >= 0 {
 		epochs = epochs[:i]
 	}
 	for _, over := range standing.ComputeFindings(v.Accord, epochs) {

@@ -108,7 +108,8 @@ func (r *Register) mergeRosters(roster evidence.Roster, path string) (evidence.R
 		roster, err = roster.Merge(kept)
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("%w; an edition cannot be taken back, so give both parties %s, and enact another", err, path)
+		return nil, 0, fmt.Errorf("%w; an edition cannot be taken back, so give both parties %s, and enact another",
+			err, path)
 	}
 	return roster, len(kept), nil
 }
