@@ -175,7 +175,9 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 				}
 			}
 		}
-		if _, retired := a.Retirement(tap); retired && declared < min(2, len(listings)) {
+		_, retired := a.Retirement(tap)
+		_, original := a.At(0).Node(tap)
+		if (retired || !original) && declared < min(2, len(listings)) {
 			continue
 		}
 		links = append(links, Link{

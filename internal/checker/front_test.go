@@ -82,7 +82,8 @@ func TestAResponseThatOutlastsAProbesLimitIsOdd(t *testing.T) {
 	if x.garbled() {
 		t.Errorf("a short one is garbled: %v", x.err)
 	}
-	if x = (front{200, "", make([]byte, probeBytes+1)}).probe(t); !x.garbled() {
+	x = front{200, "", make([]byte, probeBytes+1)}.probe(t)
+	if !x.garbled() {
 		t.Errorf("it ended with %v", x.err)
 	}
 }
