@@ -240,3 +240,18 @@ func TestReasoningIsCountedThoughTheEngineDoesNot(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectionOfTheSecondAskingSavesNoFalseAnswer(t *testing.T) {
+	s, x := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"stream":true`)) {
+			io.WriteString(w, hello+ending("length", 4))
+		} else {
+			respond(400, `{"error":{"message":"Unknown words"}}`)(w, r)
+		}
+	}), exchange(true)
+	x.Prompt = []byte(`{` + oneTool + probeChat)
+	served, replayed := serve(t, declared(VLLM), x, nil, s), replay(t, s, declared(VLLM), x)
+	if served.Finish.Complete() || string(served.Text) != "Hello" || string(replayed.Text) != "Hello" {
+		t.Errorf("served %+v and replayed %+v", served, replayed)
+	}
+}
