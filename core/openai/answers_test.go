@@ -17,6 +17,12 @@ func requestWith(t *testing.T, d Dialect, members string) *Request {
 	return q
 }
 
+func TestASeedOfMinusOneIsNoSeed(t *testing.T) {
+	if requestWith(t, Chat{}, `"seed":-1`).Seed != nil || requestWith(t, Chat{}, `"seed":-2`).Seed == nil {
+		t.Error("only -1 leaves the seed to the tap")
+	}
+}
+
 func TestEachAPIsNameForAUserReachesTheGateway(t *testing.T) {
 	ann := requestWith(t, Chat{}, `"user":"ann"`).Cache.User
 	if len(ann) == 0 || bytes.Equal(ann, requestWith(t, Chat{}, `"user":"bob"`).Cache.User) ||

@@ -89,7 +89,9 @@ func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 	case "user", "safety_identifier":
 		q.addUser(r.value())
 	case "seed":
-		q.Seed = new(uint64(r.Int(math.MinInt64, math.MaxInt64)))
+		if seed := r.Int(math.MinInt64, math.MaxInt64); seed != -1 { // which engines read as none
+			q.Seed = new(uint64(seed))
+		}
 	case "stream":
 		q.Stream = r.bool()
 	case "ignore_eos":

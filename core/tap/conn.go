@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -55,6 +56,7 @@ type conn struct {
 	refusing atomic.Bool            // the gateway says that it cannot take requests now
 	seedless atomic.Bool            // nor seeds
 	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
+	awaits   atomic.Pointer[[]byte] // those of them whose engines are being restarted
 
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
 	// claim to be full whenever it likes.
@@ -302,6 +304,7 @@ func (c *conn) setLacks(a *wire.Accord, digests []byte) {
 		c.lacks.Store(nil)
 		return
 	}
+	digests, restarting := link.SplitLacks(digests)
 	room := 0
 	for profile := range a.ModelsSince(0) {
 		room += len(profile)
@@ -309,5 +312,12 @@ func (c *conn) setLacks(a *wire.Accord, digests []byte) {
 			break
 		}
 	}
+	c.awaits.Store(new(restarting[:min(len(restarting), room)]))
 	c.lacks.Store(new(digests[:min(len(digests), room)]))
+}
+
+// restarts reports whether the gateway says that its engine for a profile is being restarted.
+func (c *conn) restarts(profile wire.Hash) bool {
+	awaits := c.awaits.Load()
+	return awaits != nil && bytes.Contains(*awaits, profile[:])
 }

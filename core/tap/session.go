@@ -276,16 +276,20 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 // busy. One busy connection has large frames, which is cheaper, because the vaults' and the replicas' costs are per
 // frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
 // quiet one to one that refuses. If none has the profile, it takes one that lacks it, whose refusal says who is to blame.
+// It then prefers one whose engine is being restarted, since the others know nothing of that excuse.
 func (s *session) pick(profiles []wire.Hash) *conn {
-	var healthy, fallback *conn
+	var healthy, fallback, restarting *conn
 	now := time.Now()
 	for _, c := range s.conns {
 		lacks := c.lacks.Load()
 		has := func(profile wire.Hash) bool { return !bytes.Contains(*lacks, profile[:]) }
+		quiet := now.Sub(s.started) - time.Duration(c.heard.Load())
 		if lacks != nil && profiles != nil && !slices.ContainsFunc(profiles, has) {
+			if restarting == nil && quiet < deadAfter && !c.refusing.Load() && slices.ContainsFunc(profiles, c.restarts) {
+				restarting = c
+			}
 			continue
 		}
-		quiet := now.Sub(s.started) - time.Duration(c.heard.Load())
 		if quiet < quietAfter && !c.refusing.Load() {
 			if !c.busy(now) && !c.slow && c.sliced.bytes <= maxQueued {
 				return c
@@ -298,7 +302,7 @@ func (s *session) pick(profiles []wire.Hash) *conn {
 		}
 	}
 	if fallback == nil && profiles != nil {
-		return s.pick(nil)
+		return cmp.Or(restarting, s.pick(nil))
 	}
 	return cmp.Or(healthy, fallback)
 }

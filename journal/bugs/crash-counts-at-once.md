@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAProfileWhoseServerIsRestartingIsChosenOverOneThatHasNone`.
+**Test.** `TestAProfileWhoseServerIsRestartingIsChosenOverOneThatHasNone` and `TestARequestThatNobodyCanServeGoesWhereTheEngineIsRestarting`.

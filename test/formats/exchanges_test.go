@@ -58,7 +58,7 @@ var exampleExchanges = []struct {
 		[2]*step{{[]link.Event{event(link.Content, "Good day.")}, wire.Stop, wire.Usage{Prompt: 9, Completion: 3}}},
 	},
 	{ // a stream that is still open at the seal
-		`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`,
+		`{"model":"nano","stream":true,"seed":-2,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`,
 		[2]*step{{events: []link.Event{event(link.Content, "Thé")}}},
 	},
 	{ // a stream with reasoning and two calls, divided in the middle of the first one's arguments
