@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -128,14 +129,34 @@ const (
 	provisional = 0x40
 )
 
-// ModelNumber returns the position of the named model in these terms, from 1, or 0 if they do not declare it. A vote
-// has this number and not the name, so that it cannot repeat anything that a client wrote.
+// ModelNumber returns the first position of the named model among the [numberedModels] of these terms, from 1, or 0 if
+// it has none. A vote has this number and not the name, so that it cannot repeat anything that a client wrote.
 func ModelNumber(a *wire.Accord, name string) uint16 {
-	number := slices.IndexFunc(a.Latest().Models, func(m wire.Model) bool { return m.Name == name }) + 1
-	if number > math.MaxUint16 {
-		return 0
+	for number, declared := range numberedModels(a) {
+		if declared == name {
+			return number
+		}
 	}
-	return uint16(number)
+	return 0
+}
+
+// numberedModels yields the names of the models in some terms, and then in each of the earlier terms, newest first. A
+// follow-up may be of a model that has since been withdrawn.
+func numberedModels(a *wire.Accord) iter.Seq2[uint16, string] {
+	return func(yield func(uint16, string) bool) {
+		number := uint16(0)
+		for terms := a; ; terms = terms.At(terms.Amendments()[terms.AmendmentCount()-1].From - 1) {
+			for _, m := range terms.Latest().Models {
+				number++
+				if !yield(number, m.Name) || number == math.MaxUint16 {
+					return
+				}
+			}
+			if terms.AmendmentCount() == 0 {
+				return
+			}
+		}
+	}
 }
 
 // Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
@@ -197,10 +218,14 @@ func (ch *Challenge) Verdict() Reason {
 // otherwise "". The challenge must have been verified.
 func (ch *Challenge) Model(a *wire.Accord) string {
 	for i, v := range ch.Votes {
-		models := a.At(v.Epoch).Latest().Models
 		seconded := slices.ContainsFunc(ch.Votes[:i], func(w Vote) bool { return w.Model == v.Model })
-		if seconded && v.Model != 0 && int(v.Model) <= len(models) {
-			return models[v.Model-1].Name
+		if !seconded || v.Model == 0 {
+			continue
+		}
+		for number, name := range numberedModels(a.At(v.Epoch)) {
+			if number == v.Model {
+				return name
+			}
 		}
 	}
 	return ""

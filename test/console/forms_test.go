@@ -144,3 +144,23 @@ func TestOpenPagesFollowTheLossAndReturnOfTheMajority(t *testing.T) {
 		b.sees("of padded output")
 	})
 }
+
+func TestTheReceiptPageRaisesNoAlarmOverHowThingsWerePasted(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	c := harness.Start(t, "--taps=1", "--vaults=3", "--samples=8")
+	a := harness.WaitAnswer(t, c.Links[0], strings.Replace(harness.Request("Hello", 20, false), ",", ",\r\n", 1))
+	harness.Eventually(t, "the receipt to be sealed", func() bool { return c.Receipts(c.History(a))["sealed"] == 1 })
+	b := newBrowser(t, chromium)
+	for _, receipt := range []string{a.Receipt, "Tapseal-Receipt: " + a.Receipt, a.Receipt[:70] + "\n " + a.Receipt[70:]} {
+		b.do(chromedp.Navigate(c.Console + "/receipt"))
+		b.paste(string(a.Request), string(a.Response), receipt)
+		b.sees("1 of 1 proved")
+	}
+	b.paste(strings.Replace(string(a.Request), "Hello", "Hullo", 1), string(a.Response), a.Receipt)
+	b.sees("Not valid")
+	b.paste(string(a.Request), string(a.Response), "")
+	b.sees("Not checked", "has no receipt")
+	b.openFile(string(a.Response))
+	b.sees("Not checked", "not a saved exchange")
+}

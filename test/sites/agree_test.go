@@ -1,6 +1,8 @@
 package sites
 
 import (
+	"encoding/json"
+	"io"
 	"maps"
 	"strings"
 	"testing"
@@ -146,6 +148,9 @@ func TestASiteOfTheRosterIsNotLeftOutBecauseItsRecordBeginsLater(t *testing.T) {
 		if j := p.agreed(listed); passes(j) || len(j.Sites) != 2 {
 			t.Errorf("once it had joined: %v", j.Sites)
 		}
+		if j := p.agreed(listed); !strings.Contains(j.Because, "clocks") {
+			t.Errorf("a period that has ended: %s", j.Because)
+		}
 		if j := p.agreed(recount.Span{}); !strings.Contains(j.BySite[0].Because, "began only on") {
 			t.Errorf("its whole life: %s", j.BySite[0].Because)
 		}
@@ -192,6 +197,52 @@ func TestADossierSaysWhenItsKeyHasBeenReplaced(t *testing.T) {
 		p.publish(func(e *evidence.Edition) { e.Office = accord.NewSecret() })
 		if j := must(p.verify(s, parts...)); !strings.Contains(strings.Join(j.Cautions, ""), "replaced") {
 			t.Errorf("under a new key: %q", j.Cautions)
+		}
+	})
+}
+
+func TestEveryReaderJudgesEachPeriodOfAFaultyHistoryAlike(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, []string{"--epoch=2s"})
+		c, marks := p.sites[0], []time.Time{{}}
+		for _, happens := range []func(){
+			func() {},
+			func() { c.Crash("replica-1", "checker-0"); c.Restart("replica-1", "checker-0") },
+			func() { cheatOnce(c) },
+			func() { c.Kill("tap"); time.Sleep(15 * time.Second); c.Restart("tap") },
+		} {
+			happens()
+			c.WaitAnswer("tap-0", bubble.Request("up", 2, false))
+			c.Chat(100)
+			c.WaitClosed(c.Progress().Sealed + 1)
+			marks = append(marks, time.Now().UTC().Truncate(time.Millisecond))
+			c.WaitClosed(c.Progress().Sealed + 1)
+		}
+		c.Kill("replica-2")
+		time.Sleep(5 * time.Second)
+		grades := map[standing.Grade]bool{}
+		for i, to := range marks[1:] {
+			span, query := recount.Span{From: marks[i], To: to}, "?to="+to.Format(time.RFC3339Nano)
+			if i > 0 {
+				query += "&from=" + span.From.Format(time.RFC3339Nano)
+			}
+			want := p.agreed(span).BySite[0].Standing
+			said := map[string]*standing.Standing{"/standing": {}, "/report": {}}
+			for path, s := range said {
+				must(0, json.Unmarshal([]byte(c.Page("/api/v1"+path+query)), s))
+			}
+			command, _, _ := c.Reader().Judge(t.Context(), span.From, to)
+			said["the command"] = &command
+			said["the dossier"] = new(must(c.Reader().WriteDossier(t.Context(), io.Discard, span)).Standing())
+			for who, s := range said {
+				if got, want := must(json.Marshal(s)), must(json.Marshal(want)); string(got) != string(want) {
+					t.Errorf("period %d: %s says\n%s\nand the register\n%s", i, who, got, want)
+				}
+			}
+			grades[want.Grade] = true
+		}
+		if !grades[standing.AnswersOnly] || !grades[standing.GradeViolation] {
+			t.Errorf("the periods have only the grades %v", grades)
 		}
 	})
 }

@@ -214,3 +214,26 @@ func TestADossierCannotLeaveASuccessorsLossOut(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteWithTwoHistoriesCanLeave(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, nil)
+		c := p.sites[0]
+		c.WaitClosed(1)
+		restore := backUp(c)
+		c.WaitClosed(4)
+		p.newRegister().Read(t.Context())
+		restore()
+		c.WaitClosed(5)
+		r, _ := p.startRegister()
+		p.await(r, "the second history", func(j *register.Judgement) bool { return len(j.Views["site-0"].Replaced) > 0 })
+		last := c.Progress().Sealed + 1
+		c.Kill(c.Names()...)
+		p.leave(0, last)
+		later := recount.Span{From: time.Now()}
+		time.Sleep(time.Minute)
+		if j := r.Judge(later); len(j.Sites) > 0 || passes(r.Judge(recount.Span{})) {
+			t.Errorf("its own time passes, or a later period has %v", j.Sites)
+		}
+	})
+}

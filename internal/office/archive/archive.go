@@ -38,6 +38,8 @@ const (
 	// checksPerPass is how many files a pass verifies, so that they hold up no new bundle for long. It also reads as many
 	// again, to see that they have not changed.
 	checksPerPass = 50
+	// giveUpAfter is how long a file may be unreadable before it counts as unsound.
+	giveUpAfter = time.Minute
 )
 
 // errUnsound means that some bytes are certainly not the evidence that their name stands for.
@@ -56,12 +58,19 @@ type archiver struct {
 	ledger *ledger.Client
 	folder disk.Folder
 
-	sound  map[string]bool      // for each file that this process has written or read back: whether it is what its name says
-	hashes map[string]wire.Hash // of the content that each of those had then
-	reread string               // the last file that was read again, in the order of names
-	frozen uint64               // the last epoch that is known to take no more votes
+	sound   map[string]bool      // for each file that this process has written or read back: whether it is what its name says
+	hashes  map[string]wire.Hash // of the content that each of those had then
+	reread  string               // the last file that was read again, in the order of names
+	trouble map[string]trouble   // for each file that could not be judged at the last attempt
+	frozen  uint64               // the last epoch that is known to take no more votes
 
 	missing, unsound atomic.Int64
+}
+
+// A trouble is the run of failed attempts to judge a file.
+type trouble struct {
+	last       time.Time
+	unreadable time.Time // since when the file itself has not been read, or zero
 }
 
 // Run archives until ctx ends. accepted returns the last epoch whose root the office has accepted. Each accord numbers its
@@ -160,11 +169,18 @@ func (a *archiver) pass(ctx context.Context, documents []document) (firstErr err
 	}
 	a.forgetChanged()
 	var checks, missing, unsound int64
+	retried := a.dueForRetry(listed)
 	for _, d := range documents {
 		name := d.name
 		for n := 2; listed[name]; n++ {
-			if _, checked := a.sound[name]; !checked && checks < checksPerPass {
-				checks++
+			_, checked := a.sound[name]
+			_, troubled := a.trouble[name]
+			if troubled && !slices.Contains(retried, name) {
+				missing++
+			} else if troubled || !checked && checks < checksPerPass {
+				if !troubled {
+					checks++
+				}
 				if err := a.readBack(ctx, d, name); err != nil {
 					firstErr, missing = cmp.Or(firstErr, err), missing+1
 				}
@@ -186,6 +202,15 @@ func (a *archiver) pass(ctx context.Context, documents []document) (firstErr err
 	return firstErr
 }
 
+// dueForRetry returns the troubled files whose turn it is. They have checks of their own, so they starve no others.
+func (a *archiver) dueForRetry(listed map[string]bool) []string {
+	maps.DeleteFunc(a.trouble, func(name string, _ trouble) bool { return !listed[name] })
+	names := slices.SortedFunc(maps.Keys(a.trouble), func(x, y string) int {
+		return a.trouble[x].last.Compare(a.trouble[y].last)
+	})
+	return names[:min(checksPerPass, len(names))]
+}
+
 // forgetChanged reads the next few of the files that have been judged. It forgets any that has changed or cannot be read,
 // which is then verified again.
 func (a *archiver) forgetChanged() {
@@ -193,7 +218,8 @@ func (a *archiver) forgetChanged() {
 	next, _ := slices.BinarySearch(names, a.reread+"\x00")
 	for i := range min(checksPerPass, len(names)) {
 		a.reread = names[(next+i)%len(names)]
-		if data, err := disk.ReadFile(a.folder, a.reread); err != nil || sha256.Sum256(data) != a.hashes[a.reread] {
+		data, err := disk.ReadFile(a.folder, a.reread)
+		if err != nil && a.sound[a.reread] || err == nil && sha256.Sum256(data) != a.hashes[a.reread] {
 			delete(a.sound, a.reread)
 		}
 	}
@@ -237,12 +263,23 @@ func (a *archiver) readBack(ctx context.Context, d document, name string) error 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	data, err := disk.ReadFile(a.folder, name)
+	now := trouble{last: time.Now()}
 	if err == nil {
 		err = d.check(ctx, data)
+	} else {
+		now.unreadable = cmp.Or(a.trouble[name].unreadable, now.last)
+		if now.last.Sub(now.unreadable) >= giveUpAfter {
+			data, err = nil, fmt.Errorf("%w: %v", errUnsound, err)
+		}
 	}
 	if err != nil && !errors.Is(err, errUnsound) {
+		if a.trouble == nil {
+			a.trouble = map[string]trouble{}
+		}
+		a.trouble[name] = now
 		return fmt.Errorf("reading back %s: %w", name, err)
 	}
+	delete(a.trouble, name)
 	a.sound[name], a.hashes[name] = err == nil, sha256.Sum256(data)
 	if err != nil {
 		a.self.Log.Error("a file in the archive is unsound; leaving it, and writing the evidence beside it", "file", name, "error", err)

@@ -70,7 +70,11 @@ func (c *console) publish(reading *recount.Reading, filed ...wire.Fact) *snapsho
 func (c *console) watch(ctx context.Context) {
 	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v4"))
 	violations := recount.NewKeeper(c.self.Accord(), filepath.Join(c.self.Dir, ViolationsFile))
-	_, _ = violations.Recall() // If that fails, they are only written again.
+	if kept, err := violations.Recall(); err != nil {
+		c.self.Log.Error("cannot read the violations that the console has kept", "error", err)
+	} else {
+		reader.Remember(kept)
+	}
 	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()

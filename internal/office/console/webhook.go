@@ -3,6 +3,8 @@ package console
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -244,6 +246,8 @@ func (h *webhook) postJSON(ctx context.Context, body []byte) (*http.Response, er
 		return nil, err
 	}
 	r.Header.Set("Content-Type", "application/json")
+	signature := ed25519.Sign(h.self.Key, slices.Concat(h.self.Accord().Domain("webhook"), body))
+	r.Header.Set(SignatureHeader, hex.EncodeToString(signature))
 	return h.client.Do(r)
 }
 

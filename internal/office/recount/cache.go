@@ -23,6 +23,7 @@ type cache struct {
 	self *node.Self
 	path string     // with which its files' paths begin, or "" for none
 	macs recordFile // keyed with this node's secret, so that nobody else can plant a count
+	kept *Reading   // see [Reader.Remember]; may be nil
 
 	mu       sync.Mutex
 	late     map[lateVote]bool // all that have been listed
@@ -82,9 +83,20 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 	}
 }
 
+// recall returns what was verified of an epoch that the replicas have lost, or nil.
+func (c *cache) recall(epoch uint64) *evidence.Summary {
+	if s := c.load(epoch); s != nil || c.kept == nil {
+		return s
+	}
+	if s := c.kept.Epoch(epoch); s != nil && s.Failures() > 0 {
+		return s
+	}
+	return nil
+}
+
 // get returns the count of the epoch that has the given root, or nil.
 func (c *cache) get(epoch uint64, root wire.Hash) *evidence.Summary {
-	if s := c.load(epoch); s != nil && s.Root == root {
+	if s := c.recall(epoch); s != nil && s.Root == root {
 		return s
 	}
 	return nil

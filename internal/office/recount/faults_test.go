@@ -169,3 +169,25 @@ func TestARetiredOfficeExportsNoDossierThatWouldBeUnsound(t *testing.T) {
 		}
 	})
 }
+
+func TestAViolationThatWasVerifiedOutlastsItsChapterAndStaysInItsPeriod(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, slices.Concat(smallCluster, []string{"--cheat=other-model"})...)
+		c.Chat(20)
+		c.Kill("gateway")
+		c.WaitClosed(c.Progress().Sealed + 3)
+		after := time.Now()
+		c.WaitClosed(20) // which fills the reader's cache
+		for _, replica := range c.Names("replica") {
+			c.Disk(replica).FailReads("0000000001.", syscall.EACCES)
+		}
+		r := next(t, c.Reader(), new(recount.Reading))
+		s := r.StandingBetween(c.Accord(), time.Time{}, after, "")
+		if len(r.Holes()) == 0 || s.Overall != standing.NotCompliant {
+			t.Errorf("with the holes %v: %s", r.Holes(), s.Because)
+		}
+		if s := r.StandingBetween(c.Accord(), after, time.Now(), ""); s.Overall == standing.NotCompliant {
+			t.Errorf("a later period: %s", s.Because)
+		}
+	})
+}

@@ -52,17 +52,30 @@ func countTimed(t standing.Timeline) (n int) {
 	return n
 }
 
-// markHoles empties those of some archived epochs that were not verified, so that their verdicts do not seem overdue.
+// markHoles makes holes of those among some archived epochs whose verdicts are not all known.
 func markHoles(epochs []*evidence.Summary) {
 	for i, e := range epochs {
-		if e.Unverified {
-			epochs[i] = &evidence.Summary{
-				Epoch: e.Epoch, Root: e.Root, Earlier: e.Earlier, Cosignatures: e.Cosignatures, Time: e.Time,
-				Drawn: true, Unverified: true,
-			}
+		if !isHole(e) && (e.Unverified || !e.Closed()) {
+			epochs[i] = asHole(e)
 		}
 	}
 }
+
+// asHole returns an epoch that awaits no verdicts, so that they do not seem overdue. It keeps any violation.
+func asHole(e *evidence.Summary) *evidence.Summary {
+	hole := &evidence.Summary{Epoch: e.Epoch, Root: e.Root, Earlier: e.Earlier, Cosignatures: e.Cosignatures, Time: e.Time}
+	if e.Failures() > 0 {
+		hole = new(*e)
+		for _, v := range []*evidence.Verdicts{&hole.ByRequest, &hole.ByByte, &hole.ByCredit, &hole.ByWork, &hole.FollowUps} {
+			v.Challenges -= v.Pending()
+		}
+	}
+	hole.Drawn, hole.Unverified = true, true
+	return hole
+}
+
+// hasSeal reports whether the reader has ever verified an epoch's seal, and so its date.
+func hasSeal(e *evidence.Summary) bool { return !e.Unverified || e.Failures() > 0 }
 
 func isHole(e *evidence.Summary) bool { return e.Unverified && e.Drawn }
 
@@ -103,13 +116,13 @@ func (o *Observed) bridgeTo(sheet *evidence.Timesheet) {
 func (r *Reading) dateBySeals() {
 	old := r.Observed.Timeline
 	t := slices.DeleteFunc(slices.Clone(old), func(s *evidence.Timesheet) bool { return s.Epoch > r.Range.Skip })
-	o := Observed{Timeline: t, Skipped: r.Range.Skip}
+	o := Observed{Timeline: t, Skipped: r.Range.Skip, Omitted: r.Observed.Omitted}
 	for _, e := range r.Epochs {
 		sheet := old.At(e.Epoch)
 		if sheet != nil && sheet.Certified {
 			o.bridgeTo(sheet)
 			o.Timeline = append(o.Timeline, sheet)
-		} else if !e.Unverified {
+		} else if hasSeal(e) {
 			sheet = standIn(e.Epoch, e.Time.Add(-e.Length), e.Time)
 			o.bridgeTo(sheet)
 			if n := len(o.Timeline); n > 0 {
@@ -118,7 +131,7 @@ func (r *Reading) dateBySeals() {
 			o.Timeline = append(o.Timeline, sheet)
 		}
 	}
-	if len(o.Timeline) == 0 || r.Observed.Omitted.First > 0 {
+	if len(o.Timeline) == 0 {
 		return
 	}
 	for _, sheet := range old[:countTimed(old)] {
@@ -129,6 +142,13 @@ func (r *Reading) dateBySeals() {
 	}
 	end := o.Timeline[len(o.Timeline)-1].End
 	r.Observed.At, r.Observed.Timeline = end, append(o.Timeline, standIn(o.next(), end, end))
+}
+
+// dateHoles dates the holes by their seals, where those are known, so that a violation in one stays in its period.
+func (r *Reading) dateHoles() {
+	dated, t := *r, r.Observed.Timeline
+	dated.dateBySeals()
+	r.Observed.Timeline = slices.Concat(dated.Observed.Timeline[:countTimed(dated.Observed.Timeline)], t[countTimed(t):])
 }
 
 // mending says how far the attempts to fill a reading's holes have come.

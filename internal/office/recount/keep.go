@@ -149,7 +149,7 @@ func hasOnlyGrown(was, is fs.FileInfo) bool {
 func (k *Keeper) news(r *Reading) (records [][]byte) {
 	for _, e := range beyond(k.done.Epochs, r.Epochs) {
 		was := k.epochs[e.Epoch]
-		if e.Unverified || was == e {
+		if !hasSeal(e) || was == e {
 			continue
 		}
 		if was == nil || !bytes.Equal(canon.Encode(codeEntry(was)), canon.Encode(codeEntry(e))) {

@@ -90,6 +90,9 @@ func NewReader(self *node.Self, cacheFile string) *Reader {
 	return &Reader{self, ledger.New(self), self.Accord().Names(wire.Replica), newCache(self, cacheFile), new(evidence.Vouching)}
 }
 
+// Remember has the reader fall back on a kept reading, for epochs that every replica has lost. Call it first.
+func (r *Reader) Remember(kept *Reading) { r.cache.kept = kept }
+
 // Pinned returns a reader that lists epochs and fetches their evidence from the named replica alone.
 func (r *Reader) Pinned(replica string) *Reader {
 	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache, r.vouching}
@@ -274,15 +277,20 @@ func (r *Reading) completeEpochs() {
 	}
 	known, _ := slices.BinarySearch(r.holes, r.Range.Skip+uint64(r.Archived)+1)
 	r.holes = slices.Clip(r.holes[:known])
-	for timed := r.Observed.Timeline[:countTimed(r.Observed.Timeline)]; r.Archived < len(r.Epochs); r.Archived++ {
-		e := r.Epochs[r.Archived]
+	timed, final, misdated := r.Observed.Timeline[:countTimed(r.Observed.Timeline)], true, false
+	for _, e := range r.Epochs[r.Archived:] {
 		sheet := timed.At(e.Epoch)
-		if sheet == nil || !e.Archived() && !isHole(e) {
-			break
+		untimed := sheet != nil && !sheet.Certified
+		if isHole(e) || untimed {
+			r.holes, misdated = append(r.holes, e.Epoch), misdated || untimed && hasSeal(e)
 		}
-		if isHole(e) || !sheet.Certified {
-			r.holes = append(r.holes, e.Epoch)
+		final = final && sheet != nil && (e.Archived() || isHole(e))
+		if final {
+			r.Archived++
 		}
+	}
+	if misdated {
+		r.dateHoles()
 	}
 }
 

@@ -89,11 +89,15 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evid
 	copy(epochs, known)
 	for i, epochHints := range hints {
 		if len(epochHints) == 0 {
-			epochs[i] = cmp.Or(epochs[i], &evidence.Summary{Epoch: longest(listings).epochs[i].Epoch, Unverified: true})
+			lost := &longest(listings).epochs[i]
+			epochs[i] = cmp.Or(epochs[i], r.cache.recall(lost.Epoch), lost)
+			if !epochs[i].Archived() && !isHole(epochs[i]) {
+				epochs[i] = asHole(epochs[i])
+			}
 			continue
 		}
 		first := epochHints[0]
-		if e := epochs[i]; e == nil || e.Unverified && cmp.Or(e.Root, first.Root) == first.Root {
+		if e := epochs[i]; e == nil || !hasSeal(e) && cmp.Or(e.Root, first.Root) == first.Root {
 			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &evidence.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier, Unverified: true})
 		}
 		for _, h := range epochHints {
@@ -150,7 +154,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 			best, fresh = *fetched, true
 			best.Bundle = known.Bundle
 		} else if known.Unverified || !extentOf(known).covers(second) {
-			if known.Unverified { // show the size and date that a replica gave, with no verdicts
+			if !hasSeal(known) && !isHole(known) { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
 			}
 			return &best, fmt.Errorf("the evidence of epoch %d: %w", known.Epoch, err)

@@ -34,9 +34,12 @@ type fake struct {
 	refuses atomic.Bool   // to list epochs
 	fetches atomic.Int32
 	watches [][]byte
+	late    [][]byte // votes
 }
 
-func (f *fake) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) { return &pb.Facts{}, nil }
+func (f *fake) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
+	return &pb.Facts{Facts: f.late}, nil
+}
 
 func (f *fake) Observations(context.Context, *pb.Cursor) (*pb.Facts, error) {
 	if f.watches == nil {

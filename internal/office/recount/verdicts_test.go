@@ -1,10 +1,14 @@
 package recount
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestACountWithEveryVoteIsFetchedAgainOnceItsMatchesAreCertified(t *testing.T) {
@@ -29,4 +33,33 @@ func TestTheStatementsOfCasesAreTakenOnlyBesideAQuorum(t *testing.T) {
 	if !together.Cases.Has(question) {
 		t.Error("a quorum's statement was not taken")
 	}
+}
+
+func TestAnEpochThatWasLostWhileItWasOpenIsAHoleAndKeepsItsViolation(t *testing.T) {
+	r, archived := new(Reading), wire.Hash{1}
+	r.Epochs = []*evidence.Summary{
+		{Epoch: 1, Drawn: true}, // Only one replica lists it, so it is not final.
+		{Epoch: 2, Drawn: true, ByRequest: evidence.Verdicts{Challenges: 3, Mismatch: 1}},
+		{Epoch: 3, Unverified: true},
+		{Epoch: 4, Drawn: true, Bundle: archived},
+	}
+	for _, e := range r.Epochs {
+		r.Observed.Timeline = append(r.Observed.Timeline, &evidence.Timesheet{Epoch: e.Epoch, Certified: true})
+	}
+	r.completeEpochs()
+	if !slices.Equal(r.Holes(), []uint64{2, 3}) || !r.Epoch(2).Closed() || r.Violations() != 1 {
+		t.Errorf("the holes are %v, and the lost epoch has %+v", r.Holes(), r.Epoch(2).Verdicts())
+	}
+}
+
+func TestALateVoteThatIsListedWithoutAMajorityReopensItsEpoch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serve(t, c, func(f *fake) { f.late = [][]byte{wire.Marshal(&f.bundle.Challenges[0].Votes[2])} })
+		r := NewReader(c.Self("office-0"), "")
+		r.orSaved(t.Context(), new(Reading), errors.New("no majority"))
+		if !r.cache.isReopened(1) {
+			t.Error("the vote was passed over")
+		}
+	})
 }

@@ -78,20 +78,26 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 	if stale != "" {
 		period = v.Period(q.Span, q.today)
 	}
-	if v.unknown == nil && len(v.Replaced) == 0 {
-		if v.hadNotJoined(s, q, period) {
+	if v.unknown == nil && v.hadNotJoined(s, q, period) && !v.hadReplacedIn(q) {
+		return nil
+	}
+	var present time.Time
+	if stale == "" && !s.HasLeft() {
+		present = v.present(q.now)
+	}
+	if v.unknown == nil && s.HasLeft() {
+		d := departure{View: v, site: s}
+		if stale == "" { // Later epochs have no say, since a dossier of the period would lack them.
+			d.known = standing.Period{Ended: period.Ended, Last: period.Last}
+		}
+		last := d.lastEpoch()
+		if d.hadLeft(last, q, period, stale != "") && !v.hadReplacedIn(q) {
 			return nil
 		}
-		if s.HasLeft() {
-			last := v.lastEpoch(s)
-			if v.hadLeft(s, last, q, period, stale != "") {
-				return nil
-			}
-			if v.isFinished(last) {
-				stale = ""
-				if !period.Ended || period.Last > last {
-					period.Ended, period.Last = true, last
-				}
+		if d.isFinished(last) {
+			stale = ""
+			if !period.Ended || period.Last > last {
+				period.Ended, period.Last = true, last
 			}
 		}
 	}
@@ -105,6 +111,7 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 		stale = strings.TrimSpace(twoHistories + " " + stale)
 	}
 	site := v.assess(s, v.Reading, period, stale, v.uninspected(s, q, period))
+	site.Present = present
 	for _, r := range v.Replaced {
 		if earlier := v.assess(s, r, r.Period(q.Span, q.today), stale, ""); earlier.Overall == standing.NotCompliant {
 			return earlier
@@ -131,6 +138,13 @@ func (v *View) hadNotJoined(s evidence.Site, q question, p standing.Period) bool
 	return p.Ended && p.Last == 0 && !q.To.After(s.Joined) && v.Accord.Loss() == nil
 }
 
+// hadReplacedIn reports whether a history that the site has replaced has any epoch in a period.
+func (v *View) hadReplacedIn(q question) bool {
+	return slices.ContainsFunc(v.Replaced, func(r *recount.Reading) bool {
+		return len(r.Period(q.Span, q.today).Of(r.Epochs)) > 0
+	})
+}
+
 // uninspected returns a sentence if a period has some time in which the site was in the roster, but its inspection had
 // not begun. The parties' clocks may differ from the site's by as much as those of two sites.
 func (v *View) uninspected(s evidence.Site, q question, p standing.Period) string {
@@ -143,54 +157,61 @@ func (v *View) uninspected(s evidence.Site, q question, p standing.Period) strin
 		s.Joined.UTC().Format(time.DateTime), first.Start.UTC().Format(time.DateTime))
 }
 
+// A departure is a site that has left, by the roster.
+type departure struct {
+	*View
+	site  evidence.Site
+	known standing.Period // the epochs by which to tell whether it really has
+}
+
 // lastEpoch returns the last epoch that counts at a site which has left. That is the roster's, unless a later one was
 // over its budget for compute while the site was still in the roster.
-func (v *View) lastEpoch(s evidence.Site) uint64 {
-	last := s.LastEpoch
-	if v.Last() <= last {
+func (d departure) lastEpoch() uint64 {
+	last := d.site.LastEpoch
+	if d.Last() <= last {
 		return last
 	}
-	_, first := v.Observed.Timeline.Needs(v.Accord, standing.Period{First: last + 1})
-	epochs := standing.Period{First: first}.Of(v.Epochs)
-	later := func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(s.Left) }
+	_, first := d.Observed.Timeline.Needs(d.Accord, standing.Period{First: last + 1})
+	epochs := standing.Period{First: first}.Of(d.known.Of(d.Epochs))
+	later := func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(d.site.Left) }
 	if i := slices.IndexFunc(epochs, later); i >= 0 {
 		epochs = epochs[:i]
 	}
-	for _, over := range standing.ComputeFindings(v.Accord, epochs) {
+	for _, over := range standing.ComputeFindings(d.Accord, epochs) {
 		last = max(last, over.LastEpoch)
 	}
 	return last
 }
 
 // hadLeft reports whether a site had stopped before a period, after its last epoch.
-func (v *View) hadLeft(s evidence.Site, last uint64, q question, p standing.Period, silent bool) bool {
+func (d departure) hadLeft(last uint64, q question, p standing.Period, silent bool) bool {
 	switch {
-	case !silent: // The period's own epochs show it, so that a dossier of the period does too.
-		return p.First > last && !v.servedAfter(p.First-1)
-	case v.servedAfter(last):
+	case !silent:
+		return p.First > last && !d.servedAfter(p.First-1)
+	case d.servedAfter(last):
 		return false
-	case v.isFinished(last):
+	case d.isFinished(last):
 		return p.First > last
 	}
-	known := p.Of(v.Epochs)
-	return q.Start(q.today).After(s.Left) && (len(known) == 0 || known[0].Epoch > last)
+	epochs := p.Of(d.Epochs)
+	return q.Start(q.today).After(d.site.Left) && (len(epochs) == 0 || epochs[0].Epoch > last)
 }
 
 // servedAfter reports whether any epoch after the given one is known to have had output, whether recorded or
 // concealed, or has a challenge that leaving must not undo. An epoch with no output can have follow-ups and credit.
-func (v *View) servedAfter(epoch uint64) bool {
+func (d departure) servedAfter(epoch uint64) bool {
+	later := func(n uint64) bool { return n > epoch && d.known.Includes(n) }
 	matters := func(e *evidence.Summary) bool {
-		return e.Epoch > epoch && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
+		return later(e.Epoch) && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
 	}
-	concealed := func(f *evidence.Finding) bool { return f.Epoch > epoch && f.Kind() == "concealment" }
-	unread := func(hole uint64) bool { return hole > epoch }
-	return slices.ContainsFunc(v.Epochs, matters) || slices.ContainsFunc(v.Findings, concealed) ||
-		slices.ContainsFunc(v.Holes(), unread)
+	concealed := func(f *evidence.Finding) bool { return later(f.Epoch) && f.Kind() == "concealment" }
+	return slices.ContainsFunc(d.Epochs, matters) || slices.ContainsFunc(d.Findings, concealed) ||
+		slices.ContainsFunc(d.Holes(), later)
 }
 
 // isFinished reports whether a site has left in good order, so that its replicas are no longer needed: its last epoch
 // is final, and the next shows that it had stopped.
-func (v *View) isFinished(last uint64) bool {
-	next := v.Epoch(last + 1)
-	return v.Range.Skip+uint64(v.Archived) >= last && next != nil && !next.Unverified && !v.servedAfter(last)
+func (d departure) isFinished(last uint64) bool {
+	next := d.Epoch(last + 1)
+	return d.Range.Skip+uint64(d.Archived) >= last && next != nil && !next.Unverified && !d.servedAfter(last)
 }

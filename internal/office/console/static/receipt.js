@@ -27,6 +27,7 @@ const outcomes = {
   missing: ["bad", "Not on record", () =>
     "The operator's tap signed this receipt, but its answer is not on record. That is concealment. Please report it: the office will not see your text."],
   invalid: ["bad", "Not valid", ({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`],
+  unreadable: ["unknown", "Not checked", ({ message }) => message],
   unknown: ["unknown", "Not checked", ({ message }) => `The check could not be finished: ${message}`],
 };
 
@@ -44,6 +45,12 @@ async function judge(verifier, line) {
     exchange = { ...JSON.parse(line) };
   } catch {
     return { status: "invalid", message: "this line is not a saved exchange" };
+  }
+  if (!("request" in exchange && "response" in exchange)) {
+    return { status: "unreadable", message: "This is not a saved exchange. To check a bare request and response, paste them into the boxes." };
+  }
+  if (!exchange.receipt) {
+    return { status: "unreadable", message: "This exchange has no receipt. Look for one in the answer's header Tapseal-Receipt, or at the end of a stream. If the answer really came without one, tell the office." };
   }
   try {
     return await verifier.prove(exchange);
@@ -78,7 +85,7 @@ function reportButton(verifier, receipt) {
 }
 
 /** Checks the lines of a file, shows the results, and offers the file again with the new proofs. */
-async function checkAll(lines) {
+async function checkAll(lines, otherwise) {
   const [summary, save] = [byID("summary"), byID("save")];
   if (lines.length === 0 || lines.length > maxLines) throw new Error(`this page takes from 1 to ${maxLines} exchanges. For more, use the command below.`);
   const verifier = await Verifier.create({ console: location.origin, accordId: byID("accord").textContent,
@@ -86,7 +93,11 @@ async function checkAll(lines) {
   let sealed = 0;
   const saved = [];
   for (const [i, line] of lines.entries()) {
-    const result = await judge(verifier, line);
+    let result = await judge(verifier, line);
+    if (result.status === "invalid" && otherwise) {
+      const other = await judge(verifier, otherwise());
+      if (other.status !== "invalid") result = other;
+    }
     show(verifier, result, lines.length > 1 ? `${i + 1}. ` : "");
     saved.push(`${result.status === "sealed" ? JSON.stringify(result.exchange) : line}\n`);
     if (result.status === "sealed") sealed++;
@@ -100,14 +111,17 @@ function setEnabled(enabled) {
   for (const control of document.querySelectorAll("#file, #check button")) control.disabled = !enabled;
 }
 
-/** Runs one check at a time. readLines returns the exchanges, each as a line of JSON. */
-async function run(readLines) {
+/**
+ * Runs one check at a time. readLines returns the exchanges, each as a line of JSON. otherwise, if it is given, returns
+ * another form that the only exchange may have had.
+ */
+async function run(readLines, otherwise) {
   setEnabled(false);
   byID("results").replaceChildren();
   [byID("outcome").hidden, byID("save").hidden, byID("summary").textContent] = [false, true, "Checking…"];
   byID("outcome").focus();
   try {
-    await checkAll(await readLines());
+    await checkAll(await readLines(), otherwise);
   } catch (error) {
     byID("summary").textContent = `Nothing was checked: ${error.message}`;
   }
@@ -128,16 +142,23 @@ function linesOf(text) {
   return text.split(/[\r\n]/).map((line) => line.trim().replace(/\},$/, "}")).filter(Boolean);
 }
 
-function pasted() {
+/**
+ * Returns the pasted exchange as a line. A box turns every line end into a line feed, whatever the request was sent with.
+ * @param {string} lineEnd
+ * @returns {string}
+ */
+function pasted(lineEnd) {
   const [request, response] = [byID("request").value, byID("response").value];
   if (!request.trim() || !response.trim()) throw new Error("paste both the request and the response, since a receipt is a proof about them.");
-  const receipt = byID("receipt").value.trim() || [...response.matchAll(receiptComments)].at(-1)?.[1];
-  return [JSON.stringify({ request: base64(utf8(request)), response: base64(utf8(response.replace(receiptComments, ""))), receipt })];
+  const typed = byID("receipt").value.replace(/^[\s<:]*tapseal-receipt:?/i, "").replace(/\s/g, "");
+  const receipt = typed || [...response.matchAll(receiptComments)].at(-1)?.[1];
+  const [sent, answered] = [request.replaceAll("\n", lineEnd), response.replace(receiptComments, "")];
+  return JSON.stringify({ request: base64(utf8(sent)), response: base64(utf8(answered)), receipt });
 }
 
 byID("check").addEventListener("submit", (event) => {
   event.preventDefault();
-  run(pasted);
+  run(() => [pasted("\n")], () => pasted("\r\n"));
 });
 byID("file").addEventListener("change", async ({ target }) => {
   const [file] = target.files;
