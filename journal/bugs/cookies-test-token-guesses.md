@@ -10,4 +10,4 @@
 
 **Cost.** Replacing the office's key signs everybody out.
 
-**Test.** `TestKnowingTheTokenIsNotEnoughToMakeACookie` and `TestADamagedListOfEndedSessionsEndsThemAll`.
+**Test.** `TestASessionOpensNoOtherProcessWithTheSameTokenAndKey`. Cookies have since [become random](sessions-outlive-signing-out.md).

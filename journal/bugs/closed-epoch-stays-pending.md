@@ -1,0 +1,13 @@
+# A console or the register kept a closed epoch pending for good
+
+**Found by** an independent test of many sites, and of an inspector's work.
+
+**How it showed.** An honest site was unconfirmed in every later period, for verdicts that were "overdue" although the epoch was archived. At the register that outlasted a restart.
+
+**Cause.** An epoch was fetched again only if it had more failures, votes or reveals. A match is certified after its last vote, and changed none of those.
+
+**Fix.** Matches count too, also for the bundle that the pages keep.
+
+**Cost.** Up to one more fetch of each epoch.
+
+**Test.** `TestACountWithEveryVoteIsFetchedAgainOnceItsMatchesAreCertified` and `TestTheKeptBundleIsFetchedAgainForAVerdictThatCameAfterTheLastVote`.

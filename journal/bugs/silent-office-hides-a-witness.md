@@ -1,0 +1,13 @@
+# A report dropped a witness's conflict while the office was paused
+
+**Found by** an independent test of an inspector's work.
+
+**How it showed.** `tapseal report` exited with 0, and had no word of witnesses.
+
+**Cause.** No answer counted as no conflict.
+
+**Fix.** The report names each office that could not be asked.
+
+**Cost.** None.
+
+**Test.** `TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory`.
