@@ -60,9 +60,13 @@ func (f ClientFlags) openSite(s evidence.Site) (*node.Self, error) {
 
 // register returns the register of a roster's folder.
 func (f ClientFlags) register(log *slog.Logger, roster func() (evidence.Roster, error)) (*register.Register, error) {
-	return register.New(register.Config{
+	return register.New(f.registerConfig(log, roster))
+}
+
+func (f ClientFlags) registerConfig(log *slog.Logger, roster func() (evidence.Roster, error)) register.Config {
+	return register.Config{
 		Roster: roster, Open: f.openSite, Data: site.Dir(f.Dir).Data(accord.RegisterName), Log: log,
-	})
+	}
 }
 
 // anySite opens the first of a roster's sites that it can.

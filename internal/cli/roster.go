@@ -2,10 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/internal/typed"
 	"github.com/tapseal/tapseal/standing"
@@ -224,9 +227,28 @@ type rosterEnactCmd struct {
 	rosterDirFlag
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
+	Force    bool   `help:"Sign even if a site that leaves has been over its budget for compute since the proposal."`
 }
 
-func (c rosterEnactCmd) Run() error {
+// checkLeaving keeps an operator from holding its proposal back, and training meanwhile. The proposal has the date
+// after which a site's compute no longer counts.
+func (c rosterEnactCmd) checkLeaving(ctx context.Context, roster evidence.Roster, e *evidence.Edition) error {
+	folder := ClientFlags{Dir: c.Dir}
+	for i, was := range roster.Draft().Sites {
+		s := e.Sites[i]
+		if !s.HasLeft() || s.Left.Equal(was.Left) || c.Force {
+			continue
+		}
+		v := register.ReadSite(ctx, folder.registerConfig(slog.New(slog.DiscardHandler), nil), s)
+		if epoch := v.OverBudgetAfter(s); epoch > 0 {
+			return fmt.Errorf("%s has been over its budget for compute since this proposal, in epoch %d, which the edition "+
+				"would leave out: have the operator propose again, or add --force if its accelerators are gone", s.Name, epoch)
+		}
+	}
+	return nil
+}
+
+func (c rosterEnactCmd) Run(ctx context.Context) error {
 	roster, err := c.rosterSoFar()
 	if err != nil {
 		return err
@@ -256,6 +278,9 @@ func (c rosterEnactCmd) Run() error {
 		return fmt.Errorf("%s: %w", c.Proposal, err)
 	}
 	if err := c.review(roster, &e); err != nil {
+		return err
+	}
+	if err := c.checkLeaving(ctx, roster, &e); err != nil {
 		return err
 	}
 	if !c.Sign {

@@ -6,8 +6,8 @@
 
 **Cause.** Export chose the sites before it had read any.
 
-**Fix.** It asks every site, and the dossier's reader chooses by the same rule as the register.
+**Fix.** It asks every site, and the dossier's reader chooses by the same rule as the register. If a site no longer answers, the dossier says whether the register has it in the period.
 
 **Cost.** An exporter who is hostile can still leave out a site that the roster says had left before the period.
 
-**Test.** `TestASiteThatHasLeftAndCheatsIsShownByEveryReader`.
+**Test.** `TestASiteThatHasLeftAndCheatsIsShownByEveryReader` and `TestADossierDoesNotPassWithoutALostSiteThatServedAfterLeaving`.

@@ -70,6 +70,10 @@ func TestLeavingErasesNoTrainingFromBeforeTheEdition(t *testing.T) {
 		if j := p.agreed(recount.Span{}); j.Grade == standing.GradeOverBudget {
 			t.Errorf("a site is held to its budget after it has left: %s", j.Because)
 		}
+		r := p.newRegister()
+		if roster, views := r.Sites(); views[0].OverBudgetAfter(roster.Latest().Sites[0]) == 0 {
+			t.Error("the office would not be warned of a proposal that had been held back until now")
+		}
 		p.leave(0, last) // as if the parties had signed only now
 		if j := p.agreed(recount.Span{}); j.Grade != standing.GradeOverBudget {
 			t.Errorf("%s: %s", j.Grade, j.Because)
@@ -243,6 +247,23 @@ func TestEveryReaderJudgesEachPeriodOfAFaultyHistoryAlike(t *testing.T) {
 		}
 		if !grades[standing.AnswersOnly] || !grades[standing.GradeViolation] {
 			t.Errorf("the periods have only the grades %v", grades)
+		}
+	})
+}
+
+func TestADossierDoesNotPassWithoutALostSiteThatServedAfterLeaving(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newProvider(t, nil)
+		c := p.sites[0]
+		p.leave(0, c.Progress().Sealed)
+		span := recount.Span{From: time.Now().UTC().Truncate(time.Second)}
+		c.Chat(10)
+		c.Settle()
+		p.newRegister().Read(t.Context())
+		c.Kill(c.Names()...)
+		s, parts := p.export(span)
+		if j := must(p.verify(s, parts...)); j.Sites["site-0"] != standing.ComplianceUnconfirmed {
+			t.Errorf("the dossier has the sites %v", j.Sites)
 		}
 	})
 }

@@ -47,7 +47,9 @@ func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.
 		if _, ofOurDisk := errors.AsType[*fs.PathError](err); ofOurDisk {
 			errs[i] = err
 		} else if err == nil {
-			d.parts[i], d.Sites[i] = part, Checkpoint{part.Accord, lastCosigned(part.Reading), part.Sum, false}
+			d.parts[i], d.Sites[i] = part, Checkpoint{
+				Accord: part.Accord, Cosignatures: lastCosigned(part.Reading), Dossier: part.Sum,
+			}
 		} else if inPeriod[f.site.Name] != nil {
 			r.config.Log.Warn("the dossier lacks a site", "site", f.site.Name, "error", err)
 		}
@@ -140,8 +142,10 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 			views[i] = &View{Reading: d.parts[i].Reading, Accord: d.parts[i].Accord}
 		case listed && d.Sites[i].Violation:
 			views[i] = &View{Reading: new(recount.Reading), Err: errUnproved, unknown: errUnproved}
+		case listed && d.Sites[i].InSpan:
+			views[i] = &View{Reading: new(recount.Reading), Err: errLacking, unknown: errLacking}
 		case listed || !s.Joined.After(end):
-			views[i] = &View{Reading: new(recount.Reading), Err: errors.New("the dossier lacks it")}
+			views[i] = &View{Reading: new(recount.Reading), Err: errLacking}
 		}
 	}
 	j := judge(roster, views, *d.Span, d.Made, func(v *View) string {
@@ -157,4 +161,7 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 	return j
 }
 
-var errUnproved = errors.New("the dossier lacks it, but the office says that it had seen a violation there")
+var (
+	errLacking  = errors.New("the dossier lacks it")
+	errUnproved = errors.New("the dossier lacks it, but the office says that it had seen a violation there")
+)

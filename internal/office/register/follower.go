@@ -57,6 +57,14 @@ func newFollower(c Config, s evidence.Site) *follower {
 	return f
 }
 
+// ReadSite reads one site once, with no roster.
+func ReadSite(ctx context.Context, c Config, s evidence.Site) *View {
+	f := newFollower(c, s)
+	defer f.close()
+	f.read(ctx)
+	return f.view.Load()
+}
+
 func (f *follower) warn(err error) {
 	f.config.Log.Warn("cannot read or keep all of a site's record", "site", f.site.Name, "error", err)
 }

@@ -183,6 +183,17 @@ func (d departure) lastEpoch() uint64 {
 	return last
 }
 
+// OverBudgetAfter returns the last epoch that was over its budget for compute, and that a site's entry leaves out by
+// its date of leaving, or 0.
+func (v *View) OverBudgetAfter(s evidence.Site) uint64 {
+	counted := departure{View: v, site: s}.lastEpoch()
+	s.Left = time.Now().AddDate(1, 0, 0) // later than any seal
+	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
+		return last
+	}
+	return 0
+}
+
 // hadLeft reports whether a site had stopped before a period, after its last epoch.
 func (d departure) hadLeft(last uint64, q question, p standing.Period, silent bool) bool {
 	switch {

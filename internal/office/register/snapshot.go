@@ -40,6 +40,7 @@ type Checkpoint struct {
 	Cosignatures []wire.Cosignature // of its latest epoch, if it has one
 	Dossier      wire.Hash          // the Sum of its dossier, if one follows
 	Violation    bool               // the register has seen one in the span, or ever; only a dossier proves that
+	InSpan       bool               // by what the register has seen, the span has the site, even if the roster says that it had left
 }
 
 func (s *Snapshot) code(c *canon.Coder) {
@@ -72,7 +73,17 @@ func (p *Checkpoint) code(c *canon.Coder) {
 	})
 	canon.List(c, &p.Cosignatures, wire.CodeSigned)
 	p.Dossier.Code(c)
-	c.Bool(&p.Violation)
+	const violation, inSpan = 1, 2
+	var seen uint8
+	if p.Violation {
+		seen = violation
+	} else if p.InSpan {
+		seen = inSpan
+	}
+	canon.Enum(c, &seen, inSpan)
+	if c.Reading() {
+		p.Violation, p.InSpan = seen == violation, seen == inSpan
+	}
 }
 
 // codeLoss codes a byte, which is 0 for no loss, 1 for one without violations and 2 for one with some, and then the loss.
@@ -131,6 +142,7 @@ func (r *Register) Snapshot(p recount.Span) *Snapshot {
 		v := cmp.Or(j.Views[site.Name], j.Others[site.Name])
 		s.Sites = append(s.Sites, Checkpoint{
 			Accord: v.Accord, Cosignatures: lastCosigned(v.Reading), Violation: j.Sites[site.Name] == standing.NotCompliant,
+			InSpan: j.Views[site.Name] != nil,
 		})
 	}
 	return s
