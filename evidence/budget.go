@@ -80,9 +80,9 @@ func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
 		if restarted && !RetiredBy(a, e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
 			u.restarts++
 		}
+		u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
+		u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
 		if a.TermsAt(s.Epoch).Policy.CrashBudget > 0 {
-			u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
-			u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
 			u.crash.AbortedBytes += Growth(from.Extra.Crash.AbortedBytes, to.Extra.Crash.AbortedBytes)
 		}
 		for by := range wire.Parties {

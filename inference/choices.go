@@ -69,6 +69,10 @@ type joiner struct {
 func (j *joiner) add(p *link.Piece) (more bool) {
 	next := &j.next
 	next.Extend(p)
+	next.PromptTokens = j.usage.Prompt
+	if j.ended%int(max(j.task.N, 1)) == 0 { // An input counts once, however many choices it has.
+		next.PromptTokens += max(p.PromptTokens, p.Usage.Prompt)
+	}
 	next.Usage, next.Cached, j.size = wire.Usage{}, 0, j.size+len(p.Text)
 	j.runs += bytes.Count(p.Text, []byte{link.Reasoning.Marker()}) + bytes.Count(p.Text, []byte{link.ToolCall.Marker()})
 	if p.Finish.Complete() {
@@ -86,7 +90,7 @@ func (j *joiner) add(p *link.Piece) (more bool) {
 		next.Finish = lateReason(next.Finish)
 	}
 	if j.begun {
-		next.Profile, next.PromptTokens = wire.Hash{}, 0
+		next.Profile = wire.Hash{}
 	}
 	next.Exchange, j.begun = j.x.Number, true
 	j.stopped = !j.emit(next) || next.Finish != wire.Open

@@ -169,13 +169,13 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 			windows[in.Tap] = w
 			worst := slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(d.Bytes(), e.Bytes()) })
 			all := sum(w)
-			needed := all.Bytes() > p.UnansweredBudget
+			needed := all.Bytes() > p.UnansweredBudget && p.CrashBudget > 0
 			if !needed && (all.Refused > p.RefusalBudget || all.Aborted > p.AbortBudget) {
 				lost := func(d dated) uint64 { return d.Crash.Refused + d.Crash.Aborted }
 				worst = slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(lost(d), lost(e)) })
 				needed = lost(worst) > 0
 			}
-			if needed && p.CrashBudget > 0 && worst.at >= nextCrash[in.Tap] {
+			if needed && worst.at >= nextCrash[in.Tap] {
 				w[slices.Index(w, worst)].ExcuseCrash(p)
 				nextCrash[in.Tap] = evidence.SaturatingAdd(worst.at, max(time.Hour, p.BudgetWindow.Duration))
 				if counts && all.Bytes() > p.UnansweredBudget && judged.First > 1 &&

@@ -26,7 +26,7 @@ type Piece struct {
 	Finish wire.FinishReason // Open on all but the last piece
 	Usage  wire.Usage        // zero unless Finish is complete
 
-	// PromptTokens is on a stream's first piece, if the engine knows it by then. It is the operator's word, for billing a
+	// PromptTokens counts the prompts that a stream has begun to answer, or is 0. It is the operator's word, for billing a
 	// client that hangs up, so Code leaves it out.
 	PromptTokens uint32
 	// Cached is how many of the prompt's tokens came from a cache, on a complete answer's last piece. No replay can check
@@ -68,8 +68,9 @@ func (p *Piece) Size() uint32 {
 // Extend appends a copy of the exchange's next piece to p.
 func (p *Piece) Extend(next *Piece) {
 	if next.Profile != (wire.Hash{}) {
-		p.Profile, p.PromptTokens = next.Profile, next.PromptTokens
+		p.Profile = next.Profile
 	}
+	p.PromptTokens = max(p.PromptTokens, next.PromptTokens)
 	if p.Server == "" {
 		p.Server = next.Server
 	} else if next.Server != "" && next.Server != p.Server {
@@ -112,7 +113,7 @@ func (f *Frame) Code(c *canon.Coder) {
 	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
 }
 
-// PromptTokens returns that field of each piece that begins a stream, and Cached of each that completes an answer.
+// PromptTokens returns that field of each piece that is not the last, and Cached of each that completes an answer.
 func (f *Frame) PromptTokens() (counts []uint32) {
 	for i := range f.Pieces {
 		if n := f.Pieces[i].statedCount(); n != nil {
@@ -135,7 +136,7 @@ func (p *Piece) statedCount() *uint32 {
 	switch {
 	case p.Finish.Complete():
 		return &p.Cached
-	case p.Finish == wire.Open && p.Profile != wire.Hash{}:
+	case p.Finish == wire.Open:
 		return &p.PromptTokens
 	}
 	return nil

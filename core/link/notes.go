@@ -29,6 +29,9 @@ func AppendNote(text []byte, note Event) []byte {
 	return append(append(append(text, note.Kind.Marker()), note.Text...), noteEnd)
 }
 
+// NoteSize returns how many bytes of an answer's text a note takes.
+func (e Event) NoteSize() int { return len(e.Text) + 2 }
+
 // FloatsNote returns the note that holds a vector. Its text is as in OpenAI's API, and so little-endian.
 func FloatsNote(vector []float32) Event {
 	data, _ := binary.Append(nil, binary.LittleEndian, vector) // cannot fail for this type

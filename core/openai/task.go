@@ -33,10 +33,14 @@ type taskFields struct {
 // Choices returns how many the answer has, if it is made of tokens.
 func (q *Request) Choices() int { return max(int(q.Task.N), 1) * max(q.inputs, 1) }
 
-// A Shape is what a tap must know of a task to estimate its tokens. The zero value is a plain chat's.
+// A Shape is what a tap must know of a task to estimate its tokens.
 type Shape struct {
 	Reported    uint8 // log-probabilities for each token
 	OnlyNumbers bool  // it generates no tokens
+
+	Inputs, Choices uint32 // 0 stands for 1
+	MaxTokens       uint32 // of each choice, or 0 if only the request's own limit applies
+	Echoed          uint32 // about how many bytes of the answer repeat its inputs
 }
 
 // Shape returns that of the request's task.
@@ -45,6 +49,10 @@ func (q *Request) Shape() Shape {
 	s := Shape{OnlyNumbers: q.onlyEcho || t.Kind != "" && t.Kind != link.Complete}
 	if t.Logprobs != nil {
 		s.Reported = 1 + *t.Logprobs
+	}
+	s.Inputs, s.Choices, s.MaxTokens = uint32(q.inputs), uint32(q.Choices()), t.MaxTokens
+	if t.Echo {
+		s.Echoed = max(t.N, 1) * uint32(len(q.Prompt))
 	}
 	return s
 }

@@ -102,6 +102,11 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 	frame := wire.Record{Kind: wire.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
 	var endNonce wire.Nonce
 	m.pieces = append(m.pieces, make([]hashedPiece, len(f.Pieces))...)
+	for i, x := range m.exchanges {
+		if x.resumed {
+			m.pieces[i].repeated = x.catchUp(&f.Pieces[i])
+		}
+	}
 	if c.session.ticker == nil {
 		frame.Nonce = c.session.encode(m)
 	} else { // Receipts are then for ticks.
@@ -142,7 +147,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 			}
 		}
 		if x.scheduled != nil {
-			x.buffer(p)
+			x.bufferNew(*p, m.pieces[i].repeated)
 		}
 	}
 	c.backlog.Advance(m.received, max(msg.Begun, c.answered))
@@ -250,9 +255,6 @@ func (c *conn) disconnect() *commit {
 		r := c.end(x, wire.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
 		records = append(records, r)
 		s.countEndedTime(x)
-		if x.scheduled != nil {
-			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
-		}
 	}
 	s.crash.count(&counted, &s.counters)
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
@@ -281,7 +283,7 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 	} else if x.size == 0 && reason == wire.Overloaded && c.shedding {
 		counters.Shed++
 	} else if x.size == 0 {
-		counters.Unanswered[reason.By()] += uint64(x.input)
+		c.session.countUnanswered(x, reason.By())
 		counters.Refused[reason.By()]++
 	} else if !reason.Complete() {
 		counters.CutShort[reason.By()]++
@@ -292,7 +294,7 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 	if !x.isSeed() && reason == wire.OverAge {
 		c.session.counters.OverAge++
 	}
-	if reason != wire.Disconnected {
+	if reason != wire.Disconnected && !x.retries(reason) {
 		x.letGo()
 	}
 	c.session.open.Remove(x.inOpen)

@@ -71,8 +71,9 @@ type conn struct {
 	answered uint64               // how many have had a piece, and so have begun whatever it says
 	shedding bool                 // the last batch said that the link is overloaded; only send writes it
 	sliced   slicing
-	slow     bool // at the last heartbeat; see mostlyWaiting
-	queued   int  // bytes in batch
+	slow     bool          // at the last heartbeat; see mostlyWaiting
+	stuck    time.Duration // for how long it has held calls that another gateway could serve; see dropIfStuck
+	queued   int           // bytes in batch
 	// The exchanges below a number are renewed (renew.go). These are that number for the renewal that send has yet to ask for, the
 	// one that the gateway has yet to finish, and the last that it has finished. Each is 0 if there is none.
 	renew, renewing, renewed uint64
@@ -254,6 +255,29 @@ const notListening = math.MinInt64
 func (c *conn) dropIfSilent() {
 	if time.Duration(c.awaited.Add(int64(heartbeatInterval))) > link.SilenceLimit && len(c.open) > len(c.seeds) {
 		c.drop(errors.New("the gateway has gone silent"))
+	}
+}
+
+// dropIfStuck closes the connection if its gateway cannot store anything, while another can, and could resume all its
+// calls. It is called like dropIfSilent.
+func (c *conn) dropIfStuck() {
+	c.stuck += heartbeatInterval
+	if !c.seedless.Load() || len(c.open) == len(c.seeds) {
+		c.stuck = 0
+		return
+	}
+	for _, x := range c.open {
+		if x.isSeed() {
+			continue
+		}
+		other := c.session.pick(x.profiles)
+		if !x.resumable() || other == nil || other.refusing.Load() || other.lacksAll(x.profiles) {
+			c.stuck = 0
+			return
+		}
+	}
+	if c.stuck > link.SilenceLimit {
+		c.drop(errors.New("the gateway cannot reach its vaults"))
 	}
 }
 

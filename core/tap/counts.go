@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -14,8 +15,9 @@ import (
 // is then what the schedule's pace makes of its bytes, and the prompt's is rounded down, and priced.
 
 const (
-	promptDigits = 3 // binary digits that the rounded count keeps
-	promptBits   = 7 // enough to choose among all such counts
+	promptDigits = 3  // binary digits that the rounded count keeps
+	promptBits   = 7  // enough to choose among all such counts
+	tickBits     = 24 // and among the ticks at which a later input's count can come
 
 	cachedBlock    = 16      // tokens; a finer count would let a client guess another's prompt token by token
 	uncachedDigits = 4       // binary digits that the count of the other blocks keeps
@@ -27,7 +29,9 @@ const (
 type counts struct {
 	model          *wire.Profile
 	prompt, pieces uint32
-	text, metadata int // bytes encoded
+	stated         uint32 // how often the prompt's count has risen, which it may once for each input
+	ended          uint32 // choices
+	text, metadata int    // bytes encoded, without notes
 }
 
 // withCounts returns the next piece to encode, with the counts so far unless it has the final ones.
@@ -36,14 +40,18 @@ func (x *exchange) withCounts(p link.Piece) *link.Piece {
 		return &p
 	}
 	n := &x.counts
-	n.prompt = max(n.prompt, min(p.PromptTokens, n.model.Context))
-	n.text, n.metadata = n.text+len(p.Text), n.metadata+len(p.Metadata)
+	inputs := max(x.call.Shape.Inputs, 1)
+	prompt := uint32(min(uint64(p.PromptTokens), uint64(n.model.Context)*uint64(inputs)))
+	if prompt > n.prompt && n.stated < inputs {
+		n.prompt, n.stated = prompt, n.stated+1
+	}
+	n.metadata += len(p.Metadata)
 	p.Usage = wire.Usage{Prompt: n.prompt, Completion: n.pieces + 1} // each piece has at least one token
 	n.pieces += uint32(min(len(p.Text), 1))
 	if t := x.session.ticker; t != nil {
 		dropped := max(0, bits.Len32(n.prompt)-promptDigits)
 		p.Usage.Prompt = n.prompt >> dropped << dropped
-		p.Usage.Completion = uint32(float64(n.text) / float64(t.Bytes) * t.Tick.Seconds() * float64(t.Pace))
+		p.Usage.Completion = n.atPace(p.Text, x.call.Shape, t.Schedule)
 	} else if each := int(n.model.MetadataPerToken); each > 0 {
 		p.Usage.Completion = uint32(n.metadata / each)
 	}
@@ -51,11 +59,30 @@ func (x *exchange) withCounts(p link.Piece) *link.Piece {
 	return &p
 }
 
+// atPace takes a stream's next text, and returns the tokens that the schedule's pace makes of all that was generated.
+func (n *counts) atPace(text []byte, shape openai.Shape, s wire.Schedule) uint32 {
+	n.text += len(text)
+	for event := range (&link.Decoder{WithNotes: true}).Events(text) {
+		if event.Kind.IsNote() {
+			n.text -= event.NoteSize()
+		}
+		if event.Kind == link.ChoiceEnd {
+			n.ended++
+		}
+	}
+	echoed := float64(shape.Echoed) * float64(n.ended+1) / float64(max(shape.Choices, 1))
+	tokens := uint32(max(float64(n.text)-echoed, 0) / float64(s.Bytes) * s.Tick.Seconds() * float64(s.Pace))
+	if shape.MaxTokens > 0 || shape.OnlyNumbers {
+		return min(tokens, shape.MaxTokens*(n.ended+1))
+	}
+	return tokens
+}
+
 // freeBits returns what the operator can signal under a schedule by an answer's counts, and by its choice of profile.
 func (x *exchange) freeBits() uint64 {
 	n := uint64(bits.Len(uint(max(len(x.profiles), 1) - 1)))
 	if x.call.WantsCounts {
-		n += promptBits
+		n += promptBits + uint64(max(x.call.Shape.Inputs, 1)-1)*(promptBits+tickBits)
 	}
 	if x.input > cachedFrom {
 		n += cachedBits

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
@@ -94,11 +95,12 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			extra += uint32(more)
 		}
 	}
-	var size, largestUnpadded uint32
+	var size, filled, largestUnpadded uint32
 	for i, x := range m.exchanges {
 		p, l := &m.frame.Pieces[i], &x.length
-		last := uint64(wire.Padded(p.Size()))
-		l.alone, size = l.alone+last, size+p.Size()
+		even := x.evenSize(p)
+		last := uint64(wire.Padded(even))
+		l.alone, size, filled = l.alone+last, size+p.Size(), filled+even
 		switch {
 		case c.padding.key == nil:
 		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.call.Streamed()):
@@ -115,10 +117,26 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			roundUp(l.alone)
 		}
 	}
+	more := wire.Padded(filled) - wire.Padded(size)
+	if more > 0 && m.quiet && c.session.quota.takePadding(uint64(more)) {
+		extra += more
+	}
 	if 2*largestUnpadded > size { // However busy the link is, the frame's size would be close to that answer's.
 		roundUp(uint64(wire.Padded(size) + extra))
 	}
 	return extra
+}
+
+// evenSize returns the size that a piece is recorded with. Log-probabilities hold their tokens' own bytes, so the sizes
+// of a stream's pieces would confirm a guess of its text. Each of its tokens therefore gets the same room.
+func (x *exchange) evenSize(p *link.Piece) uint32 {
+	if x.isSeed() || x.call.Shape.Reported == 0 || !x.call.Streamed() {
+		return p.Size()
+	}
+	const perReported = 40 // bytes in a note, for a token of 22
+	room := wire.Padded(perReported * (1 + uint32(x.call.Shape.Reported)))
+	tokens := min(uint32(bytes.Count(p.Text, []byte{link.Logprobs.Marker()})), 1+8*p.Size()/room)
+	return max(tokens, (p.Size()+room-1)/room) * room
 }
 
 // hold keeps back the record of an answer that ends in m, whose frame has been counted. The caller holds session.mu.

@@ -17,9 +17,6 @@ func (s *session) encode(m *commit) wire.Nonce {
 	cryptorand.Read(blind[:])
 	m.order = m.order[:0]
 	for i, x := range m.exchanges {
-		if x.resumed {
-			m.pieces[i].repeated = x.catchUp(&m.frame.Pieces[i])
-		}
 		if x.hasReceipts() && !m.pieces[i].repeated.withheld {
 			m.order = append(m.order, i)
 		}

@@ -26,9 +26,8 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	}
 	err := c.awaitCommit(ctx, m)
 	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end
-		if lost := slices.Clone(m.exchanges); s.ticker == nil {
-			s.connections.Go(func() { c.resume(ctx, lost) })
-		}
+		lost := slices.Clone(m.exchanges)
+		s.connections.Go(func() { c.resume(ctx, lost) })
 		return
 	}
 	if err == nil {
@@ -36,6 +35,14 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	}
 	if s.ticker == nil {
 		s.handOver(m, err)
+	}
+	for i, x := range m.exchanges {
+		again := len(m.pieces) > 0 && m.pieces[i].repeated.again
+		if again && err == nil {
+			s.connections.Go(func() { s.retry(ctx, x) })
+		} else if again || len(m.pieces) == 0 {
+			x.abandon()
+		}
 	}
 }
 

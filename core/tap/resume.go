@@ -24,6 +24,8 @@ const (
 	maxKept = 1 << 30
 	// A prompt of up to alwaysKept bytes is kept even so. The server's limit on calls bounds those.
 	alwaysKept = 32 << 10
+	// maxRefusals is how often a begun answer is offered again to gateways that have no room. That takes a minute.
+	maxRefusals = 10
 )
 
 // A repetition is the start of an answer, which its call has already and a new gateway has yet to give again.
@@ -37,12 +39,13 @@ type repeated struct {
 	bytes    uint32 // at the start of the piece's text
 	withheld bool   // nothing of the piece goes to the client
 	broken   bool   // nor can any later piece: the answer differs, or has ended too soon
+	again    bool   // the gateway had no room, so the exchange will begin once more
 }
 
 // keep holds on to a new exchange's request, if there is room. The caller holds session.mu.
 func (x *exchange) keep(request *link.Exchange) {
 	s, size := x.session, cap(request.Prompt)
-	if s.ticker == nil && (size <= alwaysKept || int64(s.kept+size) <= link.Room(maxKept, size)) {
+	if size <= alwaysKept || int64(s.kept+size) <= link.Room(maxKept, size) {
 		x.request, s.kept = request, s.kept+size
 	}
 }
@@ -63,34 +66,94 @@ func (c *conn) resume(ctx context.Context, lost []*exchange) {
 	lost = slices.DeleteFunc(lost, (*exchange).isSeed)
 	slices.SortStableFunc(lost, func(x, y *exchange) int { return cmp.Compare(x.input, y.input) })
 	for i, x := range lost {
-		request, moved := x.rewind(), false
-		for wait := request != nil; wait; {
-			moved, wait = c.session.move(x, request, c)
-			if wait {
-				attendToStalled(lost[i:])
-				wait = sleep.For(ctx, link.HeartbeatInterval)
-			}
-		}
-		if !moved {
-			x.fail()
+		crashed := !c.refusing.Load()
+		spent := crashed && x.crashed
+		x.crashed = x.crashed || crashed
+		if spent || !c.session.place(ctx, lost[i:], c.serving) {
+			x.abandon()
 		}
 	}
 }
 
+// retries reports whether an exchange that ends so is begun again. A client that has part of its answer cannot retry.
+func (x *exchange) retries(finish wire.FinishReason) bool {
+	return finish == wire.Overloaded && x.size == 0 && x.repetition.size > 0 && x.refusals < maxRefusals
+}
+
+// retry begins an exchange again, after a pause, if [exchange.retries] has said so.
+func (s *session) retry(ctx context.Context, x *exchange) {
+	x.refusals++
+	alone := []*exchange{x}
+	for range time.Duration(x.refusals) * time.Second / link.HeartbeatInterval {
+		if !s.pause(ctx, alone) {
+			break
+		}
+	}
+	if ctx.Err() != nil || !s.place(ctx, alone, time.Now()) {
+		x.abandon()
+	}
+}
+
+// pause waits a moment for some exchanges that have no connection, and reports whether the first should wait on.
+func (s *session) pause(ctx context.Context, waiting []*exchange) bool {
+	if !sleep.For(ctx, link.HeartbeatInterval) {
+		return false
+	}
+	if s.ticker == nil {
+		attendToStalled(waiting)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.stopping && waiting[0].cancelled == wire.Open
+}
+
+// place moves the first of some waiting exchanges, and reports whether it could. served is when its last gateway was.
+func (s *session) place(ctx context.Context, waiting []*exchange, served time.Time) (moved bool) {
+	request := waiting[0].rewind()
+	for wait := request != nil; wait; {
+		moved, wait = s.move(waiting[0], request, served)
+		wait = wait && s.pause(ctx, waiting)
+	}
+	return moved
+}
+
+// abandon fails an exchange that has lost its connection. Under a schedule, the error waits for its tick.
+func (x *exchange) abandon() {
+	if x.scheduled == nil {
+		x.fail()
+		return
+	}
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	x.scheduled.answer.Add(&link.Piece{Finish: cmp.Or(x.cancelled, wire.Disconnected)})
+	x.letGo()
+}
+
+// resumable reports whether another gateway could go on with the answer. The caller holds session.mu.
+func (x *exchange) resumable() bool {
+	return x.request != nil && (x.size == 0 || !x.call.Streamed() || x.counts.model.SteeringBits == 0)
+}
+
 // rewind makes an exchange that has ended ready to begin again, and returns its request. It returns nil if no other
 // gateway could go on with the answer.
+//
+// An answer that has begun keeps its profile, even if an amendment has replaced that, but not if its model is withdrawn.
 func (x *exchange) rewind() *link.Exchange {
 	s, model := x.session, x.counts.model
-	if x.request == nil || x.releases > 0 && model.SteeringBits > 0 {
+	s.mu.Lock()
+	kept, resumable := x.request, x.resumable()
+	s.mu.Unlock()
+	if !resumable {
 		return nil
 	}
-	request, models := *x.request, s.models()
+	request, models := *kept, s.models()
 	if x.size > 0 {
-		request.Admitted = true
 		x.profiles = x.profiles[x.named:][:1]
 	}
+	request.Admitted = x.size > 0 || x.repetition.size > 0
+	served := models.profiles[request.Model]
 	x.profiles = slices.DeleteFunc(slices.Clone(x.profiles), func(profile wire.Hash) bool {
-		return !slices.Contains(models.profiles[request.Model], profile)
+		return len(served) == 0 || !request.Admitted && !slices.Contains(served, profile)
 	})
 	if len(x.profiles) == 0 || !s.sightings.Load().vouchFor(models.terms, models.changes[request.Model], time.Now()) {
 		return nil
@@ -108,22 +171,23 @@ func (x *exchange) rewind() *link.Exchange {
 
 // move begins a rewound exchange, or else reports whether to wait for a gateway. It may use the room that is set aside
 // for modest clients, so that new requests cannot keep it waiting.
-func (s *session) move(x *exchange, request *link.Exchange, from *conn) (moved, wait bool) {
+func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (moved, wait bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.pick(x.profiles)
 	switch {
 	case x.cancelled != wire.Open || s.stopping || time.Since(x.admitted) >= s.self.Accord().Limits().MaxAge.Duration:
 		return false, false
-	case s.seals.err() != nil || s.relay.Err() != nil || c == nil || c.refusing.Load() || c.capacity == 0:
+	case s.seals.err() != nil || s.relay.Err() != nil || c == nil || c.refusing.Load() || c.capacity == 0,
+		c.lacksAll(x.profiles):
 		// It waits out an outage of the vaults or the replicas, like the answers that have not moved.
 		alive := func(c *conn) bool { return time.Duration(c.awaited.Load()) < deadAfter }
-		return false, slices.ContainsFunc(s.conns, alive) && time.Since(from.serving) < lanewriter.CutAfter
+		return false, slices.ContainsFunc(s.conns, alive) && time.Since(served) < lanewriter.CutAfter
 	case c.full(true) || !c.sliced.fits(len(request.Prompt)):
 		return false, true
 	}
-	if !from.refusing.Load() {
-		x.letGo()
+	if s.ticker != nil { // The pause is counted, but is not the operator's own. A gateway may claim as much at any time.
+		s.ticker.Crowded = s.ticker.Now + 1
 	}
 	c.begin(x, request)
 	s.lastResumed = x.number
@@ -139,6 +203,9 @@ func (x *exchange) catchUp(p *link.Piece) repeated {
 	} else if at.Text >= want.size { // An earlier piece differed.
 		return repeated{withheld: true, broken: true}
 	}
+	if p.Size() == 0 && x.retries(p.Finish) {
+		return repeated{withheld: true, again: true}
+	}
 	lacking := want.size - at.Text
 	if uint32(len(p.Text)) < lacking {
 		return repeated{withheld: true, broken: p.Finish != wire.Open}
@@ -148,7 +215,13 @@ func (x *exchange) catchUp(p *link.Piece) repeated {
 	if again.Hashes().Text != want.hash {
 		return repeated{withheld: true, broken: true}
 	}
-	// The prompt's count is the operator's word, which it has given once.
-	want.size, x.counts.metadata, p.PromptTokens = 0, int(at.Metadata), 0
-	return repeated{bytes: lacking, withheld: uint32(len(p.Text)) == lacking && p.Finish == wire.Open}
+	had := repeated{bytes: lacking, withheld: uint32(len(p.Text)) == lacking && p.Finish == wire.Open}
+	want.size = 0
+	if x.scheduled == nil {
+		x.counts.metadata = int(at.Metadata)
+		if had.withheld {
+			x.counts.metadata += len(p.Metadata)
+		}
+	}
+	return had
 }

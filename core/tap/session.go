@@ -72,6 +72,8 @@ type session struct {
 	crash    worstCrash
 	backlog  backlog.Link
 
+	unanswered uint64 // guarded by mu; see countUnanswered
+
 	// For resume.go, and guarded by mu.
 	kept        int    // bytes of the exchanges' requests
 	lastResumed uint64 // the number of the last exchange that was
@@ -115,6 +117,8 @@ type exchange struct {
 	// Guarded by session.mu.
 	inOpen     *list.Element     // its element of session.open; nil once it has its record
 	request    *link.Exchange    // nil unless it may yet be resumed
+	crashed    bool              // it has outlived one gateway that gave no warning
+	refusals   uint8             // how often a gateway has had no room to resume it
 	retainedAs uint64            // if it is above number, the exchange has been renewed under it; see renew.go
 	cancelled  wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 	counted    uint64            // microseconds of its age; see unearned.go
@@ -252,7 +256,10 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 func (c *conn) begin(x *exchange, request *link.Exchange) {
 	s := c.session
 	s.counters.Admitted++
-	s.counters.AdmittedBytes += uint64(x.input)
+	s.counters.AdmittedBytes += x.shownInput()
+	if s.ticker != nil {
+		s.ticker.admittedBytes += uint64(x.input)
+	}
 	x.number, x.conn, x.inOpen = s.counters.Admitted, c, s.open.PushBack(x)
 	request.Number = x.number
 	c.open[x.number] = x
@@ -281,10 +288,8 @@ func (s *session) pick(profiles []wire.Hash) *conn {
 	var healthy, fallback, restarting *conn
 	now := time.Now()
 	for _, c := range s.conns {
-		lacks := c.lacks.Load()
-		has := func(profile wire.Hash) bool { return !bytes.Contains(*lacks, profile[:]) }
 		quiet := now.Sub(s.started) - time.Duration(c.heard.Load())
-		if lacks != nil && profiles != nil && !slices.ContainsFunc(profiles, has) {
+		if c.lacksAll(profiles) {
 			if restarting == nil && quiet < deadAfter && !c.refusing.Load() && slices.ContainsFunc(profiles, c.restarts) {
 				restarting = c
 			}
@@ -305,6 +310,13 @@ func (s *session) pick(profiles []wire.Hash) *conn {
 		return cmp.Or(restarting, s.pick(nil))
 	}
 	return cmp.Or(healthy, fallback)
+}
+
+// lacksAll reports whether there are profiles, and the gateway has an engine for none of them.
+func (c *conn) lacksAll(profiles []wire.Hash) bool {
+	lacks := c.lacks.Load()
+	has := func(profile wire.Hash) bool { return !bytes.Contains(*lacks, profile[:]) }
+	return lacks != nil && profiles != nil && !slices.ContainsFunc(profiles, has)
 }
 
 // cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
@@ -376,6 +388,7 @@ func (s *session) maintain(ctx context.Context) error {
 		s.halted.Store(err != nil)
 		for _, c := range s.conns {
 			c.dropIfSilent()
+			c.dropIfStuck()
 			c.slow = c.mostlyWaiting()
 			c.renewSeeds()
 		}

@@ -290,6 +290,9 @@ func (t *tap) isBalancer(host string) bool {
 	return len(t.self.Accord().Names(wire.Tap)) > 1 && !strings.EqualFold(plain(host), plain(own))
 }
 
+// cutGrace is how long a stopping tap's errors wait for the replicas. The server waits only a little longer for them.
+const cutGrace = 100 * time.Millisecond
+
 // cut ends every open exchange, because the tap is stopping. Each gets its record, with a reason that is the tap's and
 // not the operator's, and its client gets an error.
 func (t *tap) cut() {
@@ -307,6 +310,12 @@ func (t *tap) cut() {
 		for _, x := range c.open {
 			x.cancelLocked(wire.Uncommitted)
 		}
+		waiting := slices.DeleteFunc(c.unreleasedLocked(), (*exchange).isSeed)
+		time.AfterFunc(cutGrace, func() {
+			for _, x := range waiting {
+				x.call.Fail(openai.ErrUnavailable)
+			}
+		})
 		c.drop(errors.New("the tap is stopping"))
 	}
 }

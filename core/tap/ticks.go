@@ -40,7 +40,7 @@ type ticker struct {
 	stop          func()      // ends runTicks, and waits for that; never changes, and is called without session.mu
 	answers       []*exchange // whose clients have more to get, oldest first
 	lingering     int         // how many of those have ended, and are only being padded
-	admittedBytes uint64      // the lane's AdmittedBytes, at the latest tick
+	admittedBytes uint64      // of the prompts since the latest tick
 	held          time.Time   // what quota.lastHeld returned at the latest tick
 	served        time.Time   // when a gateway was last seen to be serving
 	stopped       bool
@@ -60,6 +60,7 @@ type scheduled struct {
 // The caller holds s.mu.
 func (s *session) enqueue(x *exchange, r *link.Request, profile *wire.Profile) {
 	x.scheduled.answer = s.ticker.NewAnswer(r, profile)
+	x.scheduled.answer.Echoed = int(x.call.Shape.Echoed)
 	s.ticker.answers = append(s.ticker.answers, x)
 }
 
@@ -78,6 +79,17 @@ func (x *exchange) buffer(p *link.Piece) {
 		x.scheduled.answer.Pad(x.paddedTokens())
 	} else if x.beganQuiet && p.Finish == wire.Open {
 		x.scheduled.answer.PadSteering(x.paddedTokens())
+	}
+}
+
+// bufferNew is like buffer, but leaves out what a resumed exchange has buffered before.
+func (x *exchange) bufferNew(p link.Piece, had repeated) {
+	if had.broken {
+		x.scheduled.answer.Add(&link.Piece{Finish: wire.Disconnected})
+		x.cancelLocked(wire.Uncommitted)
+	} else if !had.withheld {
+		p.Text = p.Text[had.bytes:]
+		x.buffer(&p)
 	}
 }
 
@@ -232,8 +244,8 @@ func (s *session) takeDue() *commit {
 	defer s.mu.Unlock()
 	t := s.ticker
 	t.Now++
-	load := uint64(len(t.answers)-t.lingering) + (s.counters.AdmittedBytes-t.admittedBytes)/promptPerStream
-	t.admittedBytes = s.counters.AdmittedBytes
+	load := uint64(len(t.answers)-t.lingering) + t.admittedBytes/promptPerStream
+	t.admittedBytes = 0
 	held := s.quota.lastHeld()
 	if load > uint64(t.Streams) || !held.Equal(t.held) || s.writer.Err() != nil {
 		t.Crowded, t.held = t.Now, held

@@ -38,12 +38,12 @@ func (c *conn) awaitCommit(ctx context.Context, m *commit) error {
 	}
 }
 
-// refuseLatecomers fails those exchanges that were admitted before the tap had noticed that its majority was gone.
-// Their clients have got nothing, so they get a prompt refusal, and can try elsewhere.
+// refuseLatecomers fails those exchanges that were admitted before the tap had noticed that its majority was gone, and
+// those that it had turned away. Their clients have got nothing, so they get a prompt refusal, and can try elsewhere.
 func (s *session) refuseLatecomers(exchanges []*exchange) {
 	last := s.writer.LastCommit()
 	for _, x := range exchanges {
-		if x.releases == 0 && !x.admitted.Before(last) {
+		if x.releases == 0 && !x.admitted.Before(last) || x.scheduled != nil && x.scheduled.refusal != nil {
 			x.fail()
 		}
 	}
@@ -53,6 +53,10 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 func (c *conn) unreleased() []*exchange {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
+	return c.unreleasedLocked()
+}
+
+func (c *conn) unreleasedLocked() []*exchange {
 	all := slices.Collect(maps.Values(c.open))
 	for _, m := range c.recorded {
 		for _, x := range m.exchanges {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -32,7 +33,7 @@ func (b *base) local() rules.State {
 	now, running := b.clock.Running()
 	return rules.State{
 		View: view, Accord: b.self.Accord(), Sign: b.sign, ReadChapter: b.chapters.read,
-		Wall: b.self.Machine.Now(), Time: now, TimeIsOld: !running,
+		Wall: b.self.Machine.Now(), Time: now, TimeIsOld: !running, Boot: b.bootClock(),
 	}
 }
 
@@ -136,4 +137,12 @@ func (b *base) noteProposal(proposal *evidence.Certificate) (err error) {
 		return change
 	})
 	return err
+}
+
+// bootClock returns [rules.State.Boot]. A simulated machine has none.
+func (b *base) bootClock() func() time.Duration {
+	if _, isSystem := b.self.Machine.(node.System); isSystem {
+		return sinceBoot
+	}
+	return nil
 }

@@ -41,7 +41,7 @@ import (
 const timeout = time.Minute
 
 // requestSize is what the tap counts for each request that [rig.ask] sends.
-var requestSize = uint64(wire.Padded(uint32(len(link.UserPrompt("hi")))))
+const requestSize = wire.ShortPrompt
 
 // A rig is a tap with its replicas, all in this process. The rig also serves as the tap's gateway, and passes the
 // exchanges that the tap starts or cancels to the test.
@@ -350,7 +350,8 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 				t.Errorf("%s: got %s, %q", name, resp.Status, body)
 			}
 		}
-		if got := r.sealedCounters(2 * 12); got.Totals != (wire.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [wire.Parties]uint64{wire.ByOperator: 12 * requestSize} {
+		if got := r.sealedCounters(2 * 12); got.Totals != (wire.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [wire.Parties]uint64{wire.ByOperator: requestSize} ||
+			got.Refused != [wire.Parties]uint64{wire.ByOperator: 12} {
 			t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 		}
 	})

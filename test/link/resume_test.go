@@ -187,8 +187,8 @@ func TestRunningCountsGoOnAsIfNothingHadHappened(t *testing.T) {
 
 func TestWhatIsNotResumed(t *testing.T) {
 	for name, edit := range map[string]func(*wire.Terms){
-		"under a schedule":      withSchedule,
-		"if batches steer text": func(terms *wire.Terms) { terms.Models[0].SteeringBits = 2 },
+		"the same, on a schedule": func(terms *wire.Terms) { withSchedule(terms); terms.Models[0].SteeringBits = 2 },
+		"if batches steer text":   func(terms *wire.Terms) { terms.Models[0].SteeringBits = 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -41,6 +41,9 @@ type Clock struct {
 
 // An Answer is the part of one answer that its client has yet to get.
 type Answer struct {
+	// Echoed is about how many of its bytes only repeat the request, and so take no time to generate.
+	Echoed int
+
 	clock   *Clock
 	profile *wire.Profile // nil for a request that was never admitted
 	stream  bool
@@ -182,10 +185,10 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 // endTick returns the earliest tick at which an unstreamed answer may be released, once its text has come. That is the tick
 // at which a stream of the same length would end.
 func (a *Answer) endTick() uint64 {
-	size := len(a.rest.Text)
+	size := len(a.rest.Text) - a.Echoed
 	for event := range (&link.Decoder{WithNotes: true}).Events(a.rest.Text) {
 		if event.Kind.IsNote() { // It takes no time to generate, and an embedding at a chat's pace would take minutes.
-			size -= len(event.Text) + 2
+			size -= event.NoteSize()
 		}
 	}
 	return a.admitted + FirstDue + uint64(max(0, size-1))/uint64(a.clock.Bytes)

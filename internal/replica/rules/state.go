@@ -21,6 +21,7 @@ type State struct {
 	Accord *wire.Accord         // with at least the amendments that View holds
 	Sign   func(wire.Statement) // signs as this replica
 	Wall   time.Time            // goes into facts for people to read; no rule decides by it
+	Boot   func() time.Duration // the machine's age, with its suspensions; nil, or returns 0, if that is not known
 
 	// ReadChapter returns what a chapter's file has of one of its epochs.
 	ReadChapter func(id ChapterID, epoch uint64) (Closing, error)

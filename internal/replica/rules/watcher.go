@@ -36,6 +36,7 @@ type Watcher struct {
 	mu     sync.Mutex
 	open   evidence.Watch // up to the last look; its Epoch is 0 before the first
 	looked time.Duration
+	booted time.Duration // the machine's age at that look, or 0
 	ticked time.Duration // the last look at which ledger time had advanced
 	down   bool          // since then, the replica has started or that time has stalled
 	taps   map[string]*activity
@@ -73,8 +74,8 @@ func (w *Watcher) Look(s State, now time.Duration, sights map[string]Sight) (fin
 	if w.open.Epoch == 0 || s.Now() == 0 && s.LastSealed() == 0 { // The parties may first start their replicas days apart.
 		w.resume(s, now)
 	}
-	if jump := s.Wall.Round(0).Sub(w.open.Date) - (now - w.looked); jump.Abs() > time.Second &&
-		w.open.Slept < evidence.LongestEpoch {
+	jump := w.unseen(s, now)
+	if jump.Abs() > time.Second && w.open.Slept < evidence.LongestEpoch {
 		w.open.Slept = min(max(w.open.Slept+min(jump, evidence.LongestEpoch), 0), evidence.LongestEpoch)
 	}
 	w.open, w.down = w.until(s, now)
@@ -106,6 +107,22 @@ func (w *Watcher) Look(s State, now time.Duration, sights map[string]Sight) (fin
 		w.trail.add(s, now, sights)
 	}
 	return final
+}
+
+// clockSettles is for how long after a machine starts its wall clock may still be making up for the time that it was off.
+const clockSettles = 15 * time.Minute
+
+// unseen returns how much more time may have passed since the last look than the monotonic clock shows. Where the
+// machine counts its suspensions, a jump of the wall clock alone is no such time.
+func (w *Watcher) unseen(s State, now time.Duration) time.Duration {
+	before := w.booted
+	if s.Boot != nil {
+		w.booted = s.Boot()
+	}
+	if min(before, w.booted) < clockSettles {
+		return s.Wall.Round(0).Sub(w.open.Date) - (now - w.looked)
+	}
+	return max(w.booted-before-(now-w.looked), 0)
 }
 
 // Open returns the unsigned watch of the open epoch up to the present, or nil before the first look.

@@ -1,0 +1,13 @@
+# A resumed stream stated too few tokens
+
+**Found by** an independent test of streams.
+
+**How it showed.** After a move, running counts lacked up to 60 tokens.
+
+**Cause.** The piece that caught up was withheld, and its metadata went uncounted.
+
+**Fix.** It is counted.
+
+**Cost.** None.
+
+**Test.** `TestAPieceThatOnlyCatchesUpIsCounted`, in `test/link`.

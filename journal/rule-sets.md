@@ -1,0 +1,29 @@
+# An epoch is judged by the rules that it was sealed under
+
+**The problem.** Readers derive budgets' and compute's findings afresh. So a mended rule [changed the past](bugs/upgrade-erases-compute-findings.md), and several more rules needed mending.
+
+| Option | Result |
+|---|---|
+| Store the findings | Old clusters have none stored, and a bundle must verify alone |
+| Go by the bundle's version | An epoch that is closed but not yet archived would change, and a finding's own evidence has only seals |
+| A term of the accord | Nothing would be mended until both parties had signed |
+| **A bit in the seal** | Chosen. The root covers it, and it never goes back |
+
+Seals of formats 3 and 4 look alike, so those two are told apart by the bundle. A lying proposer can keep the old rules only until an honest one has made a seal.
+
+Findings keep their old rules. A claim that was falsely green, such as a bound that left work out, is corrected for old epochs too.
+
+## Open requests
+
+One open request must excuse 256 accelerators at one site, and must not hide training on two at another. The record cannot tell a slow engine from a trainer, so only the accord can.
+
+| Option | Result |
+|---|---|
+| Cap the excuse at `served_cap` | The default of 30% hides 30% of training |
+| A smaller default cap | Any client could give an honest operator a finding |
+| Grade every such epoch over budget | Tried. It made seeded clients turn an honest rehearsal purple, where the cost is known exactly |
+| **Declare a width and a share** | Chosen |
+
+Within `serving_percent`, a shortfall is an ordinary doubt, and beyond it a finding. So a cheat can train with that share and the budget, and be only unconfirmed. With no share declared, open time withholds the finding, but not the grade.
+
+Imitated accelerators charge by the token. There a request excuses at most the cost of 32,768 tokens, or of its own larger limits: about a third of a second. A cheat that keeps sending such requests is still only unconfirmed.
