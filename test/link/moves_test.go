@@ -139,7 +139,8 @@ func TestThePromptsCountRisesOnceForEachInput(t *testing.T) {
 
 func TestTokensWithLogProbabilitiesAreRecordedAlike(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newPair(t, withCompletions)
+		r := newRigWithKey(t, make([]byte, len(link.RecordKey{})), withCompletions)
+		time.Sleep(3 * time.Second)
 		x, last := r.counted("completions", `"prompt":"a","logprobs":1`)
 		for _, token := range []string{"a", "internationalisation"} {
 			note := link.LogprobsNote([]link.Logprob{{Token: []byte(token)}, {Token: []byte(token)}})
