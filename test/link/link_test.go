@@ -80,6 +80,7 @@ type conn struct {
 	refusing *atomic.Bool
 	key      []byte
 	stopping atomic.Bool // this gateway alone refuses
+	stuck    atomic.Bool // likewise, and it takes no seeds either
 	prompts  []uint32    // the counts that its frames state
 }
 
@@ -87,7 +88,7 @@ func (c *conn) send(data []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := &linkpb.Message{Data: data, Capacity: c.capacity.Load(), Refusing: c.refusing.Load(), RecordKey: c.key}
-	m.Refusing = m.Refusing || c.stopping.Load()
+	m.Refusing, m.TakesSeeds = m.Refusing || c.stopping.Load() || c.stuck.Load(), c.stopping.Load()
 	if data != nil {
 		m.PromptTokens = c.prompts
 	}

@@ -44,7 +44,7 @@ func TestAGatewayThatCanStoreNothingLosesItsCalls(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newPair(t)
 		client, x := r.ask(false)
-		x.conn.stopping.Store(true)
+		x.conn.stuck.Store(true)
 		time.Sleep(link.SilenceLimit + time.Second)
 		r.resumed(x).answer("ab", wire.Stop)
 		r.wantText(client, "ab", false)
