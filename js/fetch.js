@@ -18,14 +18,31 @@ const maxStream = 256 << 20;
 const restFactor = 4;
 
 /**
+ * Puts 64 random spaces and tabs after the brace that opens a body, unless it has them already. They mean nothing in
+ * JSON, but a receipt binds them, so no earlier answer to the same request can pass.
+ * @param {Uint8Array} body
+ */
+function withNonce(body) {
+  const at = body.findIndex((byte) => ![9, 10, 13, 32].includes(byte)) + 1;
+  const blanks = body.subarray(at, at + 64).filter((byte) => byte === 9 || byte === 32);
+  if (body[at - 1] !== 0x7b || blanks.length === 64) return body;
+  const marked = new Uint8Array(body.length + 64);
+  marked.set(body.subarray(0, at));
+  marked.set(crypto.getRandomValues(new Uint8Array(64)).map((byte) => (byte & 1 ? 9 : 32)), at);
+  marked.set(body.subarray(at), at + 64);
+  return marked;
+}
+
+/**
  * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need
  * be. findSite resolves to the verifier of the site under whose accord a check passes.
  */
 export function wrapFetch(verifier, { mayBeStolen, findSite }, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
-    const body = new Uint8Array(await original.arrayBuffer());
+    const body = withNonce(new Uint8Array(await original.arrayBuffer()));
     const headers = new Headers(original.headers);
+    headers.delete("Content-Length");
     headers.set("Tapseal-Receipts", "every-release");
     // A redirect could lead to the one path whose body is not checked, so none is followed.
     const { method, url } = original;

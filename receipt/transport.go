@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -100,9 +101,30 @@ func withReceipts(r *http.Request) (_ *http.Request, body []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	body = withNonce(body)
 	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	return r, body, nil
+}
+
+var (
+	objectStart = regexp.MustCompile(`^\s*\{`)
+	nonceStart  = regexp.MustCompile(`^\s*\{[ \t]{64}`)
+)
+
+// withNonce puts 64 random spaces and tabs after the brace that opens a body, unless it has them already. They mean
+// nothing in JSON, but a receipt binds them, so no earlier answer to the same request can pass.
+func withNonce(body []byte) []byte {
+	start := objectStart.Find(body)
+	if start == nil || nonceStart.Match(body) {
+		return body
+	}
+	nonce := make([]byte, 64)
+	rand.Read(nonce)
+	for i, b := range nonce {
+		nonce[i] = " \t"[b&1]
+	}
+	return slices.Concat(start, nonce, body[len(start):])
 }
 
 // An arrival is one response that is being checked as it comes.

@@ -192,9 +192,24 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Range: e.Period, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers: assessAnswers(a, e), Coverage: e.Coverage, Compute: assessCompute(a, e), Channels: assessChannels(a, e),
 	}}
+	s.inherit(a.Loss())
 	s.conclude(e.Doubt)
 	s.countExplained(a, e)
 	return s
+}
+
+// inherit counts the violations under earlier accords, if the period reaches back to those. loss may be nil.
+func (s *Standing) inherit(loss *wire.Loss) {
+	if loss == nil || loss.Violations == 0 || !s.Range.early {
+		return
+	}
+	claim := &s.Claims.Answers.Claim
+	because := fmt.Sprintf("Both parties signed that violations had been proven under an earlier accord: %d in all. "+
+		"The office has their evidence.", loss.Violations)
+	if claim.State == Violated {
+		because = claim.Because + " " + because
+	}
+	*claim, s.Open = Claim{Violated, because}, loss.Violations
 }
 
 // conclude derives the overall standing from the claims. doubt is as in [Evidence].

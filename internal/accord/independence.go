@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -54,6 +55,8 @@ func conflicts(nodes []wire.Node) map[[2]string]string {
 				found[pair] = unnamed(b.Role)
 			case parties[i] == "":
 				found[pair] = unnamed(a.Role)
+			case mixedWord.MatchString(a.Party+" "+b.Party) && parties[i] != parties[k]:
+				found[pair] = fmt.Sprintf("%+q mixes alphabets, and so may imitate another name", mixedWord.FindString(a.Party+" "+b.Party))
 			case parties[i] == parties[k]:
 				found[pair] = fmt.Sprintf("%q runs %s: give %s to another party", b.Party, what, a.Name)
 			}
@@ -71,6 +74,12 @@ var (
 	lookAlikes = []rune("авекмнорстухѕіјԁԛԝӏ" + "αβεζηικμνορτυχ")
 	latinTwins = []rune("abekmhopctyxsijdqwl" + "abezhikmnoptyx")
 )
+
+// likeLatin matches a letter of an alphabet in which many look Latin.
+const likeLatin = `[\p{Cyrillic}\p{Greek}\p{Armenian}\p{Cherokee}\p{Coptic}\p{Lisu}]`
+
+// mixedWord matches a word that has both kinds of letter.
+var mixedWord = regexp.MustCompile(`\pL*(\p{Latin}[\pM\p{Cf}]*` + likeLatin + `|` + likeLatin + `[\pM\p{Cf}]*\p{Latin})\pL*`)
 
 // partyKey is equal for names that differ only in case, spacing, punctuation, normal form, invisible characters or
 // those letters.

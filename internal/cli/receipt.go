@@ -55,7 +55,7 @@ type receiptRow struct {
 	Epoch  uint64        `json:"epoch"`            // 0 unless it is sealed
 	Detail string        `json:"detail,omitempty"` // why it is invalid, or what its status rests on
 
-	proved     bool      // it was read with a valid proof
+	proved     bool      // it was read, or has been saved, with a valid proof
 	unfinished bool      // it is the last line, has no newline, and is not whole
 	unknownKey bool      // it is invalid, unless an amendment has added its key
 	sent       time.Time // as in [receipt.Exchange]
@@ -173,23 +173,32 @@ func proveSealed(ctx context.Context, v *receipt.Verifier, releases []wire.Relea
 			sealed = append(sealed, i)
 		}
 	}
+	slices.SortStableFunc(sealed, func(a, b int) int { return cmp.Compare(statuses[a].Epoch, statuses[b].Epoch) })
 	// Each call also fetches the accord, so the batches grow. One that fails loses no more than has been got.
-	for got := 0; got < len(sealed); {
+	var failures []error
+	for got := 0; got < len(sealed) && len(failures) < 3; {
 		indexes := sealed[got:min(got+min(max(got, 16), 256), len(sealed))]
+		if other := slices.IndexFunc(indexes, func(i int) bool { return statuses[i].Epoch != statuses[indexes[0]].Epoch }); other > 0 {
+			indexes = indexes[:other]
+		}
 		got += len(indexes)
 		var batch []wire.Release
 		for _, i := range indexes {
 			batch = append(batch, releases[i])
 		}
 		proved, err := v.ProveReleases(ctx, batch)
-		if err != nil {
-			return statuses, err
+		if err != nil { // One epoch may be unprovable. After failures in a few, the office is taken to be down.
+			failures = append(failures, err)
+			for got < len(sealed) && statuses[sealed[got]].Epoch == statuses[indexes[0]].Epoch {
+				got++
+			}
+			continue
 		}
 		for k, i := range indexes {
 			statuses[i] = proved[k]
 		}
 	}
-	return statuses, nil
+	return statuses, cmp.Or(failures...)
 }
 
 // asUser returns the means to check receipts without a key: through the console, or else offline.

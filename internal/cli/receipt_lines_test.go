@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,5 +40,14 @@ func TestWhatAnInterruptedSaveLeftIsNotInvalid(t *testing.T) {
 	h, err := readHistory(torn, filepath.Join(t.TempDir(), "answers"+proofsSuffix), verifier, false)
 	if err != nil || h.rows[0].Status != unproven {
 		t.Errorf("got %+v, %v", h, err)
+	}
+}
+
+func TestAnExpiredAnswerWhoseProofWasSavedElsewhereIsNoFailure(t *testing.T) {
+	lines := [][]byte{[]byte(oneExchange)}
+	h, out := &history{lines: lines, rows: []receiptRow{{Status: receipt.Expired}}}, filepath.Join(t.TempDir(), "out")
+	err := h.addTo(out, &history{lines: lines, rows: []receiptRow{{proved: true}}}, nil)
+	if err := errors.Join(err, h.checkNoneExpired()); err != nil {
+		t.Error(err)
 	}
 }

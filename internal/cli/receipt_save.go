@@ -93,7 +93,7 @@ func (h *history) save(path string, inPlace bool, verifier *receipt.Verifier) (e
 
 // checkNoneExpired returns an error if it is too late for some line's proof.
 func (h *history) checkNoneExpired() error {
-	expired := slices.DeleteFunc(slices.Clone(h.rows), func(r receiptRow) bool { return r.Status != receipt.Expired })
+	expired := slices.DeleteFunc(slices.Clone(h.rows), func(r receiptRow) bool { return r.Status != receipt.Expired || r.proved })
 	if len(expired) == 0 {
 		return nil
 	}
@@ -124,6 +124,7 @@ func (h *history) addTo(path string, earlier *history, roster []byte) (err error
 		} else if hasProof && !hadProof {
 			proved, isProved[id] = append(proved, line), true
 		}
+		h.rows[i].proved = isProved[id]
 	}
 	if filled, err := createWith(path, lacking); err != nil {
 		return err

@@ -8,6 +8,8 @@
 
 **Fix.** The vault keeps a second set of watermarks, of the settled seal, and withholds only for what is above those. It still reports the loss.
 
-**Cost.** A follow-up of the lost epochs is missed, as it would have been. That gains a cheat nothing.
+That alone caused a new loss, which an independent test found: four old disks came back together, and hid what their stand-ins had confirmed. So such a vault now asks gateways for the sturdiest code, which can do without the stand-ins. If they are too many for that, five of nine without racks, it withholds for the hold as before, unless `provisional` is removed.
+
+**Cost.** A follow-up of the lost epochs is missed, as it would have been, and new text takes half as much space again during the hold. That gains a cheat nothing.
 
 **Test.** `TestLostDataStopsWritesOnlyUntilItIsAudited`.

@@ -8,6 +8,8 @@
 
 **Fix.** Cases follow the shards' rules. Their keepers are the first homes of a stripe, one more than it can lose, so they span racks. The vault that opens a sample stores it on the others before it hands it in. A vault is not caught up until it has copied from every peer that repair hears. A new failure displaces old ones.
 
+An independent test found two gaps in the first form. A new disk took back only half its allowance, and now takes whatever fits. During a rotation, peers could not decrypt a copy under the next key, and now get it under the present one.
+
 **Cost.** Each sample is written four times, or five with racks, and its reveal waits for that for at most a thirty-second of its deadline. An operator can flush old failures with new ones, but they are on its own disks anyway.
 
 **Test.** `TestAFailedSampleIsAsSafeAsTextFromItsVerdictOn`, `TestNewDisksInTurnLoseNoFailedSample`, `TestANewFailureIsCopiedThoughOldOnesFillTheirHalf`.

@@ -363,11 +363,12 @@ func (x *StatusReply) GetNearlyFull() bool {
 }
 
 type DrawnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index          uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	WithoutNextKey bool                   `protobuf:"varint,3,opt,name=without_next_key,json=withoutNextKey,proto3" json:"without_next_key,omitempty"` // the caller may lack the key that a rotation has added
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DrawnRequest) Reset() {
@@ -412,6 +413,13 @@ func (x *DrawnRequest) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *DrawnRequest) GetWithoutNextKey() bool {
+	if x != nil {
+		return x.WithoutNextKey
+	}
+	return false
 }
 
 type FailedRequest struct {
@@ -925,6 +933,8 @@ func (x *Shards) GetPing() bool {
 
 type Ack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Old disks may soon take the place of this vault's folder and of some others, so writes need the sturdiest code.
+	StandsIn bool `protobuf:"varint,20,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	// How many of the shards sent on this call are on disk, counted from the call's start.
 	Synced uint64 `protobuf:"varint,1,opt,name=synced,proto3" json:"synced,omitempty"`
 	// The vault still stores shards, but keeps its remaining space for exchanges that are under way.
@@ -978,6 +988,13 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Ack) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
+	}
+	return false
 }
 
 func (x *Ack) GetSynced() uint64 {
@@ -1785,10 +1802,11 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"drawn_keys\x18\a \x03(\x06R\tdrawnKeys\x12!\n" +
 	"\fneeded_racks\x18\b \x03(\tR\vneededRacks\x12\x1f\n" +
 	"\vnearly_full\x18\t \x01(\bR\n" +
-	"nearlyFull\":\n" +
+	"nearlyFull\"d\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x0f\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12(\n" +
+	"\x10without_next_key\x18\x03 \x01(\bR\x0ewithoutNextKey\"\x0f\n" +
 	"\rFailedRequest\"\x88\x01\n" +
 	"\vFailedReply\x12%\n" +
 	"\x05cases\x18\x01 \x03(\v2\x0f.vault.KeptCaseR\x05cases\x12)\n" +
@@ -1827,8 +1845,9 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\xa7\x02\n" +
-	"\x03Ack\x12\x16\n" +
+	"\b_extents\"\xc4\x02\n" +
+	"\x03Ack\x12\x1b\n" +
+	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +

@@ -2,6 +2,7 @@
 
 import inspect
 import re
+import secrets
 import time
 import weakref
 from collections import deque
@@ -64,6 +65,21 @@ class Checking:
         return checked
 
 
+def with_nonce(request: httpx2.Request) -> httpx2.Request:
+    """Puts 64 random spaces and tabs after the brace that opens a body, unless it has them already.
+
+    They mean nothing in JSON, but a receipt binds them, so no earlier answer to the same request can pass.
+    """
+    start = re.match(rb"\s*\{(?![ \t]{64})", request.content)
+    if not start:
+        return request
+    content = start[0] + bytes(secrets.choice(b" \t") for _ in range(64)) + request.content[start.end() :]
+    headers = request.headers.copy()
+    headers.pop("Content-Length", None)
+    headers.pop("Transfer-Encoding", None)
+    return httpx2.Request(request.method, request.url, headers=headers, content=content, extensions=request.extensions)
+
+
 def sending(request: httpx2.Request, options: dict[str, Any]) -> dict[str, Any]:
     """Asks for a receipt with every release, so that a stream still streams, and returns the options to send the request with."""
     request.headers["Tapseal-Receipts"] = "every-release"
@@ -75,6 +91,7 @@ class Client(Checking, httpx2.Client):
 
     def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         request.read()
+        request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = super().send(request, **sending(request, options))
         try:
@@ -92,6 +109,7 @@ class AsyncClient(Checking, httpx2.AsyncClient):
 
     async def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         await request.aread()
+        request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = await super().send(request, **sending(request, options))
         try:

@@ -3,7 +3,9 @@ package amendments
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/health"
@@ -37,5 +39,18 @@ func TestARetiringVaultReportsNoMargin(t *testing.T) {
 			terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "vault-0" })
 		})
 		bubble.Eventually(t, "no margin", func() bool { return math.IsNaN(c.Metric("vault-0", "vault_loss_margin")) })
+	})
+}
+
+func TestStatusNamesAGatewayThatItsTapCannotReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--gateways=2", "--samples=2")
+		c.Partition([]string{"tap-0"}, []string{"gateway-1"})
+		c.Restart("gateway-1")
+		time.Sleep(6 * time.Second)
+		named := func(l health.Line) bool { return l.Name == "gateway-1" && strings.Contains(l.Detail, "from tap-0") }
+		if lines := c.Status(); !slices.ContainsFunc(lines, named) {
+			t.Errorf("status says %v", lines)
+		}
 	})
 }

@@ -3,8 +3,11 @@ package cheats
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -56,6 +59,26 @@ func TestNewDisksInTurnLoseNoFailedSample(t *testing.T) {
 					t.Fatalf("%s is ready, and challenge %d is only on %v", vault, index, keepers[index])
 				}
 			}
+		}
+	})
+}
+
+func TestFailedSamplesAreCopiedWhileOnlyOneVaultHasTheNextKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := withFailedSamples(t)
+		c.Adjust("vault-0", func(self *node.Self) { self.Secrets.NextRetention[0] = 1 })
+		c.Kill("vault")
+		for _, vault := range c.Names("vault")[1:] {
+			for file := range c.Files(vault) {
+				if strings.HasPrefix(file, "drawn/") && c.Disk(vault).Remove(file) != nil {
+					t.Fatal("cannot remove ", file)
+				}
+			}
+		}
+		c.Restart("vault")
+		time.Sleep(6 * time.Second)
+		if keepers := keepersOf(c)[0]; len(keepers) < 3 {
+			t.Errorf("only %v have copied it", keepers)
 		}
 	})
 }

@@ -96,9 +96,10 @@ func serve(t *testing.T, h http.HandlerFunc) string {
 }
 
 // ask returns the job that sends a request with the given seed to a link. more is further members, each after a comma.
+// It brings its own nonce, so that a recording of its answer stays valid.
 func ask(url, api string, stream bool, seed int, more string) job {
 	prompt := map[string]string{"chat": `"messages":[{"role":"user","content":"` + secret + `"}]`, "responses": `"input":"` + secret + `"`}[api]
-	return job{URL: url + paths[api], Body: fmt.Sprintf(`{"model":"nano",%s,"stream":%t,"seed":%d%s}`, prompt, stream, seed, more)}
+	return job{URL: url + paths[api], Body: fmt.Sprintf(`{%64s"model":"nano",%s,"stream":%t,"seed":%d%s}`, "", prompt, stream, seed, more)}
 }
 
 const secret = "A secret question."

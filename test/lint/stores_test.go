@@ -35,20 +35,22 @@ var (
 // mayDestroy lists the only functions that may call a destructive method, each with the reason why that loses
 // nothing. "It could not be read" is never such a reason: use disk.Discard, which demands proof.
 var mayDestroy = map[string]string{
-	"store.Carry":          "it writes under numbers that no file of shards has, and an index is only a cache",
-	"logstore.Sweep":       "the tiles hold only expired records",
-	"blob.removeUnneeded":  "the blobs have expired, were never acknowledged, or are in other packs",
-	"blob.Revive":          "the pack has just read as sound, and gets its name back",
-	"logstore.SetAside":    "the files are kept under other names",
-	"handover.Discard":     "the note is spent",
-	"vault.noteRound":      "the marker is an empty file",
-	"vault.outliveEarlier": "an empty marker, whose work is done",
-	"logstore.Remove":      "it only passes on a call, whose caller is checked",
-	"store.remove":         "every segment in the file has expired",
-	"store.removeIndex":    "a scan of the file rebuilds its index",
-	"store.create":         "the new file is still empty",
-	"store.write":          "the tail was never acknowledged",
-	"store.finish":         "the tail holds only preallocated zeros",
+	"store.Carry":             "it writes under numbers that no file of shards has, and an index is only a cache",
+	"logstore.Sweep":          "the tiles hold only expired records",
+	"blob.removeUnneeded":     "the blobs have expired, were never acknowledged, or are in other packs",
+	"blob.Revive":             "the pack has just read as sound, and gets its name back",
+	"logstore.SetAside":       "the files are kept under other names",
+	"handover.Discard":        "the note is spent",
+	"vault.noteRound":         "the marker is an empty file",
+	"vault.outliveEarlier":    "an empty marker, whose work is done",
+	"logstore.Remove":         "it only passes on a call, whose caller is checked",
+	"store.remove":            "every segment in the file has expired",
+	"store.removeIndex":       "a scan of the file rebuilds its index",
+	"store.removeTally":       "only fsck reads a tally",
+	"store.dropOrphanIndexes": "an index is of no use without its file, and only fsck reads a tally",
+	"store.create":            "the new file is still empty",
+	"store.write":             "the tail was never acknowledged",
+	"store.finish":            "the tail holds only preallocated zeros",
 }
 
 // fileLayerViolations returns where a file goes around internal/disk. If source is nil, the file is read from disk.

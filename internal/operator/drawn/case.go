@@ -114,7 +114,8 @@ func hasChecksum(file []byte) bool {
 	return end > 0 && disk.Checksum(0, file[:end]) == binary.BigEndian.Uint32(file[end:])
 }
 
-var errUndecryptable = errors.New("it is damaged, or under a retention key that this key file lacks")
+// ErrUndecryptable is the error of [Decrypt] for a file that no key opens.
+var ErrUndecryptable = errors.New("it is damaged, or under a retention key that this key file lacks")
 
 // Decrypt returns the case in a file, and which of the retention keys it is under.
 func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
@@ -126,5 +127,5 @@ func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
 			}
 		}
 	}
-	return nil, wire.Key{}, errUndecryptable
+	return nil, wire.Key{}, ErrUndecryptable
 }

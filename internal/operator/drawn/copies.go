@@ -54,13 +54,19 @@ func (s *Store) Groups() (failures, waiting, erased Group) {
 
 // Wanted returns those of a peer's cases that the store should copy, newest first. own is its group of the same kind.
 //
-// Each kind is sure of half of the limit (see victim). A case is wanted if it fits in that half beside all newer ones.
-// So a new failure displaces old ones, and one that was evicted is not fetched again.
+// Each kind has half of the limit (see victim), and whatever else is free. A case is wanted if it fits there beside all
+// newer ones. So a new failure displaces old ones, and one that was evicted is not fetched again.
 func (s *Store) Wanted(own, offered Group) (wanted []Name) {
 	both := Group{}
 	maps.Copy(both, offered)
 	maps.Copy(both, own)
-	room := s.limit / 2
+	s.mu.Lock()
+	room := s.limit - s.bytes
+	s.mu.Unlock()
+	for _, listed := range own {
+		room += listed.Size
+	}
+	room = max(room, s.limit/2)
 	for _, name := range slices.Backward(slices.SortedFunc(maps.Keys(both), Name.Compare)) {
 		_, held := own[name]
 		if !held && both[name].Size > room {

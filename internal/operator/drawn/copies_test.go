@@ -14,13 +14,23 @@ import (
 
 func TestANewFailureIsCopiedThoughOldOnesFillTheirHalf(t *testing.T) {
 	s := NewStore(disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}, 8*leastSize)
-	own, one := Group{}, Listed{Size: leastSize}
 	for index := range uint32(4) {
-		own[Name{5, index}] = one
+		keep(t, s, 5, index)
 	}
-	offered := Group{{4, 0}: one, {5, 0}: one, {6, 0}: one, {7, 0}: {Size: 5 * leastSize}}
+	if err := s.Judge(map[uint64][]evidence.Reason{5: slices.Repeat([]evidence.Reason{evidence.TextDiffers}, 4)}); err != nil {
+		t.Fatal(err)
+	}
+	own, _, _ := s.Groups()
+	one := Listed{Size: leastSize}
+	offered := Group{{4, 0}: one, {5, 0}: one, {6, 0}: one, {7, 0}: {Size: 9 * leastSize}}
+	if wanted := s.Wanted(own, offered); !slices.Equal(wanted, []Name{{6, 0}, {4, 0}}) {
+		t.Errorf("with room to spare, it wants %v", wanted)
+	}
+	for index := range uint32(4) {
+		keep(t, s, 8, index)
+	}
 	if wanted := s.Wanted(own, offered); !slices.Equal(wanted, []Name{{6, 0}}) {
-		t.Errorf("it wants %v", wanted)
+		t.Errorf("once it is full, it wants %v", wanted)
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *Store) Load() error {
 		errs = append(errs, s.load(name))
 	}
 	s.loaded.Store(err == nil)
-	s.upgraded.Store(!slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errUndecryptable) }))
+	s.upgraded.Store(!slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, ErrUndecryptable) }))
 	return errors.Join(errs...)
 }
 

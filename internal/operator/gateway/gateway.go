@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,6 +127,9 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 
 // answer answers the questions of "tapseal status" and "tapseal keys retention".
 func (g *gateway) answer(question string) bool {
+	if tap, ok := strings.CutPrefix(question, inference.AskLacksTap); ok {
+		return !g.connectedTo(tap)
+	}
 	if question == inference.AskIdleWorkFails {
 		return g.engines.SeedsFail != nil && g.engines.SeedsFail()
 	}

@@ -173,6 +173,7 @@ func (c *Client) run() {
 			v.flush() // Some shards, such as end marks, are queued with no frame to flush them.
 			v.queueFor(true).flush()
 		}
+		c.ring.Load().findLaggards()
 		c.updateRefusal()
 		c.pingQuietVaults()
 	}

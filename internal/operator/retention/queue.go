@@ -102,6 +102,8 @@ type vaultQueue struct {
 	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
 	outOfSpace  atomic.Bool
 	endedAt     atomic.Int64  // the tick at which its stream last ended
+	standsIn    atomic.Bool   // as in its last Ack
+	lagging     atomic.Bool   // see findLaggards
 	oldestEpoch atomic.Uint64 // as in its last Ack
 	delayMicros atomic.Uint32 // likewise
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
@@ -118,7 +120,8 @@ type vaultQueue struct {
 	behind      bool          // the last flush could not send everything
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 	ackedAt     time.Time     // when it last acknowledged shards
-	waited      time.Duration // how long that took; 0 once the vault has been told
+	lastWait    time.Duration // how long that took
+	waited      time.Duration // the same, but 0 once the vault has been told
 	heardAt     time.Time     // when it last sent any Ack
 	pinged      bool          // it has since been asked for one
 }
@@ -275,6 +278,7 @@ func (v *vaultQueue) runStream() error {
 			return err
 		}
 		v.client.noteLost(ack.Lost)
+		v.standsIn.Store(ack.StandsIn)
 		v.oldestEpoch.Store(ack.OldestEpoch)
 		v.delayMicros.Store(ack.DelayMicros)
 		if first := ack.Key != 0; first && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key) {
@@ -320,10 +324,10 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, before uint64, ack *vaultp
 		v.sentBytes -= len(p.shard)
 	}
 	if n > 0 {
-		v.ackedAt = time.Now()
+		v.ackedAt, v.lastWait = time.Now(), time.Since(v.sent[0].sentAt)
 	}
 	if n > 0 && v.large != nil {
-		v.waited = v.ackedAt.Sub(v.sent[0].sentAt)
+		v.waited = v.lastWait
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
 	v.heardAt, v.pinged = time.Now(), false

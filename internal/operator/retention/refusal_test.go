@@ -3,6 +3,7 @@ package retention
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -13,7 +14,8 @@ func TestVaultsWithRoomServeBesideFullAndStoppedOnes(t *testing.T) {
 	f.vaults[0].health.Store(int32(nearlyFull))
 	f.vaults[0].outOfSpace.Store(true)
 	f.vaults[1].health.Store(int32(unavailable))
-	if f.updateRefusal(); f.Err() != nil || f.OutOfSpace() {
+	f.updateRefusal()
+	if f.Err() != nil || f.OutOfSpace() {
 		t.Errorf("with seven vaults that have room: %v", f.Err())
 	}
 
@@ -21,11 +23,37 @@ func TestVaultsWithRoomServeBesideFullAndStoppedOnes(t *testing.T) {
 		v.health.Store(int32(unavailable))
 		v.outOfSpace.Store(true)
 	}
-	if f.updateRefusal(); f.Err() != ErrNearlyFull {
+	f.updateRefusal()
+	if f.Err() != ErrNearlyFull {
 		t.Errorf("with five full vaults: %v", f.Err())
 	}
 	f.now.Add(3 * stallTicks)
-	if f.updateRefusal(); f.Err() != ErrTooFewVaults {
+	f.updateRefusal()
+	if f.Err() != ErrTooFewVaults {
 		t.Errorf("once those are switched off: %v", f.Err())
 	}
+}
+
+func TestNewWritesDoWithoutStandInsAndLaggards(t *testing.T) {
+	f := newFakeRing(t, 9)
+	want := func(data int, when string) {
+		t.Helper()
+		f.ring.Load().findLaggards()
+		if shape := f.choosePlacement().shape; shape.Data != data {
+			t.Errorf("%s, the code is %v", when, shape)
+		}
+	}
+	lag := func(vaults []*vaultQueue) {
+		for _, v := range vaults {
+			v.ackedAt, v.lastWait = time.Now().Add(time.Hour), 200*time.Millisecond
+		}
+	}
+	lag(f.vaults[:1])
+	want(6, "with one slow vault")
+	lag(f.vaults[:2])
+	want(4, "with two")
+	lag(f.vaults)
+	want(6, "when all are slow")
+	f.vaults[0].standsIn.Store(true)
+	want(4, "while an old disk may come back")
 }

@@ -30,7 +30,40 @@ func (r *ring) racked() bool { return r.homes != nil }
 // coded gives a placement the code that suits those of its vaults that are storing shards.
 func (r *ring) coded(p placement) placement {
 	p.shape = r.codes.On(count(p.vaults, nearlyFull))
+	keepingUp := countFunc(p.vaults, func(v *vaultQueue) bool { return nearlyFull.reachedBy(v) && !v.lagging.Load() })
+	if keepingUp < p.shape.Quorum() && keepingUp >= r.codes.Sturdiest.Quorum() {
+		p.shape = r.codes.On(keepingUp)
+	}
+	if countFunc(p.vaults, func(v *vaultQueue) bool { return v.standsIn.Load() }) > 0 {
+		p.shape = r.codes.Sturdiest
+	}
 	return p
+}
+
+// findLaggards marks the vaults that answer, but so much later than most that writes had better do without them.
+func (r *ring) findLaggards() {
+	const leastLag, factor = 100 * time.Millisecond, 4
+	lags := make([]time.Duration, len(r.vaults))
+	for i, v := range r.vaults {
+		lags[i] = max(v.lag(), v.queueFor(true).lag())
+	}
+	usual := slices.Sorted(slices.Values(lags))[len(lags)*3/4]
+	for i, v := range r.vaults {
+		v.lagging.Store(lags[i] > max(leastLag, factor*usual))
+	}
+}
+
+// lag returns how long shards are waiting for the vault, or lately did.
+func (v *vaultQueue) lag() (d time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if time.Since(v.ackedAt) < time.Second {
+		d = v.lastWait
+	}
+	if len(v.sent) > 0 {
+		d = max(d, time.Since(v.sent[0].sentAt))
+	}
+	return d
 }
 
 // answering reports whether the vault is storing shards, and is silent on neither of its streams.

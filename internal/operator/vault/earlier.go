@@ -129,7 +129,7 @@ func (e *earlierFrames) count() (gone, lost int) {
 // checkEarlier reads the frames, until ctx ends.
 func (v *Vault) checkEarlier(ctx context.Context) {
 	for sleep.Beat(ctx, sleep.Tick) {
-		for _, f := range v.earlier.due(&v.audited) {
+		for _, f := range v.earlier.due(&v.watermarks) {
 			opener := retention.Opener{Timeout: peerTimeout}
 			if v.earlier.note(f, opener.ReadFrame(ctx, v.self, f.lane, &f.record)) {
 				v.self.Log.Error("confirmed data is lost: no vault has a frame that the replicas have recorded", "lane", f.lane)

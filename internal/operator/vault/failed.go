@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -64,12 +65,16 @@ func (r *revealer) spread(ctx context.Context, k *drawn.Case) {
 		}
 	}
 	close(candidates)
-	request := &vaultpb.KeepRequest{File: k.Encrypt(r.self.Secrets)}
+	file := k.Encrypt(r.self.Secrets)
 	var copying sync.WaitGroup
 	for range len(keepers) - 1 {
 		copying.Go(func() {
 			for name := range candidates {
-				if r.copyTo(ctx, name, request) {
+				err := r.copyTo(ctx, name, file)
+				if status.Code(err) == codes.InvalidArgument {
+					err = r.copyTo(ctx, name, underPresentKey(k, r.self.Secrets))
+				}
+				if err == nil {
 					return
 				}
 			}
@@ -78,18 +83,23 @@ func (r *revealer) spread(ctx context.Context, k *drawn.Case) {
 	copying.Wait()
 }
 
-// copyTo reports whether a vault has stored a case. One that has lately been silent is passed over.
-func (r *revealer) copyTo(ctx context.Context, vault string, request *vaultpb.KeepRequest) bool {
+// underPresentKey returns a case's file for a vault that has yet to be restarted with a rotation's next key.
+func underPresentKey(k *drawn.Case, s config.Secrets) []byte {
+	return k.Encrypt(config.Secrets{Retention: s.Retention})
+}
+
+// copyTo has a vault store the file of a case. One that has lately been silent is passed over.
+func (r *revealer) copyTo(ctx context.Context, vault string, file []byte) error {
 	if since, ok := r.silentSince.Load(vault); ok && time.Since(since.(time.Time)) < copyFailedEvery {
-		return false
+		return context.DeadlineExceeded
 	}
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout(int64(len(request.File))))
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout(int64(len(file))))
 	defer cancel()
-	_, err := vaultpb.NewVaultClient(r.self.RPC.Dial(vault)).Keep(ctx, request)
+	_, err := vaultpb.NewVaultClient(r.self.RPC.Dial(vault)).Keep(ctx, &vaultpb.KeepRequest{File: file})
 	if status.Code(err) == codes.DeadlineExceeded {
 		r.silentSince.Store(vault, time.Now())
 	}
-	return err == nil
+	return err
 }
 
 // Keep stores a copy of a case that the caller is revealing.
@@ -102,7 +112,11 @@ func (s server) Keep(_ context.Context, request *vaultpb.KeepRequest) (*vaultpb.
 	if !s.drawn.Loaded() {
 		return nil, errUnreadable
 	}
-	return new(vaultpb.KeepReply), s.drawn.KeepCopy(request.File)
+	err := s.drawn.KeepCopy(request.File)
+	if errors.Is(err, drawn.ErrUndecryptable) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return new(vaultpb.KeepReply), err
 }
 
 // Failed lists the cases that the caller should keep too, and those that it must not.
@@ -252,9 +266,14 @@ func (v *Vault) copyFailedFrom(ctx context.Context, peer vaultpb.VaultClient) er
 func (v *Vault) fetchCase(ctx context.Context, peer vaultpb.VaultClient, name drawn.Name, size int64) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout(size))
 	defer cancel()
-	reply, err := peer.Drawn(ctx, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index})
-	if k, _, unreadable := drawn.Decrypt(v.self.Secrets, reply.GetFile()); unreadable == nil {
-		return v.drawn.Keep(k)
+	for _, without := range []bool{false, true} {
+		reply, err := peer.Drawn(ctx, &vaultpb.DrawnRequest{Epoch: name.Epoch, Index: name.Index, WithoutNextKey: without})
+		if len(reply.GetFile()) == 0 {
+			return err
+		}
+		if k, _, err := drawn.Decrypt(v.self.Secrets, reply.File); err == nil {
+			return v.drawn.Keep(k)
+		}
 	}
-	return err
+	return nil
 }

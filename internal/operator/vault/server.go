@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -80,6 +81,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
 		ack.Withholding = s.withholding() || unheard.Load()
+		ack.StandsIn = s.provisional.Load() && s.repairState.Load().HeldShort
 		if now := s.repairState.Load().LostStreams; !slices.Equal(now, lost) {
 			lost = now
 			for _, stream := range lost {
@@ -88,7 +90,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
 			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
-			ack.DelayMicros != last.DelayMicros
+			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn
 		if wanted := pinged.Swap(false); ctx.Err() == nil && (changed || wanted) {
 			if err := call.Send(ack); err != nil {
 				fail(err)
@@ -224,11 +226,16 @@ func (s server) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 	return page, nil
 }
 
-// Drawn sends a case as it is on disk.
+// Drawn sends an encrypted case.
 func (s server) Drawn(_ context.Context, request *vaultpb.DrawnRequest) (*vaultpb.DrawnReply, error) {
 	file, err := s.drawn.File(request.Epoch, request.Index)
 	if err != nil {
 		return nil, errUnreadable
+	}
+	if request.WithoutNextKey {
+		if k, _, err := drawn.Decrypt(s.self.Secrets, file); err == nil {
+			file = underPresentKey(k, s.self.Secrets)
+		}
 	}
 	return &vaultpb.DrawnReply{File: file}, nil
 }

@@ -51,6 +51,7 @@ type repairItem struct {
 	// The remaining fields describe the last attempt to rebuild the blocks.
 	waiting    bool     // some blocks may yet be rebuilt, when absent peers return or the disk has space
 	missing    int      // how many blocks are missing, in the sense above
+	lacking    int      // the most homes that gave no shard of one block
 	failures   int      // consecutive attempts that found blocks missing
 	responders []string // the peers that answered in full
 	lost       int      // how many blocks are lost
@@ -121,11 +122,13 @@ type outcome struct {
 	short         []uint32 // the blocks with too few shards
 	unrecoverable int      // how many of the short blocks are unrecoverable
 	missing       int      // how many of the unrecoverable blocks are missing
+	lacking       int      // as in repairItem
 }
 
 // record updates the item with the outcome of an attempt, and with the peers that answered.
 func (item *repairItem) record(o outcome, answered map[string]bool) {
 	item.blocks, item.waiting, item.missing = o.short, len(o.short) > o.unrecoverable, o.missing
+	item.lacking = o.lacking
 	item.responders = slices.Sorted(maps.Keys(answered))
 	item.failures++
 	if item.missing == 0 {
@@ -266,7 +269,7 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 				shards = append(shards, s)
 				continue
 			}
-			o.short = append(o.short, block)
+			o.short, o.lacking = append(o.short, block), max(o.lacking, item.header.Shape.Width()-distinct(stripe))
 			number, possible := item.header.Segment.Start+uint64(block), distinct(stripe)+absent
 			confirmed := item.wasConfirmed(number)
 			// No tap can dismiss a shared segment. But one that cannot have had a quorum is only doubted: see sources.go.

@@ -362,14 +362,18 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 	}
 }
 
-// noteShort adds an item to [State.Stuck] and [State.Missing], unless it has been audited and is only held.
+// noteShort adds an item to [State.Stuck] and [State.Missing], or else to [State.HeldShort].
 func (p *Planner) noteShort(item *repairItem) {
 	audited := p.committed.isAudited(item.header.Segment, item.header.Limit)
 	for recipe, limit := range item.users {
 		audited = audited && p.committed.isAudited(recipe, limit)
 	}
-	if s := &p.state; !audited {
-		s.Stuck, s.Missing = s.Stuck || item.stuck(), s.Missing || item.missing > 0 && item.certain()
+	s, rings := &p.state, p.conditions.Rings
+	stuck, missing := item.stuck(), item.missing > 0 && item.certain()
+	if audited && item.lacking < rings.Codes(rings.Current()).Sturdiest.Parity {
+		s.HeldShort = s.HeldShort || stuck || missing
+	} else {
+		s.Stuck, s.Missing = s.Stuck || stuck, s.Missing || missing
 	}
 }
 
@@ -389,6 +393,7 @@ func (p *Planner) End() (thorough bool) {
 	}
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[wire.LaneID]bool{}
 	s.Unconfirmed, s.Tried, s.Stuck, s.Missing, s.Began = 0, true, false, false, p.began
+	s.HeldShort = false
 	lostStreams := map[shard.Segment]bool{}
 	for segment, item := range p.incomplete {
 		if item.torn() {

@@ -45,9 +45,12 @@ type State struct {
 
 	// Tried means that repair has attempted to rebuild some block since the start, or has found none to rebuild. Stuck means
 	// that some block which may be needed has too few shards, although most peers answer. Missing means that one which was
-	// confirmed for certain has too few, whatever the others hold. Neither counts what has been audited.
+	// confirmed for certain has too few, whatever the others hold.
 	Tried, Stuck, Missing bool
-	Began                 time.Time // of the last round that ended
+	// HeldShort stands in for those two if the block has been audited, and a write of the sturdiest code could spare all
+	// the vaults that lack it.
+	HeldShort bool
+	Began     time.Time // of the last round that ended
 
 	self         string
 	conditions   Conditions // of the last round that ended

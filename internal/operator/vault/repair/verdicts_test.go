@@ -98,12 +98,23 @@ func TestAPackThatIsGoneFromEveryVaultIsMissedAfterAStart(t *testing.T) {
 }
 
 func TestLostDataStopsWritesOnlyUntilItIsAudited(t *testing.T) {
-	c, p := Conditions{Rings: new(shard.Rings).Next(letters, nil)}, New("a", emptyStore{})
-	lost := []shard.Extent{{Header: shard.Shard{Limit: 5, Shape: shard.ShapeFor(9)}, Needed: 5}}
-	for _, oldest := range []uint64{4, 5} {
-		p.SetCommitted(Committed{Extents: lost, Audited: func(wire.LaneID) uint64 { return oldest }})
-		if r := runRounds(p, c, "", nil); r.Lost == 0 || p.State().Missing != (oldest < 5) {
-			t.Errorf("audited below %d: %d blocks are lost, and Missing is %t", oldest, r.Lost, p.State().Missing)
+	header := shard.Shard{Limit: 5, Shape: shard.ShapeFor(9)}
+	for _, c := range []struct {
+		audited uint64
+		shards  int
+		stops   bool
+	}{{4, 5, true}, {5, 5, false}, {5, 3, true}} { // No code could do without six stand-ins.
+		p, held := New("a", emptyStore{}), map[string]shard.Shard{}
+		for i, name := range letters[1:][:c.shards] {
+			s := header
+			s.Index, s.Data = i+1, []byte{1}
+			held[name] = s
+		}
+		lost := []shard.Extent{{Header: header, Needed: 5}}
+		p.SetCommitted(Committed{Extents: lost, Audited: func(wire.LaneID) uint64 { return c.audited }})
+		r := runRounds(p, Conditions{Rings: new(shard.Rings).Next(letters, nil)}, "", held)
+		if s := p.State(); r.Lost == 0 || s.Missing != c.stops || s.HeldShort == c.stops {
+			t.Errorf("%+v: %d blocks are lost, Missing is %t, and HeldShort %t", c, r.Lost, s.Missing, s.HeldShort)
 		}
 	}
 }

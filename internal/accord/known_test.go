@@ -1,0 +1,48 @@
+package accord_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+func TestAStolenTapKeyCanBeWithdrawnWithoutTheOperator(t *testing.T) {
+	c := nodetest.New(t, nil)
+	m := &wire.Amendment{Number: 1, From: 5, Terms: *c.Accord.Latest()}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == "tap-0" })].Key[0]++
+	m.Agree(c.Accord, c.Secrets["tap-0"].SigningKey())
+	c.Sign(m, "office-0")
+	_, err := c.Accord.Amend(m)
+	knownbug.Shows(t, err, "the operator did not sign")
+}
+
+func TestRetiringAnOfficeTakesItsDrawKeyOutOfForce(t *testing.T) {
+	a := nodetest.New(t, nodetest.Counts{wire.Office: 2}).Accord
+	terms := *a.Latest()
+	terms.Nodes = slices.DeleteFunc(slices.Clone(terms.Nodes), func(n wire.Node) bool { return n.Name == "office-1" })
+	var broken error
+	if evidence.CheckChange(a, terms) == nil {
+		broken = errors.New("the draw key stays")
+	}
+	knownbug.Shows(t, broken, "the draw key stays")
+}
+
+func TestSavingAnAmendmentCostsTheSameAfterManyOthers(t *testing.T) {
+	c, costs := nodetest.New(t, nil), []int{}
+	for range 20 {
+		a := c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
+		costs = append(costs, len(config.FileOf(a).Amendments))
+	}
+	var broken error
+	if costs[19] > 2*costs[0] {
+		broken = errors.New("every earlier amendment is written again")
+	}
+	knownbug.Shows(t, broken, "written again")
+}
