@@ -25,17 +25,18 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Amendments, keys, moves and retirements
 
-- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [One checker that was down at an update took the model out of service](absent-checker-stops-a-model.md)
 - [An office that was cut off served an old `/accord.toml`](accord-file-served-stale.md)
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
 - [Large amendments stopped healthy links](amendments-stop-a-link.md)
+- [Three kinds of amendment stopped or throttled the links after "Nothing stops"](amendments-stopped-the-links-unsaid.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
 - [`tapseal challenges` panicked, or printed wrong rows, after `samples` was amended](challenges-after-amendment.md)
 - [A checker that lacked the new opening key said that it was ready](checker-without-the-opening-key-is-ready.md)
 - [The guide told checkers to stop their old server too soon](checkers-told-to-stop-too-soon.md)
+- [Commands went on with a key that had been retired or replaced](commands-kept-a-key-that-was-gone.md)
 - [A change of a tap's key voided true complaints](complaint-refused-after-rekey.md)
 - [An office that was cut off called true receipts invalid](cut-off-office-calls-receipt-invalid.md)
 - [`enact` took out a replica that the others needed, and then hid that it had](enact-lost-the-majority.md)
@@ -51,17 +52,21 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
 - [Nodes would not pass on a large amendment that an older ledger had taken](large-old-amendment-not-passed-on.md)
 - [A lying replica could keep withdrawn weights in service](liar-keeps-withdrawn-weights.md)
+- [One party could hold two checkers under look-alike names](look-alike-names-in-other-alphabets.md)
 - [Two checkers' lost key files ended all verdicts, although the third had the key](lost-checker-keys-end-verdicts.md)
 - [A lost key of the office or the operator ends all amendments, and must](lost-signing-key-ends-amendments.md)
 - [A link passed a ceiling that an amendment had lowered](lowered-ceiling-passed.md)
 - [With many new profiles, models were refused after their terms had begun](many-profiles-attested-late.md)
 - [With many profiles, most were never attested](many-profiles-get-no-slots.md)
 - [A checker that had missed a shorter receipt window reported a bypass](missed-window-makes-a-bypass.md)
+- [A moved node ran twice if its old host could bind any address](moved-node-ran-twice-with-nonlocal-bind.md)
 - [A moved tap was restarted on its old host, and the two ended each other's lanes](moved-node-restarted-on-old-host.md)
 - [A moved office ran on at its old host](moved-office-runs-on.md)
 - [A moved tap went on opening lanes while it drained](moved-tap-drained-against-its-successor.md)
+- [A new key file missed a rotation, and `keys keep` misfiled the opening key](new-key-files-lacked-their-secrets.md)
 - [With every tap gone, no amendment could bring one back](no-amendment-without-a-tap.md)
 - [Gateways did no idle work after an amendment declared a capacity](no-idle-work-after-amendment.md)
+- [An office or a replayer that knew no current address waited for a person](nobody-calls-a-stranded-node.md)
 - [The limit of 90 days could refuse every amendment](notice-limit-refused-every-amendment.md)
 - [An office that had never moved exited for good when its proxy got a new address](office-exits-behind-a-new-proxy.md)
 - [An office key that lacked the old draw key passed every check, and stopped the draws](office-key-lacked-the-old-draw-key.md)
@@ -70,20 +75,26 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [While an update was pending, checkers that could not replay the present weights were ready](pending-update-hides-a-dead-engine.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
 - [Running programs took a tap for retired after it had been listed again](relisted-tap-needs-the-console.md)
+- [A renewal dropped a working certificate for a broken chain](renewal-took-a-broken-chain.md)
+- [A replaced checker's key got the new opening key](replaced-checker-key-got-the-new-opening-key.md)
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
 - [Clients passed new answers under a tap's key that had been replaced](replaced-key-passes-for-new-answers.md)
+- [A replaced key still signed dossiers for the office](replaced-key-signs-dossiers.md)
+- [A replica that was replaced stopped before the others had the amendment](replaced-replica-took-its-amendment-with-it.md)
 - [Once a vault had been retired, a replica on an empty disk could not start](replica-panics-after-a-retired-vault.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)
 - [A tap that restarted before a change of its gateways had begun dropped the old ones](restarted-tap-forgets-its-gateways.md)
 - [`keys retention add` from an old copy of the key folder destroyed the key in use](retention-add-from-old-key-files.md)
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)
+- [A retired office exported a dossier that was unsound](retired-office-exports-unsound.md)
 - [Under Helm, a retired vault blocked its role's upgrades and drains](retired-pod-blocks-upgrades.md)
 - [A dead vault that had been replaced kept lost samples from being given up](retired-vault-holds-up-a-miss.md)
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
 - [Programs could pass made-up answers under a retired tap's key for as long as they ran](retirement-goes-unheard.md)
+- [Retiring a vault fired `TapsealDataAtRisk`](retiring-vault-paged-data-at-risk.md)
 - [A half-delivered claim to a lane, and a new key, made true receipts `missing`](rival-claim-by-a-replaced-key.md)
 - [A replaced key's claim on one replica kept a tap from its lane while another was down](stale-claim-and-a-dead-replica.md)
 - [An old file of terms brought replaced keys back](stale-terms-brought-keys-back.md)
@@ -112,6 +123,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Vaults that started before their disk was mounted confirmed answers, and lost them](late-disk-loses-new-answers.md)
 - [A late sync spoiled a clean stop](late-sync-spoils-a-clean-stop.md)
 - [With every vault's and gateway's disk gone and the tap restarted, `status` did not know of the loss](loss-of-every-operators-disk-unreported.md)
+- [A disk that was lost at the upgrade rewrote the past](lost-disk-rewrites-the-past.md)
 - [One missing receipt made every later one a bypass](missing-receipt-never-forgotten.md)
 - [Before the first seal, the office's word did not count at a cold start](office-cannot-vouch-in-first-epoch.md)
 - [Replicas on old copies can publish second roots before the vaults are heard](old-copies-known-only-to-vaults.md)
@@ -119,19 +131,26 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [With one replica of four dead, a crash of another stopped everything](one-dead-and-one-crashed.md)
 - [After a cold start, one rack's word was enough for a seal](one-rack-ends-the-wait-for-vaults.md)
 - [After every disk of the inspection is restored, a pruned epoch was drawn again and missed](pruned-epoch-drawn-again.md)
+- [With read-only keys, vaults ran on a bare mount point](read-only-keys-hid-a-missing-disk.md)
 - [Replicas left committed records under a mount](records-left-under-a-mount.md)
+- [A running register never filled its emptied folder again](register-misses-its-emptied-folder.md)
 - [A replica whose disk had been away overwrote it when it came back](replica-overwrites-returning-disk.md)
 - [Two replicas that are restored with their memory can lose committed records](replica-restored-with-its-memory.md)
 - [A replica started on a copy of another's folder](replica-starts-on-a-peers-folder.md)
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
 - [After one restart of everything, no forged receipt convicted until the tap had a new key](restart-ends-conviction-by-receipt.md)
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
+- [Restored replicas lost confirmed records](restored-replicas-lose-records.md)
+- [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
+- [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
+- [An epoch got a second root though a node remembered the first](second-root-though-a-node-remembers.md)
 - [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
 - [After a power cut, vaults without their disks went on confirming writes](stand-in-disks-after-a-power-cut.md)
 - [Storage that was away for twenty seconds under running vaults gave final misses](storage-away-for-a-while.md)
 - [Two lost disks lost confirmed text while `status` said three, and ruined later answers too](two-disks-lost-while-status-says-three.md)
+- [A folder that could not be listed was not migrated, and a folder that was set aside was not synced](unlisted-folder-was-not-migrated.md)
 - [Three more ways in which an unmounted disk gave a vault final misses](unmounted-disk-three-ways.md)
 - [Epochs that were never settled got second roots from old copies, unnoticed](unsettled-epochs-get-second-roots.md)
 - [Vaults said that confirmed data was lost when none was](vault-false-loss-alarm.md)
@@ -155,6 +174,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [True receipts read `invalid` after a successor accord](receipt-invalid-after-successor.md)
 - [A successor applies amendments that were not yet in force](successor-applies-later-amendments.md)
 - [`loss resume` gave the new folders to root, and took nodes off their disks](successor-folders-lose-owner-and-disk.md)
+- [A successor accord forgot a proven violation](successor-forgot-a-violation.md)
+- [A successor's findings overwrote the saved proof of its predecessor's](successor-overwrites-saved-findings.md)
+- [An exporter could leave a successor's loss out](successors-loss-can-be-stripped.md)
 - [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
 - [Nodes of an accord and of its successor worked together](two-accords-work-together.md)
 - [With two replicas' hosts lost, no loss could be declared](two-replica-hosts-lost.md)
@@ -162,23 +184,32 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Damaged or unsynced files
 
+- [A backup of a chapter was ignored after one late report](backup-of-a-chapter-ignored.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
 - [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
+- [A copy that was under way undid the order to copy everything again](copy-undoes-copying-again.md)
 - [Damage to a replica's files passed for a crash](damage-passes-for-a-crash.md)
+- [One damaged chapter cost three running replicas their majority](damaged-chapter-stops-the-majority.md)
 - [One changed bit kept a vault from ever saving another seal](damaged-seal-never-replaced.md)
+- [One damaged timesheet put a violation into a clean period](damaged-timesheet-moves-a-violation.md)
 - [A damaged token file stopped the office](damaged-token-stops-the-office.md)
 - [A vault on damaged files said that it was ready, and confirmed text was then lost](damaged-vault-says-ready.md)
+- [`fsck` passed a killed vault without its shards, and misjudged other roles' folders](fsck-misjudged-folders.md)
 - [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
 - [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
-- [`status` never showed a damaged file at the office](office-damage-unseen.md)
-- [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
-- [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
-- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
-- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
+- [A vault kept the index of a file that was gone](index-outlived-its-file.md)
 - [An old epoch that every replica had lost kept out every empty replica](lost-epoch-keeps-replicas-out.md)
 - [A lost epoch that was mended still hid where its lanes had ended](mended-epoch-forgets-its-lanes.md)
-- [A copy that was under way undid the order to copy everything again](copy-undoes-copying-again.md)
+- [`status` never showed a damaged file at the office](office-damage-unseen.md)
+- [Storage that misread for a moment made a replica destroy sound files](passing-misread-destroys-files.md)
+- [A chapter counted as filled after a failed sync](read-back-taken-for-a-sync.md)
+- [Read errors that passed were reported as lost evidence](read-errors-called-lost-evidence.md)
+- [Read errors that passed lost a saved probe report](read-errors-drop-an-old-report.md)
+- [The register forgot a violation after one failed read](register-takes-a-failed-read-for-empty.md)
+- [Rival bundles were kept for ever](rival-bundles-kept.md)
+- [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
 - [Three files were not synced as they should be](three-files-not-synced.md)
+- [A bundle in the archive that could not be read was never written again](unreadable-archive-file-stays.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
 
 ### Measuring time, and assigning blame
@@ -187,21 +218,21 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The checkers were blamed when the replicas could save no votes](checkers-charged-for-ledger.md)
 - [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
 - [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
+- [A jump of every replica's clock counted as an outage](clock-jump-is-an-outage.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
 - [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
 - [A finding's date can move after it was listed](finding-date-moves.md)
 - [A period passed once its finding of concealment was dated a moment earlier](finding-leaves-its-period.md)
+- [A replica waited a minute for a backlog that was done](finished-backlog-awaited.md)
 - [An epoch that had just been sealed counted the next one's first moments too](fresh-epoch-runs-on.md)
 - [With two replicas measuring, a gap over the budget could give no finding](gap-budget-in-two-epochs.md)
 - [The vaults could still be blamed for a hang of the replicas' disks](hang-charged-at-the-next-look.md)
 - [A liar that held a seal up could make an honest operator look over budget](held-up-seal-moves-time.md)
 - [Concealment was not listed once timesheets had been held up for long](held-up-timesheets-hide-concealment.md)
-- [An upgrade certified old epochs' timesheets a few a second](upgrade-certifies-slowly.md)
-- [A replica waited a minute for a backlog that was done](finished-backlog-awaited.md)
-- [Replaced replica keys could fix new timesheets, and add dates](replaced-keys-in-old-slots.md)
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
+- [`--last` went by the reader's clock once there were many sites](last-goes-by-the-readers-clock.md)
 - [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
 - [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
 - [Taps went on serving while ledger time stood still, so no deadline ran](ledger-time-stops.md)
@@ -215,6 +246,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An outage of every tap can take a finding of unexplained compute off the list](outage-withdraws-a-compute-finding.md)
 - [Two paused replicas of six could still make a false finding of seal-overdue](paused-replicas-bear-out-their-own-delay.md)
 - [A wrong clock on the reader's machine moved a period that was given by its dates](readers-clock-moves-a-period.md)
+- [Replaced replica keys could fix new timesheets, and add dates](replaced-keys-in-old-slots.md)
 - [Replicas that restarted in turn understated gaps and missed delays](restarts-hide-delays.md)
 - [Replicas that restart before a lane is fenced understated its gap](restarts-shorten-unfenced-gaps.md)
 - [Two paused replicas of six made a false finding of seal-overdue](seal-seen-late.md)
@@ -224,8 +256,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An outage of every tap still gave findings of unexplained compute if it spanned a seal](taps-outage-across-a-seal.md)
 - [An outage of every tap gave the operator a finding of unexplained compute](taps-outage-looks-like-training.md)
 - [Pauses and restarts of replicas moved the past, and lengthened gaps](timeline-drifts.md)
+- [One crash with many streams gave a finding](true-crash-gives-a-finding.md)
 - [Two clocks that stepped forwards invented an outage and training](two-clock-steps.md)
 - [Concealment with no certified date could move between past periods](undated-concealment-moves.md)
+- [Epochs with no date fell in every period](undated-epochs-accuse-a-clean-period.md)
+- [An upgrade certified old epochs' timesheets a few a second](upgrade-certifies-slowly.md)
 - [`tapseal verify` printed OVER BUDGET because of wrong clocks](verify-over-budget-by-a-clock.md)
 - [A watch with an absurd time made its replica panic](watch-from-the-end-of-time.md)
 - [Replicas that were wiped in turn forgot the open epoch's age](wiped-replicas-stretch-the-epoch.md)
@@ -271,6 +306,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Claims, bounds and budgets
 
 - [One answer that was larger than a link's quota left the answers claim unconfirmed](answer-larger-than-the-quota.md)
+- ["At least 25% of the output" accused an operator whose share was 9%](at-least-counts-padding.md)
 - [The 95% bound was false, at some look, in up to 40% of months](bound-false-under-repeated-looks.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
 - [The console and the command disagreed about compute](console-and-command-disagree.md)
@@ -286,6 +322,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
+- [An epoch that was over a budget dropped out of later windows](overspent-epoch-leaves-the-window.md)
+- [The banner stayed pale beside new trouble](pale-banner-hides-later-trouble.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
 - [Each period had an hour's budgets anew](short-periods-renew-budgets.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
@@ -297,22 +335,36 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Accounting for compute
 
-- [`status` called a gateway well that could do no idle work](status-silent-on-idle-work.md)
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
 - [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
+- [The bound for "all the sites" left one out](compute-bound-omits-a-site.md)
 - [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
 - [With 50 samples an epoch, an honest operator never passed](few-samples-never-clear.md)
+- [Raising the rate gave a finding in the epoch before](higher-rate-looks-like-training.md)
+- [The plugin's `/idle` took no key](idle-takes-no-key.md)
+- [Closing a site erased its covert training](leaving-erases-training.md)
 - [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
+- [Work of 150% of the declared capacity passed](more-work-than-capacity.md)
+- [Training in epoch 1 passed if a request was open](open-request-hides-the-first-epoch.md)
+- [One open stream made training look like an ordinary doubt](open-requests-hide-training.md)
+- [DeepSeek's template let cached answers hide training](real-template-drops-the-line.md)
+- [A drain, or nearly full vaults, gave findings of training](refusing-gateways-get-no-seeds.md)
+- [`status` named an idle worker that was back, and never a frozen one](status-misreports-idle-workers.md)
+- [`status` called a gateway well that could do no idle work](status-silent-on-idle-work.md)
 - [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
 - [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
 - [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
+- [Work that no sample could reach was missing from the bound](unseen-work-reads-as-none.md)
+- [An upgrade erased findings of unexplained compute](upgrade-erases-compute-findings.md)
 - [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
 - [`verify` exited with 0 for an epoch that was over its budget](verify-passes-over-budget.md)
+- [A request on more than 16 accelerators gave findings of training](wide-request-looks-like-training.md)
 
 ### Lanes, facts and lying replicas
 
+- [On slow disks a batch waited for four syncs, and requests were refused](batch-waits-for-four-syncs.md)
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
 - [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)
 - [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
@@ -320,6 +372,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
 - [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
+- [Under a heavy audit the replicas stopped answering](heavy-audit-stops-the-replicas.md)
+- [A lane that was kept open counted in the wrong epochs](kept-lanes-count-in-the-wrong-epoch.md)
 - [A dissent in late votes never reached the console](late-dissent.md)
 - [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
 - [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
@@ -361,24 +415,28 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Openings, votes and verdicts
 
-- [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
-- [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
+- [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
+- [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
 - [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
 - [A bundle lost an honest checker's first vote when all three differed](first-vote-dropped.md)
 - [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
+- [Follow-ups of a withdrawn model named no model](follow-ups-lose-their-model.md)
 - [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
 - [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
 - [An operator that revealed late shortened the time for a replay](late-reveal-shortens-give-up.md)
+- [A late vote was passed over while there was no majority](late-vote-passed-without-a-majority.md)
 - [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
+- [Votes and reveals that a short rollback lost were never made again](lost-votes-never-cast-again.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
+- [One unreadable bundle stopped all automatic follow-ups](one-bundle-stops-all-follow-ups.md)
 - [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
@@ -393,27 +451,41 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Retaining and pruning text
 
+- [Losing audited data stopped all service for the whole hold](audited-loss-stopped-service-for-the-hold.md)
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
 - [A vault that kept crashing never freed text](crashes-kept-text.md)
 - [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
-- [An idle gateway admitted requests long after the vaults had hung](idle-gateway-misses-hung-vaults.md)
+- [A lost rack, or new disks in turn, destroyed failed samples](failed-samples-were-less-safe-than-text.md)
+- [A site that began with three vaults was judged by that ring for ever](first-ring-counted-for-ever.md)
+- [A fuller vault beside a stopped one, or two full ones that were switched off, stopped every link](full-vaults-stopped-every-link.md)
 - [A vault with a hung disk passed for well after each piece of news](hung-disk-passes-for-well.md)
-- [Repair did not see a shared segment's end mark in another file](shared-end-mark-unseen.md)
+- [An idle gateway admitted requests long after the vaults had hung](idle-gateway-misses-hung-vaults.md)
+- [Large prompts stayed for twice a new hold, or for 59 epochs on a quiet site](large-prompts-outstayed-their-term.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
 - [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
-- [An old source could be lost with no alarm](old-source-lost-in-silence.md)
-- [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
 - [An old retention key could not be dropped after seven epochs](old-key-outlasts-seven-epochs.md)
+- [An old source could be lost with no alarm](old-source-lost-in-silence.md)
+- [One lane that stayed open stopped the pruning of all shared text, and then every link](one-recipe-pinned-all-later-packs.md)
+- [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
+- [`status` said that all was well, though a needed pack was gone from every vault](pack-gone-from-every-vault-went-unreported.md)
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
+- [Repair did not see a shared segment's end mark in another file](shared-end-mark-unseen.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
+- [One unconfirmed write at a rack's loss blocked the replacing of its vaults](torn-pack-blocked-replacing-a-rack.md)
+- [Two lost disks destroyed text that was confirmed while two vaults were stopped](two-lost-disks-destroyed-text.md)
 - [An upgrade would have erased old failed samples within seconds](upgrade-erases-failed-samples.md)
 
 ### Leaks of users' data
 
 - [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
 - [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
-- [Unearned time divided the answers of one padded length](open-time-divides-padded-lengths.md)
+- [`erase` reported success while the exchange stayed under another epoch, or on a retiring vault](erased-text-stayed-under-another-epoch.md)
+- [Frames with log-probabilities showed their tokens' lengths](frames-show-token-lengths.md)
+- [A greeting, or a shared key, let strangers read each other's prompts](greeting-and-shared-keys.md)
+- [A key file that was still in base64 was written to the log](key-file-in-base64-was-logged.md)
 - [Above eight answers a second, a frame's size singled out prompts](lone-frames-not-padded.md)
+- [Unearned time divided the answers of one padded length](open-time-divides-padded-lengths.md)
+- [Seals showed prompts' sizes](seals-show-a-prompts-size.md)
 - [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
 
 ### Engines, seen from outside
@@ -421,99 +493,144 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
 - [A client's crashes of an engine were charged to the operator](clients-crashes-charged-to-the-operator.md)
+- [An engine's crash counted against the operator at once](crash-counts-at-once.md)
 - [An engine's crashes were counted against the wrong client](crash-strikes-hit-the-wrong-client.md)
 - [Deeply nested tool arguments got an honest operator mismatches on vLLM](deep-arguments-convicted-on-vllm.md)
 - [A server that had been replaced was believed if it then stopped listening](drain-excused-a-replaced-server.md)
 - [After an upgrade, no server had an earlier profile](earlier-profile-had-no-server.md)
 - [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
 - [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
+- [`engine check` tried neither the prefix cache nor adapters](engine-check-skips-cache-and-adapters.md)
 - [`explain` named only an answer's first server](explain-names-one-server.md)
 - [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
+- [Five stop strings were refused on vLLM, or else convicted the operator](five-stop-strings-convict.md)
 - [A fleet refused requests that it had servers for](fleet-refuses-with-servers-to-spare.md)
 - [A gateway said that it was ready before it had checked a slow engine](gateway-ready-before-its-engine.md)
 - [Schemas of the kinds that the guard lists still killed llama-server](guard-missed-listed-schemas.md)
 - [A client's `Idempotency-Key` could get an honest operator a mismatch](idempotency-key-repeats-an-answer.md)
+- [A schema of 372 bytes saved a false answer from its verdict](large-grammar-saves-a-cheat.md)
 - [Refusals during a gateway's first check counted against the operator](long-first-check-charged-to-the-operator.md)
 - [A long prefill got 429, or 504 behind a proxy](long-prefill-gets-429.md)
 - [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
 - [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
+- [An adapter that was declared under another name served the base model](misnamed-adapter.md)
+- [Two names with the same weights used each other's servers](names-share-servers.md)
+- [One oversized schema cost a gateway a gigabyte](oversized-schema.md)
 - [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
+- [The plugin for vLLM did not start with AMX, and its self-test could pass by luck](plugin-and-amx.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
+- [Quarantine confined harmless clients, and left a lone server to an attacker](quarantine-hits-the-wrong-clients.md)
+- [A recursive union of tagged objects was refused](recursive-union-is-refused.md)
 - [A replayer trusted a server that had been given other weights, or had gone](replayer-trusted-a-reloaded-server.md)
 - [A replayer believed an engine that had been restarted with a wrong flag](replayers-engine-restarted-with-a-wrong-flag.md)
 - [An engine that died during a long check got no time to restart](restart-time-spent-on-a-check.md)
+- [Answers broke their strict schemas](schema-is-ignored-in-part.md)
 - [Nodes used a server that was not set up as in the recipe](server-right-only-while-idle.md)
 - [A server with another chat template was taken for the declared one](server-taken-for-another-profile.md)
 - [A llama-server's own stop string reached answers](servers-stop-string-reached-answers.md)
 - [On SGLang a batch-mate's settings changed an answer, and its flags and rejections were not understood](sglang-sampler-by-batch.md)
 - [A short request that waited behind a long prefill got 429](short-request-behind-a-prefill-gets-429.md)
+- [A model with a sliding window gave an honest operator mismatches on llama.cpp](sliding-window-mismatches.md)
+- [Gateways took slow engines for hung ones, and hung ones for slow](slow-or-hung-engines.md)
 - [Servers that decode speculatively passed every check](speculation-passed-the-checks.md)
 - [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
 - [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
+- [A wrong server behind a balancer convicted an honest operator](wrong-server-behind-a-balancer.md)
 
 ### The tap's server: overload and drains
 
-- [A gateway that was slow for a second had requests refused](slow-second-refused.md)
-- [With several gateways, a tap took its link's usual rate to be lower than it was](usual-rate-counts-time-twice.md)
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
+- [A stopping tap cut a slow download, and httpx under another name](drain-cuts-http2-clients.md)
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
 - [With no balancer, a restart closed one of several links until its longest answer ended](drain-darkens-one-of-several-links.md)
-- [A tap installed as the guide says still closed its link at a restart](linger-closes-a-link.md)
+- [A stopping tap closed streams with no error](drain-ends-streams-without-an-error.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
-- [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [Under a release schedule, a tap could sign a receipt for a record that its lane lacks](index-masked-twice.md)
+- [A tap installed as the guide says still closed its link at a restart](linger-closes-a-link.md)
+- [Answers that could have been resumed were cut](moves-that-were-not-made.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
+- [Under a schedule, a refusal waited out an outage of the replicas](scheduled-refusal-hangs.md)
 - [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
+- [A gateway that was slow for a second had requests refused](slow-second-refused.md)
 - [Clients that read nothing could keep a tap nearly full for an hour](stalled-readers-fill-a-tap.md)
 - [A tap's own pause or backlog gave a prompt client 408](stalled-tap-blames-client.md)
 - [A starved tap kept to one thread](starved-tap-keeps-one-thread.md)
+- [A gateway that was cut off from the vaults kept its calls](stuck-gateway-keeps-its-calls.md)
 - [A short stall of the machine failed requests, with no node down](tap-takes-its-own-stall-for-an-outage.md)
+- [With several gateways, a tap took its link's usual rate to be lower than it was](usual-rate-counts-time-twice.md)
 
 ### APIs and billing
 
 - [Hints and Codex's tools were refused](agents-hints-refused.md)
 - [An answer stopped at 4,096 tokens though nobody asked](answers-cut-at-4096.md)
+- [With Mistral's templates, an agent's second turn got 400](call-ids-are-refused.md)
+- [A request's choices were treated as separate requests](choices-are-separate-requests.md)
+- [On vLLM, a count of tokens ignored `thinking`](count-ignores-thinking.md)
+- [Counting tokens was billed as a prompt](count-is-billed.md)
+- [OpenAI's stream helper counted later choices' log-probabilities twice](doubled-log-probabilities.md)
 - [Clients could not act on our errors](errors-in-unknown-words.md)
 - [A client that hung up before the last event was not billed](hanging-up-is-free.md)
+- [An answer with tools could lose all its text](held-text-is-lost.md)
 - [The server broke rules of HTTP](http-mismatches.md)
+- [On llama.cpp, a response format switched tools off](json-mode-switches-tools-off.md)
+- [Chats that ended with the assistant were refused on llama.cpp](last-message-from-the-assistant.md)
+- [A cut stream was billed for its first prompt only](later-prompts-are-not-billed.md)
+- [Log-probabilities silently lowered `max_tokens`](logprobs-lower-the-limit.md)
+- [The guide's meter stalled on a large event, and cut a paused reader](meter-stalls-and-cuts.md)
+- [Under a schedule, log-probabilities and echoes counted as generated text](notes-and-echoes-count-as-generated.md)
+- [On llama.cpp, reasoning was counted as 0 tokens](reasoning-counts-as-none.md)
 - [A Response failed OpenAI's schema](responses-failed-the-schema.md)
+- [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
+- [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
+- [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)
 - [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
 
 ### Verifiers of receipts
 
 - [Clients accepted a receipt for lane 0](clients-accept-lane-zero.md)
+- [Running clients and checkers never learnt that a console had moved](clients-never-learnt-of-a-moved-console.md)
 - [By default, clients could pass a false receipt or check none](clients-unsafe-defaults.md)
 - [A complete stream that was rewritten to end with an error passed](complete-answer-passes-as-aborted.md)
 - [`receipt verify` passed a line whose `response` was forged](forged-member-passes.md)
 - [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
 - [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
+- [JavaScript rejected a stream with its receipts, and passed one with a made-up comment](javascript-had-its-own-rule-for-comments.md)
 - [The JavaScript package could not read a proof from a lane with credit](javascript-misread-entries.md)
 - [JavaScript could not read a proof from a lane that had shed a request](javascript-missed-a-counter.md)
 - [JavaScript's `check` passed a saved request with other settings](js-passes-altered-request.md)
 - [True answers to three more odd requests were called invalid](more-odd-requests-called-invalid.md)
 - [JavaScript and Python called the true answers to three odd requests invalid](odd-requests-called-invalid.md)
 - [With no release schedule, the office and a tap's key could prove inclusion without any replica](office-alone-proves-inclusion.md)
+- [An old answer passed for a new one](old-answer-passed-for-a-new-one.md)
 - [Some proofs that earlier builds had saved read `invalid`](old-proofs-became-invalid.md)
 - [With the Python package, a steady but slow program lost the end of its answer](python-cuts-slow-readers.md)
 - [The Python package rejected true answers if the User-Agent had `ai-sdk` in it](python-rejects-memos.md)
+- [A checked response's `elapsed` raised](python-response-had-no-elapsed.md)
 - [An exchange was not saved if the callback was asynchronous, or if the program stopped at `finish_reason`](python-save-is-skipped.md)
+- [The receipt page raised false alarms](receipt-page-false-alarms.md)
 - [A stream with many receipts took quadratic time to check](receipts-take-quadratic-time.md)
 - [After a redirect, `openai` sent the prompt again and hid the failed check](redirect-resends-prompt.md)
+- [A forged accord of 4 MB exhausted `verify`](small-forgery-exhausted-verify.md)
+- [Under a roster, an earlier release's receipts were `invalid`, and an ended accord's gave an error](true-receipts-failed-under-a-roster.md)
+- [`receipt verify` took time by the square of a line's length](verify-was-quadratic-in-a-line.md)
 
 ### Saving proofs into a file that is in use
 
 - [`receipt verify` called a line invalid that was still being written](half-line-called-invalid.md)
 - [Two runs that saved to one file dropped each other's proofs](overlapping-saves-drop-proofs.md)
 - [`receipt verify --save FILE FILE` deleted lines that were added while it ran](save-deletes-appended-lines.md)
+- [`--save OUT FILE` dropped the proofs from before a successor](save-dropped-an-ended-accords-proofs.md)
 - [`receipt verify --save` threw away the proofs that it had fetched](save-drops-fetched-proofs.md)
 - [`--save OUT FILE` deleted the lines of OUT that had no proof](save-drops-unproved-lines.md)
+- [`--save` fell behind, lost 76% of the proofs, and exited with 0](save-fell-behind-and-reported-success.md)
 - [With no hard links or no lease, `--save FILE COPY` could lose lines that were appended to FILE](save-from-a-copy-without-links.md)
 - [`--save FILE FILE` put two exchanges on one line](save-glues-appended-lines.md)
 - [Saving to another file kept half lines in it for good](save-keeps-half-lines.md)
@@ -535,27 +652,61 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
 - [The third command in a row about a case failed](case-commands-give-up-on-429.md)
+- [A closed case could change its outcome](closed-case-changes-its-outcome.md)
+- [A console or the register kept a closed epoch pending for good](closed-epoch-stays-pending.md)
+- [After an orderly closing, some periods got no complete dossier](closed-site-spoils-later-dossiers.md)
+- [A missed or a rival edition of the roster gave a pass](commands-miss-an-edition.md)
 - [A deployed console with no token was open to whoever a local proxy passed in](console-with-no-token.md)
 - [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
+- [A complete dossier lacked a departed site that still cheated](dossier-lacks-a-departed-cheat.md)
+- [An error page stayed after its fault was over](error-page-never-recovers.md)
+- [Figures seemed to disagree](figures-lack-their-wholes.md)
+- [The console's forms mishandled wrong or repeated input](forms-mishandle-input.md)
 - [The receipt of an answer that was proved false got a green tick](green-tick-for-a-false-answer.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
+- [One lost old epoch blinded the register, and silenced the console's alert](lost-epoch-blinds-the-readers.md)
+- [After one old epoch was lost, an office with an empty disk never drew again](lost-epoch-stops-a-new-office.md)
+- [A reading from too few replicas took an unconfirmed pardon](minority-reading-takes-a-pardon.md)
 - [New violations arrived already acknowledged](new-violations-arrive-acknowledged.md)
+- [Two offices took a ninth reply](ninth-reply.md)
+- [An old copy of the roster dropped a convicted site](old-roster-drops-a-site.md)
+- [An open report stayed green without a majority](open-report-stays-green.md)
+- [Another party's words could command the terminal](others-words-command-the-terminal.md)
+- [A pasted note was cut without a word](pasted-note-is-cut.md)
+- [The console differed from the command on a quiet past period](quiet-period-differs-by-reader.md)
+- [A closure that met a reply could not be finished](refused-closure-cannot-be-finished.md)
 - [One refused post of the standing blocked all later ones](refused-post-blocks-standings.md)
 - [Nine refused posts starved a webhook with a rate limit](refused-posts-starve-the-webhook.md)
 - [A confirmed note was never shown if it repeated the one before](repeated-note-is-dropped.md)
+- [A reply moved an inspector's tick from Unexplained to Explained](reply-moves-the-tick.md)
 - [A report that ended on 9999-12-31 was an empty success](report-empty-for-far-date.md)
+- [A report did not warn of a departed site's violation](report-omits-a-departed-violation.md)
 - [A report did not say that a witness had seen another history](report-omits-a-witness-conflict.md)
+- [A note that was sent again showed twice](resent-notes-double.md)
 - [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
+- [The commands never read a closed site that had come back](returned-site-is-never-read.md)
+- [Sessions outlived signing out](sessions-outlive-signing-out.md)
+- [A site that had gone back 15 epochs stayed green](shorter-history-reads-as-no-news.md)
+- [The sign-in page let a stranger take 1.8 GiB of the office's memory](sign-in-page-echoes-a-flood.md)
+- [A report dropped a witness's conflict while the office was paused](silent-office-hides-a-witness.md)
+- [A site whose record began after a period dropped out of it](site-that-had-not-begun-is-dropped.md)
+- [A slow reading counted as fresh](slow-reading-counts-as-fresh.md)
 - [A stranger with 512 addresses had the inspectors' connections closed](strangers-evict-inspectors.md)
+- [Strangers wrote to the office's log, and not in JSON](strangers-write-to-the-log.md)
 - [Guesses at the console's token were not slowed](token-guesses-not-slowed.md)
 - [The command's report hid violations that the console's mentioned](two-reports-differ.md)
+- [A typed name looked verified in all that is handed on](typed-name-looks-verified.md)
+- [A last epoch that had not come hid a site that cheated](unreached-last-epoch-hides-a-site.md)
+- [`verify` read all of a wrong file into memory](verify-reads-a-wrong-file-whole.md)
 - [The webhook said that a tap had returned, and then that it was silent](webhook-ends-on-a-settled-gap.md)
+- [The webhook did not post a change from amber to purple](webhook-misses-over-budget.md)
 - [A restarted office posted findings newest first](webhook-out-of-order.md)
+- [The webhook's posts were unsigned](webhook-posts-are-unsigned.md)
 - [The webhook gave up a change of standing that it could not deliver](webhook-skips-changes.md)
 - [After a power cut at the office, the webhook's last word stayed compliant](webhook-stale-after-restore.md)
 - [After a restore with a change waiting, the webhook's last word stayed compliant](webhook-stale-with-a-queue.md)
@@ -593,19 +744,20 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Others
 
+- [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
+- [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
-- [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
-- [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
-- [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
 - [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
+- [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
+- [`status` was well while no tap reached a gateway, or no running gateway had an engine](status-took-silence-for-health.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
