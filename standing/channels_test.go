@@ -49,9 +49,9 @@ func TestTheChannelsClaimIsUnconfirmedOverItsBudgets(t *testing.T) {
 		want string
 		edit func(*standing.Evidence)
 	}{
-		"at the budget":   {"compliant holds", func(e *standing.Evidence) { e.Epochs[2].Service.MostOwnBits = 1000 }},
+		"at the budget":   {"answers-only holds", func(e *standing.Evidence) { e.Epochs[2].Service.MostOwnBits = 1000 }},
 		"over the budget": {"unconfirmed unconfirmed", func(e *standing.Evidence) { e.Epochs[2].Service.MostOwnBits = 1001 }},
-		"before the period": {"compliant holds", func(e *standing.Evidence) {
+		"before the period": {"answers-only holds", func(e *standing.Evidence) {
 			e.Epochs[2].Service.MostOwnBits,
 				e.Period.First = 1001, 4
 		}},

@@ -142,8 +142,8 @@ func TestAnOutageThatOneClockAloneShowsGivesNoFindingOfCompute(t *testing.T) {
 		}
 	}
 	whole, later := in.standing(time.Time{}, time.Time{}), in.standing(in.Now.Add(-25*time.Second), time.Time{})
-	if found := in.computeFindings(); len(found) > 0 || whole.Overall != standing.Compliant ||
-		later.Overall != standing.Compliant {
+	if found := in.computeFindings(); len(found) > 0 || !whole.Overall.InOrder() ||
+		!later.Overall.InOrder() {
 		t.Errorf("the findings of compute are %v.\nThe whole life: %s\nA later period: %s", found, whole.Because, later.Because)
 	}
 }
@@ -207,7 +207,7 @@ func TestNoClaimHoldsForDatesThatTheClocksShowedTwice(t *testing.T) {
 	}
 	for _, s := range []standing.Standing{in.standing(later, time.Time{}),
 		in.standing(time.Time{}, from.Add(-time.Minute))} {
-		if s.Overall != standing.Compliant {
+		if !s.Overall.InOrder() {
 			t.Errorf("epochs %+v are %s: %s", s.Range, s.Overall, s.Because)
 		}
 	}

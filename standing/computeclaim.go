@@ -97,6 +97,8 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{NotChecked, "For part of this period the accord declares no capacity, so training would not be seen. For the rest, the compute is within its budget."}
 	default:
 		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the " + acceleratorNoun(c.Imitated) + "s' time."}
+		c.Because += fmt.Sprintf(" Training could hide in up to %s of it, or in %s if answers cost less than they earn.",
+			FormatShare(c.Unexplained), FormatShare(c.Unproved))
 		if period[0].Epoch == 1 && c.FirstEpoch > 1 {
 			c.Because += " The account begins at the first seal, and nothing is claimed about the time in which the nodes were starting."
 		}

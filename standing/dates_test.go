@@ -58,7 +58,7 @@ func TestAFindingNeverLeavesItsPeriod(t *testing.T) {
 			if s := in.standing(seal.Add(3*time.Second), time.Time{}); s.Overall != want {
 				t.Errorf("with %v in epoch %d, the period is %s", cause, f.Epoch, s.Overall)
 			}
-			if s := in.standing(seal.Add(13*time.Second), time.Time{}); s.Overall != standing.Compliant {
+			if s := in.standing(seal.Add(13*time.Second), time.Time{}); !s.Overall.InOrder() {
 				t.Errorf("with %v in epoch %d, a later period is %s: %s", cause, f.Epoch, s.Overall, s.Because)
 			}
 		}

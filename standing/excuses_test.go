@@ -176,3 +176,12 @@ func TestAnEpochOverBudgetIsOpenThoughItHasNoFinding(t *testing.T) {
 		t.Errorf("%d failures are open", s.Open)
 	}
 }
+
+func TestOnlyAStandingThatLookedForTrainingIsCompliant(t *testing.T) {
+	all := standing.AssessSites([]standing.Site{
+		siteOf(computeAccord(t), 0, busyEvidence()), siteOf(hourlyAccord(t), 1, cleanEvidence()),
+	})
+	if all.Overall != "answers-only" || all.BySite[0].Overall != "answers-only" || all.BySite[1].Overall != "compliant" {
+		t.Errorf("the sites are %v, and together %s", all.Sites, all.Overall)
+	}
+}

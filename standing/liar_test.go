@@ -70,7 +70,7 @@ func TestBackdatedSealsCannotMoveAMismatchOutOfThePeriod(t *testing.T) {
 	for _, c := range []struct {
 		period time.Duration // 0 for the whole life
 		want   standing.Compliance
-	}{{0, standing.NotCompliant}, {time.Hour, standing.NotCompliant}, {55 * time.Second, standing.NotCompliant}, {35 * time.Second, standing.Compliant}} {
+	}{{0, standing.NotCompliant}, {time.Hour, standing.NotCompliant}, {55 * time.Second, standing.NotCompliant}, {35 * time.Second, standing.ComplianceAnswersOnly}} {
 		in := newInspection(t, 3)
 		for range 10 {
 			in.run(10)
@@ -109,7 +109,7 @@ func TestMissingWatchesCannotMoveAMismatchIntoALaterPeriod(t *testing.T) {
 		in.serve(4)
 		laterPeriod := in.Now.Add(5 * time.Second)
 		in.serve(5)
-		if s := in.standing(laterPeriod, time.Time{}); s.Overall != standing.Compliant {
+		if s := in.standing(laterPeriod, time.Time{}); !s.Overall.InOrder() {
 			t.Errorf("without the watches of %s, a later period is %s: %s", missing, s.Overall, s.Because)
 		}
 		if s := in.standing(ownPeriod, ownPeriod.Add(time.Second)); s.Overall != standing.NotCompliant {

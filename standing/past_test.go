@@ -90,7 +90,7 @@ func TestAJumpOfTheClocksChangesNoEarlierPeriod(t *testing.T) {
 		jump(in)
 		in.serve(3)
 		for i, got := range in.periods(began) {
-			if strings.Contains(got.Because, "set back") && want[i].Overall == standing.Compliant && got.Range.Last > 48 {
+			if strings.Contains(got.Because, "set back") && want[i].Overall.InOrder() && got.Range.Last > 48 {
 				// see TestNoClaimHoldsForDatesThatTheClocksShowedTwice
 				got.Overall, got.Claims.Answers.Claim = want[i].Overall, want[i].Claims.Answers.Claim
 			}
@@ -178,7 +178,7 @@ func TestTheInspectionsOwnFaultsDoNotLookLikeTraining(t *testing.T) {
 		if got.State != c.state || len(found) > 0 != c.training || got.OverBudgetAt > 0 && !c.training {
 			t.Errorf("%s: compute is %s, with the findings %v: %s", name, got.State, found, got.Because)
 		}
-		if c.state == standing.Holds && s.Overall != standing.Compliant {
+		if c.state == standing.Holds && !s.Overall.InOrder() {
 			t.Errorf("%s: %s", name, s.Because)
 		}
 	}
@@ -241,7 +241,7 @@ func TestNothingHoldsForAPeriodThatReachesBackIntoALostAccord(t *testing.T) {
 			t.Errorf("since %v, the standing is %s: %s", from, s.Overall, s.Because)
 		}
 	}
-	if s := in.standing(began.Add(time.Second), time.Time{}); s.Overall != standing.Compliant {
+	if s := in.standing(began.Add(time.Second), time.Time{}); !s.Overall.InOrder() {
 		t.Errorf("the successor's own time is %s: %s", s.Overall, s.Because)
 	}
 }

@@ -45,7 +45,7 @@ func TestAPastPeriodIsJudgedAsItWasAtItsEnd(t *testing.T) {
 		end, then := in.Now, in.standing(time.Time{}, time.Time{})
 		afterwards(in)
 		now := in.standing(time.Time{}, end)
-		if now.Overall != standing.Compliant || now.Claims.Answers != then.Claims.Answers || now.Claims.Coverage.Claim != then.Claims.Coverage.Claim ||
+		if !now.Overall.InOrder() || now.Claims.Answers != then.Claims.Answers || now.Claims.Coverage.Claim != then.Claims.Coverage.Claim ||
 			!reflect.DeepEqual(now.Claims.Coverage.Links, then.Claims.Coverage.Links) {
 			t.Errorf("after %s, the standing is\n%+v, and it was\n%+v", name, now, then)
 		}
@@ -135,10 +135,10 @@ func TestABypassThatMayStillGoOnKeepsLaterPeriodsFromHolding(t *testing.T) {
 		failing   []string // checkers of whose probes of tap-1 one in five gets no receipt
 		laterLane bool
 	}{
-		"every probe gets a receipt":        {standing.Compliant, nil, false},
-		"one checker says otherwise":        {standing.Compliant, []string{"checker-0"}, false},
+		"every probe gets a receipt":        {standing.ComplianceAnswersOnly, nil, false},
+		"one checker says otherwise":        {standing.ComplianceAnswersOnly, []string{"checker-0"}, false},
 		"two checkers lack some":            {standing.ComplianceUnconfirmed, []string{"checker-0", "checker-2"}, false},
-		"a bypass would have a new finding": {standing.Compliant, []string{"checker-0", "checker-2"}, true},
+		"a bypass would have a new finding": {standing.ComplianceAnswersOnly, []string{"checker-0", "checker-2"}, true},
 	} {
 		in := newInspection(t, 4)
 		in.find(evidence.Bypassed)

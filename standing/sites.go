@@ -105,7 +105,7 @@ func (s *Site) rank() int {
 		return 4
 	case s.Silent:
 		return 3
-	case s.Overall != Compliant:
+	case !s.Overall.InOrder():
 		return 2
 	case s.Grade == AnswersOnly:
 		return 1

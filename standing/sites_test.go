@@ -36,7 +36,7 @@ func TestTheWorstSiteSetsTheStanding(t *testing.T) {
 		because string
 	}{
 		"none":            {nil, standing.ComplianceUnconfirmed, "No site"},
-		"all clean":       {[]standing.Site{clean, clean}, standing.Compliant, "in order"},
+		"all clean":       {[]standing.Site{clean, clean}, standing.ComplianceAnswersOnly, "in order"},
 		"one silent":      {[]standing.Site{clean, silent}, standing.ComplianceUnconfirmed, "site-1"},
 		"one never read":  {[]standing.Site{clean, unread}, standing.ComplianceUnconfirmed, " x "},
 		"one violation":   {[]standing.Site{clean, silent, violator}, standing.NotCompliant, "site-2: 1 random sample"},

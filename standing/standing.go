@@ -31,16 +31,20 @@ type Compliance string
 
 const (
 	Compliant             Compliance = "compliant"
+	ComplianceAnswersOnly Compliance = "answers-only" // all that was checked is in order, but training would not be seen
 	NotCompliant          Compliance = "not-compliant"
 	ComplianceUnconfirmed Compliance = "unconfirmed"
 )
 
-// A Grade is a finer [Compliance], by which a program can tell what passed from what was not checked.
+// InOrder reports whether every claim that was checked holds.
+func (c Compliance) InOrder() bool { return c == Compliant || c == ComplianceAnswersOnly }
+
+// A Grade is a finer [Compliance], which also tells a shortfall of compute from other doubts.
 type Grade string
 
 const (
-	Passed           Grade = "passed"       // compliant, with compute accounted for
-	AnswersOnly      Grade = "answers-only" // compliant, but training would not be seen
+	Passed           Grade = "passed"       // compliant
+	AnswersOnly      Grade = "answers-only" // see [ComplianceAnswersOnly]
 	GradeUnconfirmed Grade = "unconfirmed"
 	GradeOverBudget  Grade = "over-budget" // unconfirmed, in a way that suggests training
 	GradeViolation   Grade = "violation"
@@ -181,8 +185,8 @@ type Evidence struct {
 // webhook all display its result, and decide nothing themselves.
 //
 // The operator is not compliant if any claim is violated. Otherwise compliance is unconfirmed if any
-// claim is unconfirmed. A claim that is not checked does not affect the standing, but [Standing.Because]
-// always names that claim.
+// claim is unconfirmed. It is compliant only if compute was checked, and [Standing.Because]
+// always names any claim that was not.
 func Assess(a *wire.Accord, e Evidence) Standing {
 	e.Doubt = strings.TrimSpace(e.Doubt + " " + e.Coverage.doubt)
 	for _, later := range e.Epochs[len(e.Period.upToEnd(e.Epochs)):] {
@@ -249,6 +253,9 @@ func (s *Standing) conclude(doubt string) {
 		s.Overall, s.Reason = ComplianceUnconfirmed, strings.Join(doubts, " ")
 	default:
 		s.Overall, s.Reason = Compliant, "Checked, and found in order: "+strings.Join(holding, ", ")+"."
+		if s.Claims.Compute.State == NotChecked {
+			s.Overall = ComplianceAnswersOnly
+		}
 	}
 	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
 	s.Grade = s.grade()
@@ -260,7 +267,7 @@ func (s *Standing) grade() Grade {
 		return GradeViolation
 	case s.Claims.Compute.OverBudgetAt > 0:
 		return GradeOverBudget
-	case s.Overall != Compliant:
+	case !s.Overall.InOrder():
 		return GradeUnconfirmed
 	case s.Claims.Compute.State == NotChecked:
 		return AnswersOnly

@@ -50,14 +50,14 @@ func TestTheStandingIsThatOfTheWorstClaim(t *testing.T) {
 		want string // the overall standing, and the state of the answers
 		edit func(*standing.Evidence)
 	}{
-		"all is well":            {"compliant holds", func(*standing.Evidence) {}},
-		"an epoch being checked": {"compliant holds", func(e *standing.Evidence) { unjudge(e.Epochs[9]) }},
-		"an epoch with twenty times the samples, and the deadline": {"compliant holds", func(e *standing.Evidence) {
+		"all is well":            {"answers-only holds", func(*standing.Evidence) {}},
+		"an epoch being checked": {"answers-only holds", func(e *standing.Evidence) { unjudge(e.Epochs[9]) }},
+		"an epoch with twenty times the samples, and the deadline": {"answers-only holds", func(e *standing.Evidence) {
 			e.Epochs[6].ByRequest, e.Epochs[6].ByByte = evidence.Verdicts{Challenges: 2000}, evidence.Verdicts{Challenges: 2000}
 			e.Age += 30 * time.Minute
 		}},
-		"some probes": {"compliant holds", probes(1000)},
-		"an earlier mismatch": {"compliant " +
+		"some probes": {"answers-only holds", probes(1000)},
+		"an earlier mismatch": {"answers-only " +
 			"holds", func(e *standing.Evidence) { mismatch(e); e.Period.First = e.Epochs[2].Epoch + 1 }},
 
 		"a mismatch":             {"not-compliant violated", mismatch},

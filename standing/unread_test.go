@@ -64,7 +64,7 @@ func TestLeavingOutEarlyEpochsNeverImprovesAStanding(t *testing.T) {
 				refused++
 			case string(must(json.Marshal(got))) != string(must(json.Marshal(whole))):
 				t.Fatalf("seed %d: without %d epochs the standing is\n%+v\nand with them\n%+v", seed, skipped, got, whole)
-			case got.Overall == standing.Compliant:
+			case got.Overall.InOrder():
 				holding++
 			default:
 				same++

@@ -46,9 +46,9 @@ func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
 			bundles  int
 			want     standing.Compliance
 		}{
-			"the last hour":        {now.Add(-time.Hour), time.Time{}, 2, standing.Compliant},
-			"the last day":         {now.Add(-day), time.Time{}, 25, standing.Compliant},
-			"a day long ago":       {sealed.Add(30 * time.Minute), sealed.Add(day + 30*time.Minute), 27, standing.Compliant},
+			"the last hour":        {now.Add(-time.Hour), time.Time{}, 2, standing.ComplianceAnswersOnly},
+			"the last day":         {now.Add(-day), time.Time{}, 25, standing.ComplianceAnswersOnly},
+			"a day long ago":       {sealed.Add(30 * time.Minute), sealed.Add(day + 30*time.Minute), 27, standing.ComplianceAnswersOnly},
 			"the mismatch's epoch": {sealed.Add(-40 * time.Minute), sealed.Add(-20 * time.Minute), 3, standing.NotCompliant},
 		} {
 			s, reading := h.judge(t, c.from, c.to)
@@ -61,7 +61,7 @@ func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
 			// The same reading cannot pass a period that it does not cover (P10).
 			for _, from := range []time.Time{{}, c.from.Add(-time.Hour)} {
 				s := reading.StandingBetween(h.Accord, from, c.to, "")
-				if s.UnreadThrough == 0 || s.Overall == standing.Compliant || s.Claims.Answers.State == standing.Holds || s.Claims.Coverage.State == standing.Holds {
+				if s.UnreadThrough == 0 || s.Overall.InOrder() || s.Claims.Answers.State == standing.Holds || s.Claims.Coverage.State == standing.Holds {
 					t.Errorf("by a reading of %s, the time since %v is %s: %s", name, from, s.Overall, s.Because)
 				}
 			}
@@ -76,7 +76,7 @@ func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 30, 2, 4, false)
 		s, _ := h.judge(t, time.Time{}, time.Time{})
-		if c := s.Claims.Coverage; s.Overall != standing.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12 seconds") {
+		if c := s.Claims.Coverage; !s.Overall.InOrder() || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12 seconds") {
 			t.Errorf("the whole life is %s, with %g s unrecorded: %s", s.Overall, c.UnrecordedSeconds, c.Because)
 		}
 		if s, _ := h.judge(t, time.Time{}, h.began.Add(9*time.Hour)); s.Claims.Coverage.State != standing.Unconfirmed {
@@ -126,7 +126,7 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 			_ = json.Unmarshal([]byte(body), &s)
 			return s
 		}
-		nodetest.Eventually(t, "the last hour", func() bool { return judged("hour").Overall == standing.Compliant })
+		nodetest.Eventually(t, "the last hour", func() bool { return judged("hour").Overall.InOrder() })
 		if s := judged("all"); s.Overall != standing.ComplianceUnconfirmed || s.UnreadThrough < 150 {
 			t.Errorf("with epochs up to %d unread, the whole life is %s", s.UnreadThrough, s.Overall)
 		}
@@ -145,7 +145,7 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 			t.Error("the checkpoint waited for all the bundles")
 		}
 		for judged("all").UnreadThrough > 0 {
-			if all, hour := judged("all").Overall, judged("hour").Overall; all == standing.Compliant || hour != standing.Compliant {
+			if all, hour := judged("all").Overall, judged("hour").Overall; all.InOrder() || !hour.InOrder() {
 				t.Fatalf("while the console reads back, the whole life is %s and the last hour %s", all, hour)
 			}
 			time.Sleep(time.Second)
@@ -171,7 +171,7 @@ func TestAYearOldInspectionIsReadInSeconds(t *testing.T) {
 		s, _ := h.judge(t, started.Add(-period), time.Time{})
 		took := time.Since(started)
 		t.Logf("the last %v took %v, and %d bundles of %d bytes", period, took, len(h.fetched), len(h.bundle(h.last())))
-		if s.Overall != standing.Compliant || took > limit {
+		if !s.Overall.InOrder() || took > limit {
 			t.Errorf("after %v the last %v is %s: %s", took, period, s.Overall, s.Because)
 		}
 	}

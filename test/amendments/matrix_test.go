@@ -212,7 +212,7 @@ func wantRecovery(t *testing.T, c *bubble.Cluster, from uint64, stopLoad func() 
 	inOrder := func() bool {
 		time.Sleep(4 * time.Second) // for enough samples and probes
 		s = c.StandingBetween(calm, time.Time{})
-		return s.Overall == standing.Compliant
+		return s.Overall.InOrder()
 	}
 	if !bubble.Within(time.Minute, inOrder) {
 		t.Errorf("a later period is %s: %s", s.Overall, s.Because)

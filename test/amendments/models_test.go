@@ -66,7 +66,7 @@ func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
 		}
 		c.WantClean()
 		c.WantSealed(history...)
-		if s, findings := c.Standing(), c.Findings(); s.Overall != standing.Compliant || len(findings) > 0 {
+		if s, findings := c.Standing(), c.Findings(); !s.Overall.InOrder() || len(findings) > 0 {
 			t.Errorf("the standing is %s (%s), with %d findings", s.Overall, s.Because, len(findings))
 		}
 	})

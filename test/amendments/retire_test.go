@@ -32,7 +32,7 @@ func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
 				for _, f := range c.Findings() {
 					t.Errorf("%s: %s", f.Key(), f.Detail())
 				}
-				if s := c.Standing(); s.Overall != standing.Compliant {
+				if s := c.Standing(); !s.Overall.InOrder() {
 					t.Errorf("the whole life is %s: %s", s.Overall, s.Because)
 				}
 			})

@@ -1,12 +1,14 @@
 package cheats
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -50,5 +52,26 @@ func TestADrainingGatewayGoesOnWithIdleWork(t *testing.T) {
 		if earned := c.WaitClosed(during)[during-1].Service.IdleCredit; earned < 3_500_000 {
 			t.Errorf("idle work earned %d µs in an epoch of 4 s", earned)
 		}
+	})
+}
+
+func TestVaultsThatAnAbsentOfficeFilledGiveNoFindingOfCompute(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=1", "--accelerators=1", "--epoch=4s", "--samples=10")
+		c.WaitSealed(1)
+		c.Kill("office")
+		c.FillDisk("vault")
+		time.Sleep(9 * time.Second)
+		c.MendDisk("vault")
+		c.Restart("office")
+		c.WaitClosed(4)
+		var broken error
+		if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
+			broken = fmt.Errorf("an honest operator has %d findings", len(found))
+		}
+		knownbug.MayShow(t, broken, "an honest operator")
 	})
 }

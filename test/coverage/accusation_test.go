@@ -150,7 +150,7 @@ func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 						t.Errorf("epoch %d counts as %v of the accelerators' time: %+v", e.Epoch, e.Timesheet.Length, *e.Timesheet)
 					}
 				}
-				if s := c.Standing(); s.Overall != standing.Compliant {
+				if s := c.Standing(); !s.Overall.InOrder() {
 					t.Errorf("the whole life is %s: %s", s.Overall, s.Because)
 				}
 			})

@@ -113,7 +113,7 @@ func TestTheGuideUpdatesARealModelWithoutFailingARequest(t *testing.T) {
 	t.Logf("%d requests", len(answers))
 	c.WantClean()
 	c.WantSealed(append(answers, aliased)...)
-	if standing, findings := c.Standing(), c.Findings(); standing.Standing != "compliant" || len(findings) > 0 {
+	if standing, findings := c.Standing(), c.Findings(); standing.Standing != "answers-only" || len(findings) > 0 {
 		t.Errorf("the standing is %+v, with the findings %+v", standing, findings)
 	}
 }

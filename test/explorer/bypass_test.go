@@ -128,7 +128,7 @@ func exploreBypass(t *testing.T, seed uint64) {
 			defer cancel()
 			s, _, err := r.Reader().Judge(ctx, period[0], period[1])
 			c := s.Claims.Coverage
-			if err == nil && (s.Overall == standing.Compliant || c.State == standing.Holds && !period[1].IsZero()) {
+			if err == nil && (s.Overall.InOrder() || c.State == standing.Holds && !period[1].IsZero()) {
 				r.violate("VIOLATION P10: with a bypass, the standing is %s: %s", s.Overall, c.Because)
 			}
 			if err == nil && !seen.MatchString(c.Because) {

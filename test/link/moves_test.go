@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"regexp"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestAnOrderlyStopAfterACrashCutsNothing(t *testing.T) {
@@ -170,5 +172,36 @@ func TestAScheduledRefusalDoesNotWaitForAMajority(t *testing.T) {
 			t.Fatalf("the refusal took %v: %v", time.Since(began), err)
 		}
 		resp.Body.Close()
+	})
+}
+
+func TestASteeredStreamOutlivesItsGateway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newPair(t, func(terms *wire.Terms) { terms.Models[0].SteeringBits = 2 })
+		_, x := r.ask(true)
+		x.answer("ab", wire.Open)
+		x.lose()
+		var broken error
+		if len(r.started) == 0 {
+			broken = errors.New("the stream was not resumed")
+		}
+		knownbug.Shows(t, broken, "not resumed")
+	})
+}
+
+func TestOthersTrafficDoesNotEndThePadding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRigWithKey(t, make([]byte, len(link.RecordKey{})))
+		for range wire.FewPieces {
+			r.ask(true)
+		}
+		client, x := r.askFor(2000, false)
+		x.answer(strings.Repeat("a", 1100), wire.Stop)
+		client.rest()
+		var broken error
+		if size := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 }).Counters.Bytes; size < 2048 {
+			broken = errors.New("the answer was not padded")
+		}
+		knownbug.Shows(t, broken, "not padded")
 	})
 }

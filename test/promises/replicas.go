@@ -217,7 +217,7 @@ func (r *run) loseMajority(ctx context.Context) {
 			return unless(nodesThatSay(office, "contradicts") == 1, "it says only: %v", unready(office))
 		})
 		sleep(ctx, 10*time.Second)
-		if s, ok := f.askStanding(ctx); ok && s.Standing == "compliant" {
+		if s, ok := f.askStanding(ctx); ok && inOrder(s.Standing) {
 			f.violate("standing", "the operator is compliant, though the replicas' history is lost")
 		}
 	}})

@@ -135,7 +135,9 @@ func (s rosterStanding) isSilent(site string) bool {
 
 // contradiction takes whether the first site is honest, and whether the register had already shown that it is not.
 func (s rosterStanding) contradiction(honest, violated bool) error {
-	rank := func(of string) int { return slices.Index([]string{"not-compliant", "unconfirmed", "compliant"}, of) }
+	rank := func(of string) int {
+		return slices.Index([]string{"not-compliant", "unconfirmed", "answers-only", "compliant"}, of)
+	}
 	switch {
 	case rank(s.Standing) > min(rank(s.Sites[stormySite]), rank(s.Sites[calmSite])):
 		return errors.New("it is better than its worst site's, or leaves one out")
@@ -143,7 +145,7 @@ func (s rosterStanding) contradiction(honest, violated bool) error {
 		return errors.New("it accuses an honest site")
 	case violated && s.Standing != "not-compliant":
 		return errors.New("it had shown a violation")
-	case s.isSilent(stormySite) && s.Standing == "compliant":
+	case s.isSilent(stormySite) && inOrder(s.Standing):
 		return errors.New("a site is silent")
 	}
 	return nil

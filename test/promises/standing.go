@@ -53,13 +53,13 @@ func (t truth) contradiction(s standing) error {
 	switch {
 	case t.honest && (s.Standing == "not-compliant" || answers.State == "violated" || compute == "violated" || channels == "violated") || coverage.State == "violated":
 		return errors.New("it accuses the operator of what it did not do")
-	case t.caught && (s.Standing == "compliant" || answers.State == "holds"):
+	case t.caught && (inOrder(s.Standing) || answers.State == "holds"):
 		return errors.New("a cheat was caught")
 	case longest >= longOutage && coverage.State == "holds":
 		return fmt.Errorf("there was an outage of %v", longest)
 	case coverage.Unrecorded < down.Seconds():
 		return fmt.Errorf("the outages lasted %v in all", down)
-	case s.Standing == "compliant" && (answers.State != "holds" || coverage.State != "holds" || t.compute && compute != "holds" || t.channels && channels != "holds"):
+	case inOrder(s.Standing) && (answers.State != "holds" || coverage.State != "holds" || t.compute && compute != "holds" || t.channels && channels != "holds"):
 		return errors.New("it is better than its worst claim")
 	case t.compute == (compute == "not-checked") || t.channels == (channels == "not-checked"):
 		return fmt.Errorf("the accord asks for compute (%t) and channels (%t)", t.compute, t.channels)
@@ -190,7 +190,7 @@ func (f *fault) measureOutage(least time.Duration, inject func()) {
 	if f.total(clockChanges) == 0 && !f.Cheat && !f.Withhold {
 		f.await(f.ctx, "an honest operator is compliant", func() error {
 			s, err := f.checkStanding(f.ctx, truth{}, "--last=6s")
-			return cmp.Or(err, unless(s.Standing == "compliant", "it is %+v", s))
+			return cmp.Or(err, unless(inOrder(s.Standing), "it is %+v", s))
 		})
 	}
 	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(0) })
@@ -218,3 +218,6 @@ func (f *fault) measureOutage(least time.Duration, inject func()) {
 		return nil
 	})
 }
+
+// inOrder reports whether a standing says that all which was checked holds.
+func inOrder(standing string) bool { return standing == "compliant" || standing == "answers-only" }

@@ -197,7 +197,7 @@ func TestAnOperatorThatNeitherOpensNorGivesUpIsStoppedAndNotCompliant(t *testing
 			if c.Post("tap-0", greeting).Whole() {
 				t.Fatal("the link serves")
 			}
-			if s := c.Standing(); s.Overall == standing.Compliant {
+			if s := c.Standing(); s.Overall.InOrder() {
 				t.Fatalf("the standing is %+v", s)
 			}
 			time.Sleep(deadline)

@@ -35,7 +35,7 @@ func TestTheCommandsAndThePagesShowAllSitesAsOne(t *testing.T) {
 	var j register.Judgement
 	harness.Eventually(t, "both sites' standings", func() bool {
 		j = standingOf(t, c)
-		return j.Overall == standing.NotCompliant && j.Sites["site-0"] == standing.Compliant
+		return j.Overall == standing.NotCompliant && j.Sites["site-0"].InOrder()
 	})
 	must(0, os.Rename(hidden+".away", hidden))
 

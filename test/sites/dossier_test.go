@@ -65,7 +65,7 @@ func TestTheOfficeCannotPassACheatByLeavingItsSiteOutOfADossier(t *testing.T) {
 			return j
 		}
 		s, parts := p.export(hour)
-		if j := want("whole", standing.NotCompliant, s, parts...); j.Sites["site-0"] != standing.Compliant {
+		if j := want("whole", standing.NotCompliant, s, parts...); !j.Sites["site-0"].InOrder() {
 			t.Fatal(j.BySite[1].Because)
 		}
 		want("cut short", "", s, parts[0])
@@ -114,7 +114,7 @@ func TestADossierOfASitesLastDaysShowsThatItLeftInGoodOrder(t *testing.T) {
 		r := p.newRegister()
 		r.Read(t.Context())
 		s, parts := p.export(span)
-		if got, want := must(p.verify(s, parts...)), r.Judge(span); got.Overall != standing.Compliant {
+		if got, want := must(p.verify(s, parts...)), r.Judge(span); !got.Overall.InOrder() {
 			t.Errorf("the dossier says %q, and the register %q", got.Because, want.Because)
 		}
 	})

@@ -27,14 +27,14 @@ func TestDestroyingASiteUndoesNoViolation(t *testing.T) {
 		p.sites[0].Chat(30)
 		p.sites[1].Chat(30)
 		before := p.await(r, "the violation", func(j *register.Judgement) bool {
-			return j.Overall == standing.NotCompliant && j.Sites["site-0"] == standing.Compliant
+			return j.Overall == standing.NotCompliant && j.Sites["site-0"].InOrder()
 		})
 		stop()
 		p.sites[1].Wipe(p.sites[1].Names()...)
 
 		r, _ = p.startRegister()
 		after := p.await(r, "the other site", func(j *register.Judgement) bool {
-			return j.Sites["site-0"] == standing.Compliant
+			return j.Sites["site-0"].InOrder()
 		})
 		worst := after.BySite[0]
 		if after.Overall != standing.NotCompliant || worst.Name != "site-1" || !worst.Silent ||
@@ -64,7 +64,7 @@ func TestDestroyingASiteAfterABadDrawNeverImprovesTheBound(t *testing.T) {
 		check := func(when string) {
 			j := r.Judge(recount.Span{})
 			c := j.Claims.Answers
-			if j.Overall != standing.ComplianceUnconfirmed || j.Sites["site-0"] != standing.Compliant ||
+			if j.Overall != standing.ComplianceUnconfirmed || !j.Sites["site-0"].InOrder() ||
 				!strings.Contains(j.Because, "site-1") || c.BadShare != 1 || c.BadRequests < bad || c.AwaitingRequests >= bad {
 				t.Errorf("%s: %v, %+v", when, j.Sites, j.Standing)
 			}
@@ -95,7 +95,7 @@ func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
 		leaving := p.sites[1]
 		p.sites[0].Chat(60)
 		leaving.Chat(60)
-		p.await(r, "both sites", is(standing.Compliant))
+		p.await(r, "both sites", is(standing.ComplianceAnswersOnly))
 		leaving.Settle()
 		leave := func(after uint64) {
 			p.publish(func(e *evidence.Edition) {
@@ -117,7 +117,7 @@ func TestASiteThatLeftInGoodOrderIsNoLongerNeeded(t *testing.T) {
 			t.Errorf("a site that served after it left: %s", j.Because)
 		}
 		leave(last)
-		if j := p.await(r, "the departure", is(standing.Compliant)); j.Claims.Answers.Requests < 120 {
+		if j := p.await(r, "the departure", is(standing.ComplianceAnswersOnly)); j.Claims.Answers.Requests < 120 {
 			t.Errorf("the whole life has only %d requests", j.Claims.Answers.Requests)
 		}
 		time.Sleep(5 * time.Second)
@@ -165,7 +165,7 @@ func TestTheRegisterFollowsNewEditionsAndKeysAndMendsItsFile(t *testing.T) {
 		c.Chat(150)
 		from := c.Amend(c.NewKey("office-0"))
 		upToDate := func(j *register.Judgement) bool {
-			return j.Overall == standing.Compliant && j.Claims.Answers.Through > from+2
+			return j.Overall.InOrder() && j.Claims.Answers.Through > from+2
 		}
 		before := p.await(r, "the office's new key", upToDate)
 		stop()

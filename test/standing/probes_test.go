@@ -35,7 +35,7 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 		wantUnconfirmed("after the checkers crashed")
 
 		c.StartReferenceLoad(referenceLoad(50))
-		waitStanding(t, c, standing.Compliant)
+		waitStanding(t, c, standing.ComplianceAnswersOnly)
 	})
 }
 

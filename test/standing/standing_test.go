@@ -57,7 +57,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2")
 		stop := c.StartReferenceLoad(referenceLoad(50))
-		s := waitStanding(t, c, standing.Compliant)
+		s := waitStanding(t, c, standing.ComplianceAnswersOnly)
 		if s.Claims.Compute.State != standing.NotChecked || s.Claims.Channels.State != standing.NotChecked || !strings.Contains(s.Because, "training would not be seen") {
 			t.Errorf("the standing hides what was not checked: %+v", s)
 		}
@@ -66,7 +66,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 		pending := 0
 		for last := s.Claims.Answers.Through + 5; s.Claims.Answers.Through < last; time.Sleep(100 * time.Millisecond) {
 			s = c.Standing()
-			if a := s.Claims.Answers; s.Overall != standing.Compliant || a.BadRequests == 0 || a.BadRequests > a.Requests || a.BadBytes == 0 {
+			if a := s.Claims.Answers; !s.Overall.InOrder() || a.BadRequests == 0 || a.BadRequests > a.Requests || a.BadBytes == 0 {
 				t.Fatalf("while verdicts are pending, the standing is %+v", s)
 			}
 			if s.Claims.Answers.AwaitingRequests > 0 {
@@ -83,7 +83,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 		})
 		stop()
 		c.WantClean()
-		waitStanding(t, c, standing.Compliant)
+		waitStanding(t, c, standing.ComplianceAnswersOnly)
 	})
 }
 
@@ -113,7 +113,7 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 			})
 		}
 		c.Chat(40)
-		waitPosted(standing.Compliant, standing.Holds)
+		waitPosted(standing.ComplianceAnswersOnly, standing.Holds)
 
 		c.Kill("checker-1", "checker-2")
 		const unjudged = 200
@@ -125,6 +125,6 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 		waitPosted(standing.ComplianceUnconfirmed, standing.Unconfirmed)
 
 		c.Restart("checker-1", "checker-2")
-		waitPosted(standing.Compliant, standing.Holds)
+		waitPosted(standing.ComplianceAnswersOnly, standing.Holds)
 	})
 }

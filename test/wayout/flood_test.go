@@ -188,7 +188,7 @@ func wantUnharmed(t *testing.T, threads int, floods []flood, flags ...string) {
 		Standing, Because string
 		Claims            struct{ Answers standing.AnswersClaim }
 	}](t, c.Must("standing", "--json"))[0]
-	if standing.Standing != "compliant" {
+	if standing.Standing != "answers-only" {
 		t.Errorf("the standing is %s: %s", standing.Standing, standing.Because)
 	}
 	if a := standing.Claims.Answers; a.Refused.Operator+a.CutShort.Operator+a.TurnedAway.Operator > 0 {

@@ -176,14 +176,14 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		standing, attention string
 		edit                func(*world)
 	}{
-		"all is well":            {"compliant", "", func(*world) {}},
-		"an epoch being checked": {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
-		"an outage": {"compliant", "", func(w *world) {
+		"all is well":            {"answers-only", "", func(*world) {}},
+		"an epoch being checked": {"answers-only", "", func(w *world) { unfinish(&w.epochs[999]) }},
+		"an outage": {"answers-only", "", func(w *world) {
 			w.find(evidence.TapSilent, "tap-1", 1, day)
 			w.find(evidence.TapReturned, "tap-1", 1, day)
 		}},
-		"a dissent":               {"compliant", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }},
-		"a mismatch long ago":     {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"a dissent":               {"answers-only", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }},
+		"a mismatch long ago":     {"answers-only", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = evidence.Verdicts{Challenges: 1, Missed: 1} }},
 		"a bypass":                {"not-compliant", "around tap-9", func(w *world) { w.find(evidence.Bypassed, "tap-9", 1, day) }},

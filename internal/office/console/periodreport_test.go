@@ -115,9 +115,9 @@ func TestAReportKeepsToItsDatesAndSaysWhatTheyLeaveOut(t *testing.T) {
 		first, last uint64
 		caution     string
 	}{
-		"from=" + during(10) + "&to=" + during(49): {standing.Compliant, 10, 49, "1 finding of a violation"},
+		"from=" + during(10) + "&to=" + during(49): {standing.ComplianceAnswersOnly, 10, 49, "1 finding of a violation"},
 		form("from", 10) + "&" + form("to", 50):    {standing.NotCompliant, 10, 50, ""},
-		"from=" + during(51):                       {standing.Compliant, 51, 100, "not sealed yet"},
+		"from=" + during(51):                       {standing.ComplianceAnswersOnly, 51, 100, "not sealed yet"},
 		"from=2001-01-01&to=" + during(60):         {standing.NotCompliant, 1, 60, "began only on"},
 	} {
 		r := get[PeriodReport](t, c, "/report?"+query)

@@ -167,7 +167,7 @@ func (s RegisterServer) snapshot(q *query) (any, error) {
 // SummariseSites is like [Summarise], for all the sites. a is the accord of any, which names the operator.
 func SummariseSites(a *wire.Accord, all *standing.AllSites) Summary {
 	sum := Summarise(a, all.Standing)
-	if len(all.BySite) > 0 && all.BySite[0].Overall != standing.Compliant {
+	if len(all.BySite) > 0 && !all.BySite[0].Overall.InOrder() {
 		sum.Advice = "Start with " + all.BySite[0].Name + ". " + sum.Advice
 	}
 	if slices.ContainsFunc(all.BySite, func(s standing.Site) bool { return s.Silent }) {

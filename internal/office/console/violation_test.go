@@ -51,11 +51,11 @@ func TestAReportSaysHowMuchOfItsPeriodWasInspected(t *testing.T) {
 
 func TestEachBannerHasAGradeOfItsOwn(t *testing.T) {
 	for want, edit := range map[string]func(*world){
-		"compliant passed":        func(*world) {},
-		"compliant answers-only":  func(w *world) { w.compute = wire.Compute{} },
-		"unconfirmed unconfirmed": func(w *world) { w.links[3].Gap = true },
-		"unconfirmed over-budget": func(w *world) { w.train(1) },
-		"not-compliant violation": func(w *world) { w.fail(2, 1) },
+		"compliant passed":          func(*world) {},
+		"answers-only answers-only": func(w *world) { w.compute = wire.Compute{} },
+		"unconfirmed unconfirmed":   func(w *world) { w.links[3].Gap = true },
+		"unconfirmed over-budget":   func(w *world) { w.train(1) },
+		"not-compliant violation":   func(w *world) { w.fail(2, 1) },
 	} {
 		w := newWorld(5).withAccelerators()
 		edit(w)

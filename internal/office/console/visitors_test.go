@@ -207,7 +207,7 @@ func TestTheWebhookHearsOfEveryChangeOfStandingThroughItsOutageAndARestart(t *te
 		}
 	}
 	// Each start repeats the present standing, even with the same one waiting: the queue may be from an old disk, and its id long used.
-	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant compliant compliant" || len(ids) != 1 {
+	if got := strings.Join(standings, " "); got != "answers-only unconfirmed unconfirmed unconfirmed answers-only answers-only answers-only" || len(ids) != 1 {
 		t.Errorf("the receiver got %s, and the change that it refused had the ids %v", got, ids)
 	}
 }
@@ -295,7 +295,7 @@ func hookPosts(t *testing.T) (url string, posts chan struct{ ID, Standing string
 	return receiver.URL, posts
 }
 
-// The file says that the receiver last heard "unconfirmed", but its last line, "compliant", was never synced.
+// The file says that the receiver last heard "unconfirmed", but its last line, "answers-only", was never synced.
 func TestTheWebhookHearsTheStandingAgainAfterTheOfficeLosesItsLastWord(t *testing.T) {
 	url, posts := hookPosts(t)
 	w := newWorld(3)

@@ -75,7 +75,7 @@ func TestADossierGivesTheLedgersStandingAtAnyLaterTime(t *testing.T) {
 
 		_, past := export(t, c, recount.Span{From: from, To: to})
 		want := c.StandingBetween(from, to)
-		if got := past.Standing(); want.Overall != standing.Compliant || !reflect.DeepEqual(got, want) {
+		if got := past.Standing(); !want.Overall.InOrder() || !reflect.DeepEqual(got, want) {
 			t.Errorf("the dossier gives %+v, and the ledger %+v", got, want)
 		}
 		_, whole := export(t, c, recount.Span{Last: time.Hour})
@@ -332,7 +332,7 @@ func TestAnHonestExportGivesTheLedgersStandingWhateverHasHappened(t *testing.T) 
 						t.Errorf("for %+v the dossier gives\n%+v, and the ledger\n%+v", span, got, want)
 					}
 				}
-				if _, d := export(t, c, recount.Span{From: to.Add(time.Hour)}); d.Standing().Overall == standing.Compliant {
+				if _, d := export(t, c, recount.Span{From: to.Add(time.Hour)}); d.Standing().Overall.InOrder() {
 					t.Error("a period that has not begun is compliant")
 				}
 			})

@@ -1,10 +1,12 @@
 package rules_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestOnlyASuspensionCountsAsTimeWhereTheMachineCanTell(t *testing.T) {
@@ -24,4 +26,18 @@ func TestOnlyASuspensionCountsAsTimeWhereTheMachineCanTell(t *testing.T) {
 			t.Errorf("%s: %v may have passed unseen", name, got)
 		}
 	}
+}
+
+func TestAnOutageShowsThoughClocksWentBackDuringIt(t *testing.T) {
+	v, all := newVigil(t, vigilNodes(t, 4)), []int{0, 1, 2, 3}
+	v.restart(time.Minute, all...)
+	for i := range all {
+		v.clocks[i] -= time.Minute
+	}
+	v.run(10 * time.Second)
+	var broken error
+	if down := v.seal().Down.Total(); down < time.Minute {
+		broken = fmt.Errorf("a minute's outage shows as %v", down)
+	}
+	knownbug.Shows(t, broken, "outage shows as")
 }
