@@ -24,7 +24,6 @@ import (
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/lab/model"
-	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/health"
-	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )

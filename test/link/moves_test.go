@@ -195,11 +195,14 @@ func TestOthersTrafficDoesNotEndThePadding(t *testing.T) {
 		for range wire.FewPieces {
 			r.ask(true)
 		}
-		client, x := r.askFor(2000, false)
-		x.answer(strings.Repeat("a", 1100), wire.Stop)
+		client, x := r.ask(true)
+		for range 8 {
+			x.answer("a", wire.Open)
+		}
+		x.answer("a", wire.Stop)
 		client.rest()
 		var broken error
-		if size := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 }).Counters.Bytes; size < 2048 {
+		if size := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 }).Counters.Bytes; size < 16*32 {
 			broken = errors.New("the answer was not padded")
 		}
 		knownbug.Shows(t, broken, "not padded")
