@@ -46,6 +46,7 @@ func (c exportCmd) exportPeriod(ctx context.Context) (err error) {
 		return err
 	}
 	report := dossierReport(d)
+	report.Cautions = append(report.Cautions, witnessCautions(ctx, self)...)
 	fmt.Printf("%s. %s\n", capitals(report.Overall), report.Because)
 	printPeriod(report)
 	fmt.Printf("\nWrote %s. With the accord, \"tapseal verify\" checks it on any machine.\n", c.Out)

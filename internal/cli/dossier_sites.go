@@ -51,6 +51,9 @@ func (c exportCmd) exportSites(ctx context.Context, span recount.Span) error {
 		j := d.Judge(roster)
 		fmt.Printf("%s. %s\n\nWrote %s, whose root is %s. With the roster, \"tapseal verify\" checks it on any machine.\n",
 			capitals(j.Overall), j.Because, c.Out, d.Root())
+		for _, caution := range latest.cautions {
+			fmt.Println(caution)
+		}
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/office/console"
 )
@@ -24,6 +25,18 @@ func checkReportName(flag, path string) error {
 	return nil
 }
 
+// witnessCautions says if a witness has seen another history, or if an office cannot be asked.
+func witnessCautions(ctx context.Context, self *node.Self) (cautions []string) {
+	conflict, unasked := health.AskAboutWitnesses(ctx, self)
+	if conflict {
+		cautions = append(cautions, "A witness "+console.OtherHistory)
+	}
+	for _, office := range unasked {
+		cautions = append(cautions, office+" could not be asked whether a witness has seen another history.")
+	}
+	return cautions
+}
+
 // Run succeeds whenever it can state the standing, even if the operator is not compliant.
 func (c reportCmd) Run(ctx context.Context) error {
 	if err := checkReportName("--out", c.Out); err != nil {
@@ -37,13 +50,7 @@ func (c reportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	report := j.report(ctx)
-	conflict, unasked := health.AskAboutWitnesses(ctx, j.self)
-	if conflict {
-		report.Cautions = append(report.Cautions, "A witness "+console.OtherHistory)
-	}
-	for _, office := range unasked {
-		report.Cautions = append(report.Cautions, office+" could not be asked whether a witness has seen another history.")
-	}
+	report.Cautions = append(report.Cautions, witnessCautions(ctx, j.self)...)
 	page, err := report.File()
 	if err != nil {
 		return err

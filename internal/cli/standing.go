@@ -44,7 +44,9 @@ func (c standingCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.JSON {
-		printStanding(j.report(ctx))
+		report := j.report(ctx)
+		report.Cautions = append(report.Cautions, witnessCautions(ctx, j.self)...)
+		printStanding(report)
 	} else if err := json.NewEncoder(os.Stdout).Encode(j.standing); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Editions were compared by number, and the commands never asked the register for its own.
 
-**Fix.** `standing`, `report` and `export` first merge the register's editions. They refuse a rival, and compare digests. The first two say if the register could not be asked.
+**Fix.** `standing`, `report` and `export` first merge the register's editions. They refuse a rival, and compare digests. They say if the register could not be asked.
 
 **Cost.** One more call, of up to 5 s if the register hangs.
 

@@ -6,8 +6,8 @@
 
 **Cause.** No answer counted as no conflict.
 
-**Fix.** The report names each office that could not be asked.
+**Fix.** The report names each office that could not be asked. `export` and the text of `standing`, which never asked, now say the same.
 
-**Cost.** None.
+**Cost.** They too wait up to 3 s for an office that hangs.
 
 **Test.** `TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory`.

@@ -244,6 +244,9 @@ func TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory(t *
 	harness.Eventually(t, "the webhook to tell", func() bool { return posts.Load() > 0 })
 	harness.Eventually(t, "status to tell", inStatus)
 	harness.Eventually(t, "the report to tell", inReport)
+	for _, command := range [][]string{{"standing"}, {"export", "--last=1h", "--out", filepath.Join(t.TempDir(), "d")}} {
+		harness.Eventually(t, command[0]+" to tell", func() bool { return strings.Contains(c.Run(command...).Stdout, words) })
+	}
 	c.Kill("office-0")
 	if !inReport() {
 		t.Error("the report does not say that it could not ask about witnesses")

@@ -391,7 +391,7 @@ func (q *query) report() (any, error) {
 	}
 	for i := range e.Challenges {
 		switch {
-		case e.Challenges[i].Verdict().Outcome().String() != f.Kind:
+		case !f.isOf(e.Challenges[i].Verdict()):
 		case len(r.Challenges) < reportChallenges:
 			r.Challenges = append(r.Challenges, e.challenge(i))
 		default:
@@ -399,4 +399,9 @@ func (q *query) report() (any, error) {
 		}
 	}
 	return r, nil
+}
+
+// isOf reports whether the finding is the one that a verdict in its epoch belongs to.
+func (f *Finding) isOf(verdict evidence.Reason) bool {
+	return strings.HasPrefix(f.ID, evidence.Failure{Reason: verdict}.Cause()+"/")
 }

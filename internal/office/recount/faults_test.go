@@ -3,6 +3,7 @@ package recount_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"path"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -188,6 +191,31 @@ func TestAViolationThatWasVerifiedOutlastsItsChapterAndStaysInItsPeriod(t *testi
 		}
 		if s := r.StandingBetween(c.Accord(), after, time.Now(), ""); s.Overall == standing.NotCompliant {
 			t.Errorf("a later period: %s", s.Because)
+		}
+	})
+}
+
+func TestADossierTakesNoBundlesHashOnOneReplicasWord(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, smallCluster...)
+		c.WaitClosed(3)
+		file, honest := export(t, c, recount.Span{Last: time.Hour})
+		doctored := recount.Doctor(t, c.As("office-0"), file, func(p *recount.DossierParts) {
+			liar := &(*p.Testimonies)[0]
+			for _, data := range *p.Facts {
+				var s evidence.Summary
+				at := slices.Index(liar.Facts, sha256.Sum256(data))
+				if at >= 0 && wire.Unmarshal(data, &s) == nil && s.Epoch == 1 {
+					s.Bundle[0]++
+					c.As(liar.Signer).Sign(&s)
+					liar.Facts[at], *p.Facts = sha256.Sum256(wire.Marshal(&s)), append(*p.Facts, wire.Marshal(&s))
+				}
+			}
+			c.As(liar.Signer).Sign(liar)
+		})
+		d, err := recount.ReadDossier(c.Accord(), bytes.NewReader(doctored))
+		if err != nil || d.Reading.Epoch(1).Bundle != honest.Reading.Epoch(1).Bundle {
+			t.Error("the report would have the liar's hash, or else:", err)
 		}
 	})
 }

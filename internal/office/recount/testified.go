@@ -149,8 +149,10 @@ func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Readin
 		case !extentOf(count).covers(claimedBy(2, hints)):
 			return nil, fmt.Errorf("some of the votes or reveals of epoch %d are left out", count.Epoch)
 		case count.Closed() && count.Epoch <= t.archived:
-			for _, h := range hints {
-				count.Bundle = cmp.Or(count.Bundle, h.Bundle) // Only whether it has one matters here.
+			for k, h := range hints { // Reports print the hash, so two replicas must agree on it.
+				if slices.ContainsFunc(hints[:k], func(other hint) bool { return other.Bundle == h.Bundle }) {
+					count.Bundle = cmp.Or(count.Bundle, h.Bundle)
+				}
 			}
 		}
 	}
