@@ -33,6 +33,7 @@ var factConstructors = []func() wire.Fact{
 	func() wire.Fact { return new(Endorsement) },
 	func() wire.Fact { return new(Certificate) },
 	func() wire.Fact { return new(wire.Order) },
+	func() wire.Fact { return new(RosterNotice) },
 	func() wire.Fact { return new(Question) },
 	func() wire.Fact { return new(Reply) },
 	func() wire.Fact { return new(Opinion) },

@@ -33,7 +33,8 @@ type Memory struct {
 
 	// sure has the replicas that have given this process a milestone while they were in no doubt of their disks. Once
 	// they are a majority, the reminder is known to be no old copy.
-	sure map[string]bool
+	sure  map[string]bool
+	awake time.Time // when keptRunning was last called
 }
 
 // LoadMemory returns what self's earlier runs remembered.
@@ -123,7 +124,7 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
 				r, era := *m.kept, m.era
-				req := &pb.Reminder{Nonce: nonce, KeptRunning: len(m.sure) >= m.self.Accord().Majority()}
+				req := &pb.Reminder{Nonce: nonce, KeptRunning: m.keptRunning()}
 				m.mu.Unlock()
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
@@ -132,6 +133,13 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 			}
 		})
 	}
+	reminding.Go(func() {
+		for sleep.Beat(ctx, PollHold) {
+			m.mu.Lock()
+			m.keptRunning()
+			m.mu.Unlock()
+		}
+	})
 	for failing := false; ctx.Err() == nil; {
 		sleep.Beat(ctx, PollHold/4)
 		err := m.Save()
@@ -140,6 +148,17 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 		}
 		failing = err != nil
 	}
+}
+
+// keptRunning reports whether this process has run without a pause since it was sure. In a pause it may have missed a
+// seal. The caller holds m.mu.
+func (m *Memory) keptRunning() bool {
+	now := time.Now()
+	if max(now.Sub(m.awake), now.Round(0).Sub(m.awake.Round(0))) > 3*PollHold { // One clock stops in a suspended machine.
+		clear(m.sure)
+	}
+	m.awake = now
+	return len(m.sure) >= m.self.Accord().Majority()
 }
 
 // hear takes a replica's answer. A replica gives its milestone only if its history has the reminder, so that is never

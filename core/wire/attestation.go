@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,10 @@ type Attestation struct {
 	Signed
 }
 
+// ProxiedLink returns what a checker attests, in place of a profile, once a tap's answer has come to it through a proxy.
+// The tap cannot always tell, and behind a proxy its streams need a receipt after each piece of text.
+func ProxiedLink(tap string) Hash { return sha256.Sum256([]byte(TagPrefix + "proxied\n" + tap)) }
+
 func (*Attestation) Kind() string  { return "attestation" }
 func (t *Attestation) Key() string { return fmt.Sprintf("attestation/%s/%s", t.Profile, t.Signer) }
 
@@ -33,7 +38,8 @@ func (t *Attestation) Body(c *canon.Coder) {
 
 // Verify checks that a checker signed the attestation, and that the accord has declared the profile.
 func (t *Attestation) Verify(a *Accord) error {
-	if a.Profile(t.Profile) == nil {
+	isLink := func(tap string) bool { return ProxiedLink(tap) == t.Profile }
+	if a.Profile(t.Profile) == nil && !slices.ContainsFunc(a.NamesSince(Tap, 0), isLink) {
 		return fmt.Errorf("the accord has never declared the profile %s", t.Profile)
 	}
 	if t.Version == 0 || t.Version == 1 && !t.Able {

@@ -51,6 +51,12 @@ func (c *checker) attest(ctx context.Context) {
 				due = append(due, t)
 			}
 		}
+		for link := range c.proxied.Range {
+			if t := (&wire.Attestation{Profile: link.(wire.Hash), Version: 1, Able: true}); !known.Latest(t.Profile, c.self.Name).Able {
+				c.self.Sign(t)
+				due = append(due, t)
+			}
+		}
 		if len(due) > 0 {
 			c.submitAttestations(ctx, due)
 		}
@@ -67,8 +73,8 @@ func (c *checker) submitAttestations(ctx context.Context, batch []wire.Fact) {
 		}
 		if err != nil && ctx.Err() == nil {
 			c.fault(fmt.Errorf("%s: %w", t.Key(), err))
-		} else if err == nil {
-			c.self.Log.Info("attested", "model", c.self.Accord().Profile(t.Profile).Name, "able", t.Able)
+		} else if m := c.self.Accord().Profile(t.Profile); err == nil && m != nil {
+			c.self.Log.Info("attested", "model", m.Name, "able", t.Able)
 		}
 	}
 }

@@ -110,6 +110,7 @@ type checker struct {
 	archived  archiveWatch
 	votes     chan *evidence.Vote // signed votes that wait for submit
 
+	proxied      *sync.Map                         // the prober's
 	attestations atomic.Pointer[wire.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
@@ -138,8 +139,8 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	probes := newProber(self, c.ledger, templates)
-	probes.servable = c.servableModels
-	if probes.siblings, err = newSiblings(self, o.Roster); err != nil {
+	probes.servable, c.proxied = c.servableModels, &probes.proxied
+	if err := probes.loadRoster(o.Roster); err != nil {
 		return err
 	}
 	self.SetReady(func() error { return cmp.Or(c.checkOpeningKey(), c.checkReplayers(), probes.err()) })

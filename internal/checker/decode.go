@@ -19,15 +19,19 @@ import (
 // This file undoes what an ordinary front may do to a tap's response, as a customer's library would.
 
 // decompress returns a response's decoded body. Package http does that only if the request had no Accept-Encoding of its
-// own. An unknown coding is left as it is, and so counts as odd.
-func decompress(response *http.Response) (io.ReadCloser, error) {
+// own, which offered has. Any other coding is left as it is, since a library that lacks it reads the body as text.
+func decompress(response *http.Response, offered string) (io.ReadCloser, error) {
 	body := bufio.NewReader(response.Body)
 	if _, err := body.Peek(1); err == io.EOF {
 		return http.NoBody, nil
 	} else if err != nil {
 		return nil, err
 	}
-	switch strings.ToLower(response.Header.Get("Content-Encoding")) {
+	coding := strings.ToLower(response.Header.Get("Content-Encoding"))
+	if !strings.Contains(strings.ToLower(offered), coding) {
+		coding = ""
+	}
+	switch coding {
 	case "gzip":
 		return gzip.NewReader(body)
 	case "deflate":

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,10 +38,10 @@ func (f front) RoundTrip(r *http.Request) (*http.Response, error) {
 	}, nil
 }
 
-func (f front) probe(t *testing.T) probeResult {
-	s := &sender{transport: f}
+func (f front) probe(t *testing.T, offered ...string) probeResult {
+	s, headers := &sender{transport: f}, map[string]string{"Accept-Encoding": strings.Join(offered, ", ")}
 	body := `{"model":"nano","stream":true,"messages":[{"role":"user","content":"Hello"}]}`
-	x := s.send(t.Context(), "http://link", probeTemplate{Body: []byte(body)}, time.Minute)
+	x := s.send(t.Context(), "http://link", probeTemplate{Body: []byte(body), Headers: headers}, time.Minute)
 	if s.held.Load() != 0 {
 		t.Errorf("%d bytes are still charged", s.held.Load())
 	}
@@ -58,8 +60,11 @@ func TestAProbeDecodesWhatACustomersLibraryWould(t *testing.T) {
 		w := writer(&packed)
 		io.WriteString(w, text)
 		w.Close()
-		if x := (front{200, coding, packed.Bytes()}).probe(t); string(x.response) != text || x.err != nil {
+		if x := (front{200, coding, packed.Bytes()}).probe(t, coding); string(x.response) != text || x.err != nil {
 			t.Errorf("%s gave %q: %v", coding, x.response, x.err)
+		}
+		if x := (front{200, coding, []byte(text)}).probe(t, "identity"); string(x.response) != text {
+			t.Errorf("text that was only labelled %s gave %q", coding, x.response)
 		}
 	}
 }
@@ -94,8 +99,8 @@ func TestAProbeIsSentAgainWheneverACustomersLibraryWould(t *testing.T) {
 			t.Errorf("after %d: %v", status, got)
 		}
 	}
-	if !(probeResult{connected: true, err: io.EOF}).wouldBeRetried() {
-		t.Error("not after a broken connection")
+	if !(probeResult{err: syscall.ECONNREFUSED}).wouldBeRetried() {
+		t.Error("not after a refused connection")
 	}
 }
 

@@ -55,15 +55,16 @@ type prober struct {
 	ledger    *ledger.Client
 	sender    sender
 	templates []probeTemplate
-	servable  func() []string    // the models that taps admit now; may be nil
-	sent      func(found string) // adds one to a metric
-	siblings  *receipt.Verifier  // of the roster; may be nil
+	servable  func() []string                  // the models that taps admit now; may be nil
+	sent      func(found string)               // adds one to a metric
+	siblings  atomic.Pointer[receipt.Verifier] // of the roster; may be nil
 	counters  *probeCounters
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
 	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
 	lookUps sharedLookUps
+	proxied sync.Map     // the set of each [wire.ProxiedLink] that this checker has seen for itself
 	missing sync.Map     // from a tap's name to its first missingReceipt
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
@@ -280,6 +281,9 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	if tested {
 		p.counters.gotReceipt(link.Tap, time.Now())
 	}
+	if release != nil && x.signedAnother {
+		p.proxied.Store(wire.ProxiedLink(release.Lane.Tap), nil)
+	}
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)
 	}
@@ -311,7 +315,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 		}
 	}
 	p.testify(ctx, link, tap.Public, x, found, report)
-	return x.wouldBeRetried()
+	return x.wouldBeRetried() && (x.connected || !link.Gap) // A closed port in a gap is probed often enough.
 }
 
 // checkRecord returns what a probe has found, once its receipt has been looked up in the lane. The last result is false
@@ -447,7 +451,10 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 		probed := a
 		a = p.self.Accord()
 		found, release = x.examine(a, tap)
-		if found.mayBeUnrecorded() && p.siblings != nil {
+		if _, _, streamed := readLeniently(x.response); found.mayBeUnrecorded() && (streamed+x.receipt != "" || x.signed != nil) {
+			if !p.retry(ctx, keptBypasses, func() error { return p.learnRoster(ctx) }) {
+				return found, nil, false
+			}
 			found = p.atSibling(ctx, x, sent, found)
 		}
 		if found.mayBeUnrecorded() && !p.beganInTime(probed, tap, x) && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {

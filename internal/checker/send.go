@@ -67,6 +67,7 @@ type probeResult struct {
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
+	signedAnother     bool             // it has a statement about another connection
 	err               error            // why the response is missing or incomplete
 }
 
@@ -80,12 +81,11 @@ func (x probeResult) abandoned() bool {
 	return errors.Is(x.err, errStalled) || errors.Is(x.err, errNoRoom) || errors.Is(x.err, context.DeadlineExceeded)
 }
 
-// wouldBeRetried reports whether OpenAI's and Anthropic's libraries would send the request again, and could be told
-// apart from a new client.
+// wouldBeRetried reports whether OpenAI's and Anthropic's libraries would send the request again.
 func (x probeResult) wouldBeRetried() bool {
 	statuses := []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
 	return slices.Contains(statuses, x.status) || x.status >= 500 || x.status >= 400 && x.toldToRetry ||
-		x.connected && x.err != nil && !x.abandoned()
+		x.err != nil && !errors.Is(x.err, errNoRoom)
 }
 
 // failure says why a probe got no receipt, in text that is safe to log.
@@ -179,10 +179,11 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
 	x.signed, x.toldToRetry = signedConnection(response), response.Header.Get("X-Should-Retry") == "true"
+	x.signedAnother = x.signed == nil && response.Header.Get(openai.ConnectionHeader) != ""
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
 	go s.endIfStalled(ctx, cancel, x, &received)
-	decoded, err := decompress(response)
+	decoded, err := decompress(response, r.Header.Get("Accept-Encoding"))
 	if err != nil {
 		x.err = err
 		return x

@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
@@ -22,41 +19,58 @@ import (
 // This file keeps a link that has failed over to another site of the roster from being taken for a bypass. The checker
 // has no key at that site, so it checks the receipt as any user would, through the office's public API.
 
-// newSiblings returns a verifier of the receipts of every site in a roster's file, or nil if path is empty.
-func newSiblings(self *node.Self, path string) (*receipt.Verifier, error) {
+// loadRoster takes the sites of a roster's file as siblings, unless path is empty.
+func (p *prober) loadRoster(path string) error {
 	if path == "" {
-		return nil, nil
+		return nil
 	}
 	roster, err := accord.LoadRoster(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if !listsSite(roster, self.Accord()) {
-		self.Log.Warn("until the roster lists this site, receipts from its sites count as a bypass", "file", path)
+	if !roster.Lists(p.self.Accord()) {
+		p.self.Log.Warn("until the roster lists this site, receipts from its sites count as a bypass", "file", path)
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine)}
+	return p.adoptRoster(roster)
+}
+
+// learnRoster takes the roster of which the office has given notice, if that knows more than the checker's own.
+func (p *prober) learnRoster(ctx context.Context) error {
+	roster, err := p.ledger.Roster(ctx)
+	known := p.siblings.Load()
+	if roster == nil || known != nil && known.Roster().Lists(p.self.Accord()) && len(known.Roster()) >= len(roster) {
+		return err
+	}
+	if err := p.adoptRoster(roster); err != nil {
+		p.self.Log.Warn("cannot use the roster that the office has given", "error", err)
+	}
+	return nil
+}
+
+func (p *prober) adoptRoster(roster evidence.Roster) error {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(p.self.Machine)}
 	transport.DisableKeepAlives = true
 	v, err := receipt.NewVerifier(context.Background(), receipt.Config{
 		Roster: roster, Console: roster.Latest().Register, HTTPClient: &http.Client{Transport: transport},
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err == nil {
+		p.siblings.Store(v)
 	}
-	return v, nil
-}
-
-func listsSite(roster evidence.Roster, a *wire.Accord) bool {
-	return slices.ContainsFunc(roster.Latest().Sites, func(s evidence.Site) bool { return s.Accord == a.ID() })
+	return err
 }
 
 // atSibling judges again a probe that has no valid receipt from this site, and was found to be as given. The result is
 // rerouted if another site has it on record. It is odd, which accuses nobody, if the office does not say within
 // lookUpFor.
 func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, found sighting) sighting {
+	siblings := p.siblings.Load()
+	if siblings == nil {
+		return found
+	}
 	_, ended, streamed := readLeniently(x.response)
 	reached := func(site *receipt.Verifier) bool { return site.Accord() != nil && x.reachedTap(site.Accord()) }
-	if found != unreceipted && listsSite(p.siblings.Roster(), p.self.Accord()) &&
-		slices.ContainsFunc(p.siblings.Sites(), reached) {
+	if found != unreceipted && siblings.Roster().Lists(p.self.Accord()) &&
+		slices.ContainsFunc(siblings.Sites(), reached) {
 		return dark
 	}
 	e := &receipt.Exchange{Request: x.request, Response: x.response, Receipt: cmp.Or(streamed, x.receipt), Sent: sent}
@@ -85,12 +99,13 @@ func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, f
 
 // askSibling has the site that gave a receipt look it up. If it is missing, that site gets a finding.
 func (p *prober) askSibling(ctx context.Context, e *receipt.Exchange) (receipt.State, error) {
-	if !listsSite(p.siblings.Roster(), p.self.Accord()) { // A later edition may.
-		if err := p.siblings.Refresh(ctx); err != nil || !listsSite(p.siblings.Roster(), p.self.Accord()) {
+	siblings := p.siblings.Load()
+	if !siblings.Roster().Lists(p.self.Accord()) { // A later edition may.
+		if err := siblings.Refresh(ctx); err != nil || !siblings.Roster().Lists(p.self.Accord()) {
 			return "", cmp.Or(err, receipt.ErrInvalid)
 		}
 	}
-	site, err := p.siblings.Site(ctx, e)
+	site, err := siblings.Site(ctx, e)
 	if err != nil {
 		return "", err
 	}

@@ -55,6 +55,7 @@ var access = rpc.Access{
 	pb.Replica_Remind_FullMethodName:     {wire.Office, wire.Checker, wire.Tap},
 	pb.Replica_Orders_FullMethodName:     {wire.Office},
 	pb.Replica_Book_FullMethodName:       {wire.Office},
+	pb.Replica_Roster_FullMethodName:     {wire.Checker},
 	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
 	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 
@@ -405,6 +406,12 @@ func (s *service) Orders(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
 			reply.Facts = append(reply.Facts, wire.Marshal(&o))
 		}
 		return reply, nil
+	})
+}
+
+func (s *service) Roster(ctx context.Context, _ *pb.Cursor) (*pb.Facts, error) {
+	return answerNow(ctx, s.copier.fresh, func(state rules.State) (*pb.Facts, error) {
+		return factsReply(state, 0, state.RosterNotice()...), nil
 	})
 }
 

@@ -10,8 +10,6 @@
 
 Interim receipts for everybody would need no such signs, but would triple the bytes of every stream. Probes cannot ask for them, since a front could then pick probes out.
 
-**What is left.** A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. It must add a header.
-
-No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But this is a bug, and not a limit: interim receipts for everybody would cure it, at the price above. So might a cheaper design, which is not built. A checker can see the proxy, because its probes get valid receipts on connections that no tap signed. Two checkers could tell the tap so, outside the probes. The test's case "that gives no sign" is expected to fail until then.
+A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But a checker sees the proxy, because its probes get valid receipts beside a statement about another connection. It attests that in the ledger, as it does a profile. Once two have, all the tap's streams get interim receipts, for good. That excuses nothing, so a cheat gains nothing.
 
 **Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and `TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo`, in `core/api`.

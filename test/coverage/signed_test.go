@@ -17,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -142,12 +141,11 @@ func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 	for name, p := range map[string]struct {
 		tap, host  string
 		says, alpn bool
-		knownBug   bool
 	}{
 		"that says it is one": {tap: "tap-0", says: true, alpn: true},
 		"that offers no ALPN": {tap: "tap-0", host: "upstream"},
 		"that fails over":     {tap: "tap-1", alpn: true},
-		"that gives no sign":  {tap: "tap-0", alpn: true, knownBug: true},
+		"that gives no sign":  {tap: "tap-0", alpn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -173,15 +171,13 @@ func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 				if strings.Contains(log, "broke off") || strings.Contains(log, "is not the tap's") {
 					broken = errors.New("a probe got text with no proof")
 				}
-				if p.knownBug {
-					knownbug.Shows(t, broken, "text with no proof")
-				} else if broken != nil {
+				if broken != nil {
 					t.Error(broken)
 				}
 				if strings.Contains(log, "without a valid receipt") {
 					t.Error("a probe accuses the operator")
 				}
-				if !p.knownBug && c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
+				if c.Metric("checker-0", `checker_probes_total{found="interrupted"}`) == 0 {
 					t.Error("no answer was cut")
 				}
 			})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func TestTapsGiveBackTheRecordsThatRestoredReplicasLack(t *testing.T) {
@@ -125,5 +126,46 @@ func TestVotesThatRestoredReplicasLackAreCastAgain(t *testing.T) {
 		c.Restart("replica")
 		c.WaitReady("replica")
 		bubble.Eventually(t, "the verdicts again", func() bool { return c.Progress().Frozen >= 1 })
+	})
+}
+
+func TestAReplicaStartsOnSlowDisksWhateverTheBacklog(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=200ms", "--policy=overdue=10m")
+		c.Kill("replayer-1", "replayer-2")
+		stop := c.StartLoad(bubble.Load{Rate: 20})
+		for epoch := uint64(50); epoch <= 400; epoch += 50 {
+			c.WaitSealed(epoch)
+		}
+		stop()
+		c.SlowDisk(300*time.Millisecond, "replica")
+		c.Restart("replica-3")
+		if !bubble.Within(time.Minute, func() bool { return c.Ready("replica-3") == nil }) {
+			t.Error(c.Ready("replica-3"))
+		}
+	})
+}
+
+func TestCheckersThatWerePausedOverALostSealAreNoWitnesses(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s")
+		c.AllowHalt()
+		c.WaitSealed(1)
+		time.Sleep(2 * time.Second)
+		c.Pause("checker")
+		time.Sleep(time.Second)
+		restore := c.backUpAll("replica", "tap", "vault")
+		c.WaitSealed(2)
+		time.Sleep(3 * time.Second)
+		c.Kill("office")
+		restore()
+		c.Restart("replica", "tap", "vault")
+		c.Resume("checker")
+		c.WaitReady("replica")
+		if bubble.Within(12*time.Second, func() bool { return c.Progress().Published > 1 }) {
+			t.Fatal("epoch 2 has a second root")
+		}
 	})
 }

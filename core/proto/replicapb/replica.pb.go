@@ -2197,7 +2197,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash2\xdb\x0f\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash2\x96\x10\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x125\n" +
@@ -2228,7 +2228,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
 	"\x06Orders\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
-	"\x04Book\x12\x18.tapseal.replica.Booking\x1a\x17.tapseal.replica.Booked\x128\n" +
+	"\x04Book\x12\x18.tapseal.replica.Booking\x1a\x17.tapseal.replica.Booked\x129\n" +
+	"\x06Roster\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\aEndorse\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
@@ -2325,44 +2326,46 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	28, // 38: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
 	16, // 39: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
 	14, // 40: tapseal.replica.Replica.Book:input_type -> tapseal.replica.Booking
-	16, // 41: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	16, // 42: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 43: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 44: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	18, // 45: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	21, // 46: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	17, // 47: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
-	17, // 48: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	24, // 49: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	24, // 50: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	17, // 51: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	13, // 52: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	17, // 53: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 54: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 55: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 56: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	26, // 57: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 58: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 59: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	17, // 60: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	27, // 61: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	17, // 62: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 63: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	17, // 64: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	17, // 65: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	17, // 66: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	17, // 67: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
-	17, // 68: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	17, // 69: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	30, // 70: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	17, // 71: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	15, // 72: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
-	17, // 73: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	17, // 74: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	17, // 75: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	17, // 76: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	45, // [45:77] is the sub-list for method output_type
-	13, // [13:45] is the sub-list for method input_type
+	16, // 41: tapseal.replica.Replica.Roster:input_type -> tapseal.replica.Cursor
+	16, // 42: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	16, // 43: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 44: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 45: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	18, // 46: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	21, // 47: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	17, // 48: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	17, // 49: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	24, // 50: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	24, // 51: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	17, // 52: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	13, // 53: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	17, // 54: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 55: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 56: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 57: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	26, // 58: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 59: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 60: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	17, // 61: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	27, // 62: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	17, // 63: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 64: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	17, // 65: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	17, // 66: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	17, // 67: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	17, // 68: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
+	17, // 69: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	17, // 70: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	30, // 71: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	17, // 72: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	15, // 73: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
+	17, // 74: tapseal.replica.Replica.Roster:output_type -> tapseal.replica.Facts
+	17, // 75: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	17, // 76: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	17, // 77: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	17, // 78: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	46, // [46:79] is the sub-list for method output_type
+	13, // [13:46] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name

@@ -47,6 +47,7 @@ const (
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 	Replica_Orders_FullMethodName       = "/tapseal.replica.Replica/Orders"
 	Replica_Book_FullMethodName         = "/tapseal.replica.Replica/Book"
+	Replica_Roster_FullMethodName       = "/tapseal.replica.Replica/Roster"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
 	Replica_Endorse_FullMethodName      = "/tapseal.replica.Replica/Endorse"
@@ -127,6 +128,8 @@ type ReplicaClient interface {
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	Book(ctx context.Context, in *Booking, opts ...grpc.CallOption) (*Booked, error)
+	// Roster returns the latest evidence.RosterNotice, if any.
+	Roster(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
@@ -453,6 +456,16 @@ func (c *replicaClient) Book(ctx context.Context, in *Booking, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *replicaClient) Roster(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Roster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -567,6 +580,8 @@ type ReplicaServer interface {
 	// Orders returns each wire.Order that waits for a seal.
 	Orders(context.Context, *Cursor) (*Facts, error)
 	Book(context.Context, *Booking) (*Booked, error)
+	// Roster returns the latest evidence.RosterNotice, if any.
+	Roster(context.Context, *Cursor) (*Facts, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
@@ -669,6 +684,9 @@ func (UnimplementedReplicaServer) Orders(context.Context, *Cursor) (*Facts, erro
 }
 func (UnimplementedReplicaServer) Book(context.Context, *Booking) (*Booked, error) {
 	return nil, status.Error(codes.Unimplemented, "method Book not implemented")
+}
+func (UnimplementedReplicaServer) Roster(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Roster not implemented")
 }
 func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
@@ -1186,6 +1204,24 @@ func _Replica_Book_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Roster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Roster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Roster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Roster(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -1364,6 +1400,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Book",
 			Handler:    _Replica_Book_Handler,
+		},
+		{
+			MethodName: "Roster",
+			Handler:    _Replica_Roster_Handler,
 		},
 		{
 			MethodName: "Notes",

@@ -14,8 +14,10 @@ import (
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/recount"
 )
 
@@ -150,16 +152,34 @@ func (f *follower) open(v *View) error {
 	return nil
 }
 
+// tell gives the site's checkers the roster, through its ledger, and reports whether it could.
+func (f *follower) tell(ctx context.Context, roster evidence.Roster) bool {
+	if f.self == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
+	notice := &evidence.RosterNotice{Roster: roster}
+	f.self.Sign(notice)
+	return ledger.New(f.self).Save(ctx, notice) == nil
+}
+
 func (f *follower) close() {
 	if f.self != nil {
 		f.self.Close()
 	}
 }
 
-func (f *follower) run(ctx context.Context) {
+// Unless latest is nil, it also tells the site of each new edition.
+func (f *follower) run(ctx context.Context, latest *atomic.Pointer[listed]) {
 	defer f.close()
-	for ctx.Err() == nil {
+	for told := 0; ctx.Err() == nil; {
 		f.read(ctx)
+		if latest != nil && f.view.Load().Err == nil {
+			if roster := latest.Load().roster; len(roster) > told && f.tell(ctx, roster) {
+				told = len(roster)
+			}
+		}
 		select {
 		case <-ctx.Done():
 		case <-f.wake:

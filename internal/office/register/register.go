@@ -121,7 +121,7 @@ func (r *Register) Run(ctx context.Context) {
 	failing := false
 	for added := r.listed.Load().followers; ctx.Err() == nil; {
 		for _, f := range added {
-			wg.Go(func() { f.run(ctx) })
+			wg.Go(func() { f.run(ctx, &r.listed) })
 		}
 		err := *r.failed.Load()
 		if err != nil && !failing {
@@ -143,7 +143,7 @@ func (r *Register) Read(ctx context.Context) {
 		f.read(ctx)
 		following.Go(func() {
 			sleep.For(ctx, refresh)
-			f.run(ctx)
+			f.run(ctx, nil)
 		})
 	})
 	stop()

@@ -53,6 +53,8 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer, err = f.Signer, s.admitOrder(f)
 	case *wire.Attestation:
 		signer = f.Signer
+	case *evidence.RosterNotice:
+		signer = f.Signer
 	case *evidence.Probe:
 		signer = f.Signer
 		if f.Lane.Number > s.LatestLane(f.Lane.Tap) {

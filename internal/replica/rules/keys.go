@@ -62,6 +62,9 @@ var (
 	// processes, which matters if it restarts.
 	probeReports = prefix[*evidence.ProbeReport]{"probes/", statement[evidence.ProbeReport]()}
 
+	// roster holds the office's latest notice of the roster, which no rule looks at.
+	rosterKey = keyOf(new(evidence.RosterNotice))
+
 	// note/HASH holds an inspector's note, which no rule looks at.
 	notes = prefix[*evidence.Note]{"note/", statement[evidence.Note]()}
 

@@ -312,6 +312,7 @@ type ColdNotes struct {
 	rolledBack   bool
 	awaitsVaults bool
 	reminders    []string
+	awaitedTaps  []string     // see [State.AwaitsRecords]
 	lanes        []ClosedLane // each with its size at a cold start, and the date of that or 0
 }
 
@@ -319,6 +320,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 	c.Bool(&n.rolledBack)
 	c.Bool(&n.awaitsVaults)
 	canon.List(c, &n.reminders, func(name *string, c *canon.Coder) { c.Name(name) })
+	canon.List(c, &n.awaitedTaps, func(name *string, c *canon.Coder) { c.Name(name) })
 	canon.List(c, &n.lanes, (*ClosedLane).code)
 }
 
@@ -328,6 +330,9 @@ func (s State) ColdNotes() *ColdNotes {
 	for _, node := range s.Accord.Nodes {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
+		}
+		if s.AwaitsRecords(node.Name) {
+			n.awaitedTaps = append(n.awaitedTaps, node.Name)
 		}
 	}
 	for _, id := range coldSizes.lanes(s) {
@@ -363,6 +368,10 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
 		if len(others) >= enough {
 			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
+		}
+		heard := func(n ColdNotes) bool { return !slices.Contains(n.awaitedTaps, node.Name) }
+		if since := coldTap(node.Name); len(slices.DeleteFunc(slices.Clone(sources), heard)) >= enough && !since.exists(s) {
+			change.Put = append(change.Put, s.stamp(since))
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(sizes), wire.LaneID.Compare) {

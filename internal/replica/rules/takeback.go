@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"time"
+
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -10,11 +12,14 @@ import (
 // only the tap can tell whether any are missing, so no seal closes one of its lanes until it has been heard. A tap that
 // stays away is given up after [evidence.LongestPutOff].
 
+// coldTap returns the key of a tap's wait. It ends in a slash, so that it is no prefix of another tap's.
+func coldTap(tap string) key[time.Duration] { return coldTaps.under(tap).named("") }
+
 // awaitRecords returns the notes that begin the wait. Another cold start does not prolong one.
 func (s State) awaitRecords() (notes []kv.Entry) {
 	for _, tap := range s.Accord.Names(wire.Tap) {
-		if s.HasReminded(tap) && !coldTaps.under(tap).named("").exists(s) {
-			notes = append(notes, s.stamp(coldTaps.under(tap).named("")))
+		if s.HasReminded(tap) && !coldTap(tap).exists(s) {
+			notes = append(notes, s.stamp(coldTap(tap)))
 		}
 	}
 	return notes
@@ -22,7 +27,7 @@ func (s State) awaitRecords() (notes []kv.Entry) {
 
 // AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
 func (s State) AwaitsRecords(tap string) bool {
-	since := coldTaps.under(tap).named("")
+	since := coldTap(tap)
 	n, _ := s.Accord.Node(tap)
 	return n.Role == wire.Tap && since.exists(s) && s.Now()-s.timeOf(since) < evidence.LongestPutOff
 }

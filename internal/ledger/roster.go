@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// Roster returns the latest roster of which the office has given notice, or nil. It asks a majority, so that no liar can
+// hide one.
+func (c *Client) Roster(ctx context.Context) (latest evidence.Roster, _ error) {
+	lists, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]evidence.RosterNotice, error) {
+		p, err := quorum.Fetch[evidence.RosterNotice](ctx, replica.Client, replicapb.ReplicaClient.Roster, 0)
+		return p.Facts, err
+	})
+	for _, notice := range slices.Concat(lists...) {
+		if len(notice.Roster) > len(latest) {
+			latest = notice.Roster
+		}
+	}
+	return latest, err
+}

@@ -1,0 +1,75 @@
+package replicas
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/knownbug"
+)
+
+// These show bugs that are open. docs/known-issues.md describes each.
+
+func TestATapsLastSecondOutlastsAPowerCutAndARestore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=8s")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		c.HangDisk("tap-0") // so that its next sync is sure to be too late
+		answers := c.Chat(2)
+		c.Crash("tap-0")
+		c.MendDisk("tap-0")
+		restore()
+		c.Restart("replica", "tap-0")
+		c.WaitClosed(1)
+		var broken error
+		if states := c.Receipts(answers...); states["sealed"] != len(answers) {
+			broken = fmt.Errorf("the receipts are %v", states)
+		}
+		knownbug.Shows(t, broken, "missing")
+	})
+}
+
+func TestACheatThatDeletesALostOpeningIsConvicted(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := awaitingVerdicts(t, "--vaults=3", "--policy=give_up=5s", "--cheat=other-model=1")
+		c.loseCases(c.Names("vault")...)
+		c.loseOpenings()
+		bubble.Eventually(t, "the verdicts", func() bool { return c.Progress().Frozen >= 1 })
+		var broken error
+		if v := c.Epochs()[0].Verdicts(); v.Unreplayed > 0 {
+			broken = fmt.Errorf("%d challenges were given up", v.Unreplayed)
+		}
+		knownbug.Shows(t, broken, "given up")
+	})
+}
+
+func TestAnOfficesOutageDoesNotUseUpTheReceiptWindow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--receipt-window=12s", "--policy=hold=0")
+		answers := c.Chat(1)
+		c.WaitClosed(1)
+		c.Kill("office")
+		time.Sleep(16 * time.Second)
+		c.Restart("office")
+		c.Settle()
+		var broken error
+		if states := c.Receipts(answers...); states["sealed"] == 0 {
+			broken = fmt.Errorf("the receipts are %v", states)
+		}
+		knownbug.Shows(t, broken, "expired")
+	})
+}
+
+func TestThreeSoundReplicasStartWithoutTheFourth(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3")
+		c.AllowHalt()
+		c.Kill("replica")
+		c.Restart("replica-0", "replica-1", "replica-2")
+		time.Sleep(15 * time.Second)
+		knownbug.Shows(t, c.Ready("replica-0"), "waiting for all other replicas")
+	})
+}
