@@ -76,6 +76,7 @@ type tap struct {
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
 	memory  memory
+	proxied atomic.Bool // two checkers have seen a proxy in front of the tap
 	writers api.Writers
 
 	draining  atomic.Bool
@@ -149,7 +150,10 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	background.Go(func() { t.relay.Memory.Run(lanes, t.remind) })
 	background.Go(func() { t.openLanes(lanes) })
 	background.Go(func() {
-		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) { t.attestations.Store(&ts) })
+		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) {
+			t.attestations.Store(&ts)
+			t.proxied.Store(ts.Attested(wire.ProxiedLink(self.Name)))
+		})
 	})
 	defer func() { stop(); background.Wait() }()
 	go t.checkSeals(lanes)
@@ -387,6 +391,7 @@ func (t *tap) Start(call *api.Call) (cancel func(wire.FinishReason), err error) 
 	if s == nil || s.writer.Err() != nil {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
+	call.Unsigned = call.Unsigned || call.Request.Stream && t.proxied.Load()
 	cancel, err = t.start(s, call)
 	if err != nil && s.ticker != nil {
 		return s.refuseOnSchedule(call, err)
