@@ -62,6 +62,7 @@ func TestAVoteThatComesBeforeItsCertificateIsSentAgain(t *testing.T) {
 		self := nodes.Self("checker-0")
 		c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *evidence.Vote, 10)}
 		c.registerMetrics()
+		c.queue = c.ledger.Unvoted()
 		c.cast(t.Context(), wire.Reveal{Epoch: 1}, decision{reason: evidence.DeadlinePassed})
 		running.Go(func() { c.submit(t.Context()) })
 		nodetest.Eventually(t, "the vote is saved", func() bool { return replica.saved.Load() >= 6 })

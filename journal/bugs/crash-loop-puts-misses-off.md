@@ -6,7 +6,7 @@
 
 **Cause.** Each restart took 5 s off the vaults' silence, with no bound.
 
-**Fix.** While another tap offers the draw, one tap does so at most three times between two openings. A miss still needs a vault's word that it has given up.
+**Fix.** While another tap offers the draw, one tap takes off at most a minute between two openings. A miss still needs a vault's word that it has given up.
 
 **Cost.** None.
 

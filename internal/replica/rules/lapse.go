@@ -54,7 +54,7 @@ const handInAgain = 5 * time.Second
 
 // mostSetBacks is how often one tap sets the count back, between two openings, while the vaults could use another. A
 // tap in a crash loop would otherwise put the misses off for ever.
-const mostSetBacks = 3
+const mostSetBacks = int(time.Minute / handInAgain)
 
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.

@@ -62,7 +62,7 @@ func TestATapThatStopsAtItsRetirementLeavesNoFinding(t *testing.T) {
 
 func TestARetiringLinkIsHeldToItsTermsUntilItsEpoch(t *testing.T) {
 	w, id := retiring(t)
-	if links := w.State().Links(w.LastHeard); len(links) != 2 {
+	if links := w.State().Links(w.LastHeard); len(links) != 1 || links[0].Tap != id.Tap { // not yet its successor
 		t.Errorf("the checkers are told to probe %v", links)
 	}
 	w.Probe(0, id, evidence.ProbeBypass)
