@@ -391,7 +391,6 @@ func (t *tap) Start(call *api.Call) (cancel func(wire.FinishReason), err error) 
 	if s == nil || s.writer.Err() != nil {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
-	call.Unsigned = call.Unsigned || call.Request.Stream && t.proxied.Load()
 	cancel, err = t.start(s, call)
 	if err != nil && s.ticker != nil {
 		return s.refuseOnSchedule(call, err)

@@ -139,7 +139,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	probes := newProber(self, c.ledger, templates)
-	probes.servable, c.proxied = c.servableModels, &probes.proxied
+	probes.servable, c.proxied = c.servableModels, &probes.sender.proxied
 	if err := probes.loadRoster(o.Roster); err != nil {
 		return err
 	}

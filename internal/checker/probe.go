@@ -64,7 +64,6 @@ type prober struct {
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
 	lookUps sharedLookUps
-	proxied sync.Map     // the set of each [wire.ProxiedLink] that this checker has seen for itself
 	missing sync.Map     // from a tap's name to its first missingReceipt
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
@@ -280,9 +279,6 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	live, tested := wasLive && after.live(link.Tap), found == receipted
 	if tested {
 		p.counters.gotReceipt(link.Tap, time.Now())
-	}
-	if release != nil && x.signedAnother {
-		p.proxied.Store(wire.ProxiedLink(release.Lane.Tap), nil)
 	}
 	if counts && live && refused && found == dark {
 		counts, tested = p.judgeRefusal(ctx, link)

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,6 @@ type probeResult struct {
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
-	signedAnother     bool             // it has a statement about another connection
 	err               error            // why the response is missing or incomplete
 }
 
@@ -130,6 +130,7 @@ type sender struct {
 	transport http.RoundTripper
 	accord    func() *wire.Accord
 	held      atomic.Int64 // of sendingBytes
+	proxied   sync.Map     // the set of each [wire.ProxiedLink] whose tap has signed another connection than a probe's
 }
 
 // send posts a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
@@ -179,7 +180,9 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
 	x.signed, x.toldToRetry = signedConnection(response), response.Header.Get("X-Should-Retry") == "true"
-	x.signedAnother = x.signed == nil && response.Header.Get(openai.ConnectionHeader) != ""
+	if stated := statedConnection(response); x.signed == nil && stated != nil && stated.Verify(s.accord()) == nil {
+		s.proxied.Store(wire.ProxiedLink(stated.Signer), nil)
+	}
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
 	go s.endIfStalled(ctx, cancel, x, &received)
@@ -208,9 +211,18 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 
 // signedConnection returns the statement in a response's header, if it is about the connection that brought it.
 func signedConnection(response *http.Response) *wire.Connection {
-	own, stated := api.ConnectionOf(response.TLS), new(wire.Connection)
+	own, stated := api.ConnectionOf(response.TLS), statedConnection(response)
+	if own == nil || stated == nil || stated.Binding != own.Binding {
+		return nil
+	}
+	return stated
+}
+
+// statedConnection returns the statement in a response's header, or nil.
+func statedConnection(response *http.Response) *wire.Connection {
+	stated := new(wire.Connection)
 	data, err := base64.RawURLEncoding.DecodeString(response.Header.Get(openai.ConnectionHeader))
-	if own == nil || err != nil || wire.Unmarshal(data, stated) != nil || stated.Binding != own.Binding {
+	if err != nil || wire.Unmarshal(data, stated) != nil {
 		return nil
 	}
 	return stated

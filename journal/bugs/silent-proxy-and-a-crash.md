@@ -10,6 +10,6 @@
 
 Interim receipts for everybody would need no such signs, but would triple the bytes of every stream. Probes cannot ask for them, since a front could then pick probes out.
 
-A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But a checker sees the proxy, because its probes get valid receipts beside a statement about another connection. It attests that in the ledger, as it does a profile. Once two have, all the tap's streams get interim receipts, for good. That excuses nothing, so a cheat gains nothing.
+A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But a checker sees the proxy, because its probes get the tap's statement about another connection. It attests that in the ledger, as it does a profile. Once two have, all the tap's streams get interim receipts, for good. That excuses nothing, so a cheat gains nothing.
 
 **Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and `TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo`, in `core/api`.

@@ -28,7 +28,6 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/allkeys"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -138,7 +137,7 @@ func New(t testing.TB, flags ...string) *Cluster {
 		h := c.host(name)
 		self, err := node.NewOn(h.NewProcess(), c.accord, name, c.Secrets(name), h.Dir, slog.New(slog.DiscardHandler))
 		c.check(err)
-		c.check(replica.Create(self, rules.AwaitFounders()))
+		c.check(replica.Create(self))
 	}
 	return c
 }

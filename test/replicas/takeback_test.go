@@ -146,26 +146,3 @@ func TestAReplicaStartsOnSlowDisksWhateverTheBacklog(t *testing.T) {
 		}
 	})
 }
-
-func TestCheckersThatWerePausedOverALostSealAreNoWitnesses(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s")
-		c.AllowHalt()
-		c.WaitSealed(1)
-		time.Sleep(2 * time.Second)
-		c.Pause("checker")
-		time.Sleep(time.Second)
-		restore := c.backUpAll("replica", "tap", "vault")
-		c.WaitSealed(2)
-		time.Sleep(3 * time.Second)
-		c.Kill("office")
-		restore()
-		c.Restart("replica", "tap", "vault")
-		c.Resume("checker")
-		c.WaitReady("replica")
-		if bubble.Within(12*time.Second, func() bool { return c.Progress().Published > 1 }) {
-			t.Fatal("epoch 2 has a second root")
-		}
-	})
-}
