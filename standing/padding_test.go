@@ -1,10 +1,12 @@
 package standing
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestPaddingDoesNotSwellTheShareOfOutputThatIsHeldAgainstTheOperator(t *testing.T) {
@@ -15,5 +17,13 @@ func TestPaddingDoesNotSwellTheShareOfOutputThatIsHeldAgainstTheOperator(t *test
 		if got := EstimateIn([]*evidence.Summary{e}, wire.ByByte).AtLeast; got > truth || got < truth-0.1 {
 			t.Errorf("%.3f of what was delivered is bad, and the bound is %.3f", truth, got)
 		}
+	}
+}
+
+func TestTheCountOfFailuresSaysHowManyWereFollowUps(t *testing.T) {
+	e := &evidence.Summary{Epoch: 1, Drawn: true, FollowUps: evidence.Verdicts{Challenges: 5, Mismatch: 5}}
+	c := assessAnswers(nodetest.New(t, nil).Accord, Evidence{Epochs: []*evidence.Summary{e}})
+	if !strings.Contains(c.Because, "5 were follow-ups") {
+		t.Error(c.Because)
 	}
 }

@@ -290,7 +290,7 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 	stalled := e.stalled(a)
 	switch {
 	case failures != "":
-		c.Claim = Claim{Violated, failures}
+		c.Claim = Claim{Violated, failures + describeFollowUps(due)}
 	case stalled != "":
 		c.Claim = Claim{Unconfirmed, stalled}
 	case slices.ContainsFunc(due, func(s *evidence.Summary) bool { return s.Verdicts().Unreplayed > 0 }):
@@ -373,6 +373,21 @@ func describeFailures(epochs []*evidence.Summary, mismatched string, pick func(*
 		return ""
 	}
 	return strings.Join(failures, ", and ") + "."
+}
+
+// describeFollowUps returns "", or a space and a sentence that says why the shares count fewer failures than the claim.
+func describeFollowUps(epochs []*evidence.Summary) string {
+	var failed uint64
+	for _, e := range epochs {
+		failed += uint64(e.FollowUps.Mismatch + e.FollowUps.Missed)
+	}
+	switch failed {
+	case 0:
+		return ""
+	case 1:
+		return " One was a follow-up, which no share counts."
+	}
+	return fmt.Sprintf(" %d were follow-ups, which no share counts.", failed)
 }
 
 func countSamples(n uint64) string {

@@ -210,9 +210,17 @@ func TestAnOldEpochThatCannotBeReadIsRefusedAndNotLeftOut(t *testing.T) {
 			c.drive(name).FailReads("history/0000000009", syscall.EIO)
 		}
 		c.pass(5 * time.Second)
-		_, _, observing := c.office.Pinned("replica-0").Observations(c.ctx, ledger.EpochRange{Through: 20}, 0)
-		if _, listing := c.office.Pinned("replica-0").Epochs(c.ctx, 1, 20); observing == nil || listing == nil {
-			t.Errorf("the errors are %v and %v", observing, listing)
+		if _, err := c.office.Pinned("replica-0").Epochs(c.ctx, 1, 20); err == nil {
+			t.Error("the epochs are listed without it")
+		}
+		// A listing of observations goes on past it, but must lack its timesheets, by which readers know.
+		o, _, err := c.office.Pinned("replica-0").Observations(c.ctx, ledger.EpochRange{Through: 20}, 0)
+		must(t, err)
+		reading, err := recount.NewReader(c.office.Self, "").Next(c.ctx, new(recount.Reading))
+		must(t, err)
+		holes := reading.Holes()
+		if len(o.Timesheets) != 20-shortChapter || len(holes) != shortChapter || holes[0] != 9 || reading.Lacks() == nil {
+			t.Errorf("%d timesheets are listed, and a reader finds the holes %v", len(o.Timesheets), holes)
 		}
 		for name := range c.replicas {
 			c.drive(name).FailReads("", nil)

@@ -6,8 +6,8 @@
 
 **Cause.** Shares did not say what they were of, nor counts what they included.
 
-**Fix.** Each amount comes with its whole, and padded bytes are called so.
+**Fix.** Each amount comes with its whole, padded bytes are called so, and the count of failures says how many were follow-ups.
 
 **Cost.** Longer sentences.
 
-**Test.** `TestTheFormsRecordWhatTheInspectorMeant`.
+**Test.** `TestTheFormsRecordWhatTheInspectorMeant` and `TestTheCountOfFailuresSaysHowManyWereFollowUps`.
