@@ -111,6 +111,14 @@ func TestTwoOfficesAreOneWordAfterAColdStart(t *testing.T) {
 			t.Fatalf("with no checker, a replica says %v", err)
 		}
 		c.Restart("checker-0")
+		bubble.Eventually(t, "the replicas to answer", func() bool {
+			_, err := c.Ledger().Status(t.Context())
+			return err == nil
+		})
+		if sealed := c.Progress().Sealed; bubble.Within(5*time.Second, func() bool { return c.Progress().Sealed > sealed }) {
+			t.Error("an epoch is sealed, although only the offices have kept running")
+		}
+		c.Restart("checker-1", "checker-2")
 		c.WaitSealed(5)
 	})
 }
