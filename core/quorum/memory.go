@@ -98,7 +98,7 @@ func (m *Memory) Offer(r *wire.Reminder) {
 
 func (m *Memory) isNews(r *wire.Reminder) bool {
 	was := m.kept.Reach()
-	return !r.IsEmpty() && r.Reach().Covers(was) && (r.Reach() != was || m.kept.IsEmpty())
+	return !r.IsEmpty() && r.Permit == nil && r.Reach().Covers(was) && (r.Reach() != was || m.kept.IsEmpty())
 }
 
 // Lost returns an error that wraps [ErrHistoryLost] while two replicas give one. One could be lying.

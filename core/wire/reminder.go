@@ -59,12 +59,29 @@ type Reminder struct {
 	Milestones []Milestone // in the order of their signers
 	Seal       *Published
 	Amendments []Amendment // oldest first, for a node that may have lost the signers' keys too
+	// Permit stands in for the milestones in a vault that was upgraded from data format 3.
+	Permit *PrunePermit
 }
+
+// A PrunePermit is a tap's word that an epoch is settled. It counts only beside an earlier release's seal.
+type PrunePermit struct {
+	Epoch uint64
+	Signed
+}
+
+func (*PrunePermit) Kind() string             { return "prune-permit" }
+func (p *PrunePermit) Verify(a *Accord) error { return a.CheckSigned(p, p.Epoch, Tap) }
+func (p *PrunePermit) Body(c *canon.Coder)    { c.U64(&p.Epoch) }
 
 func (r *Reminder) Code(c *canon.Coder) {
 	canon.List(c, &r.Milestones, CodeSigned)
 	canon.Optional(c, &r.Seal, (*Published).Code)
 	canon.List(c, &r.Amendments, CodeSigned)
+	if r.Permit != nil || c.Reading() && c.More() {
+		canon.Optional(c, &r.Permit, CodeSigned)
+		old := r.Seal != nil && r.Seal.Seal.Rules != CurrentRules && len(r.Milestones) == 0
+		c.Require(old && r.Permit != nil && r.Permit.Epoch <= r.Seal.Seal.Epoch, "a permit is out of place")
+	}
 }
 
 // IsEmpty reports whether the reminder proves nothing, not even that the ledger had no seal.
@@ -80,6 +97,9 @@ func (r *Reminder) Reach() (least Reach) {
 	}
 	if r.Seal != nil {
 		least.Sealed = max(least.Sealed, r.Seal.Seal.Epoch)
+	}
+	if r.Permit != nil {
+		least.Settled = r.Permit.Epoch
 	}
 	return least
 }
@@ -139,6 +159,9 @@ func (r *Reminder) Verify(a *Accord) (needed *Accord, _ error) {
 		if err := verify(r.Seal, r.Seal.Seal.Version); err != nil {
 			return nil, err
 		}
+	}
+	if r.Permit != nil {
+		return needed, r.Permit.Verify(needed)
 	}
 	return needed, nil
 }

@@ -35,7 +35,10 @@ func Migrate(self *node.Self) error {
 			}
 		}
 	}
-	return errors.Join(migrateSettled(self, names), migrateReminder(self))
+	if err := migrateReminder(self, names); err != nil { // first, since it needs the files "settled-EPOCH"
+		return err
+	}
+	return migrateSettled(self, names)
 }
 
 // OldAccepted returns the last seal that an office accepted, if its folder has yet to be migrated, and otherwise nil.
@@ -55,8 +58,9 @@ func OldAccepted(self *node.Self) (*wire.Published, error) {
 	return seal, nil
 }
 
-// migrateReminder makes a [wire.Reminder] of the seal that a vault or a checker kept. The office keeps its seal apart.
-func migrateReminder(self *node.Self) error {
+// migrateReminder makes a [wire.Reminder] of the seal that a vault or a checker kept, and of a vault's permit. The
+// office keeps its seal apart.
+func migrateReminder(self *node.Self, names []string) error {
 	name := "seal"
 	if self.Node().Role == wire.Office {
 		name = "unsealed"
@@ -70,11 +74,33 @@ func migrateReminder(self *node.Self) error {
 	}
 	r := wire.Reminder{Seal: new(wire.Published)}
 	if _, err := self.Load(quorum.ReminderFile); err != nil && wire.Unmarshal(body, r.Seal) == nil {
+		if r.Permit, err = oldPermit(self, names, r.Seal.Seal.Epoch); err != nil {
+			return err
+		}
 		if err := self.Save(quorum.ReminderFile, canon.Encode(r.Code)); err != nil {
 			return err
 		}
 	}
 	return self.Delete(name)
+}
+
+// oldPermit returns the latest sound permit, up to a sealed epoch, in a vault's files "settled-EPOCH", or nil.
+func oldPermit(self *node.Self, names []string, sealed uint64) (latest *wire.PrunePermit, _ error) {
+	for _, name := range names {
+		if !strings.HasPrefix(name, "settled-") {
+			continue
+		}
+		data, err := disk.ReadFile(nodedisk.Of(self), name)
+		if err != nil {
+			return nil, err
+		}
+		p := new(wire.PrunePermit)
+		sound := wire.Unmarshal(data, p) == nil && p.Verify(self.Accord()) == nil && p.Epoch <= sealed
+		if sound && (latest == nil || p.Epoch > latest.Epoch) {
+			latest = p
+		}
+	}
+	return latest, nil
 }
 
 // oldFrame returns the function that takes the body out of one of the node's old files, or nil for any other file.

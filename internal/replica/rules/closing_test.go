@@ -94,7 +94,7 @@ func TestVaultsThatStayAwayPutASealOffForADayInAll(t *testing.T) {
 // If it waits for fewer, those are a bare majority, of which one must have been running at the last write.
 func TestASealWaitsForNoMoreVaultsThanAWriteDoes(t *testing.T) {
 	for n := 1; n < 40; n++ {
-		seal, write := rules.VaultsToHear(n), shard.ShapeFor(n).Quorum()
+		seal, write := rules.VaultsToHear(n), shard.CodesFor(n, false).Sturdiest.Quorum()
 		if seal > write || seal < write && (seal+write <= n || seal != n/2+1) {
 			t.Errorf("of %d vaults, a seal needs %d and a write %d", n, seal, write)
 		}

@@ -47,6 +47,9 @@ func (s State) MeasureLostRecords(id wire.LaneID, replica string) []wire.Fact {
 // Contradiction says how the store differs from a reminder, or returns "" if it does not. If the reminder is sound, and
 // s has all that a majority had saved after it was made, a difference means that most disks are old copies.
 func (s State) Contradiction(r *wire.Reminder) (why string) {
+	if r.Permit != nil && r.Permit.Epoch > s.LastDrawn() {
+		return fmt.Sprintf("epoch %d was settled, and the replicas have now drawn only %d", r.Permit.Epoch, s.LastDrawn())
+	}
 	for _, m := range r.Milestones {
 		why = s.contradictsMilestone(&m)
 		if why == "" { // Only the whole majority's word counts.
