@@ -21,5 +21,9 @@ two cases a complaint convicted nobody before either.
 **A trap.** A lane that has grown since a cold start used to prove that its end was whole. Records that are sent again
 prove no such thing, so they count as having been there. Otherwise a receipt from the tap's last second would convict it.
 
+**What a check of the fix found.** A replica that had missed the cold start closed the lane all the same, so a proposer
+now asks a majority for its notes before it closes any. And true receipts read `missing` until the tap returned, so such
+a lookup now fails instead.
+
 **What is left.** A power cut at the tap can cost the file its last second. If most replicas go back at the same time,
 those records are lost. So are all of them if the tap's disk is restored too.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
@@ -44,6 +45,12 @@ func (s *sealer) seal(ctx context.Context, state rules.State) error {
 	}
 	if err := s.guard.checkVaultsHeard(state); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(state.Edges(), func(e rules.Edge) bool { return e.Fence }) {
+		// This replica may have missed a cold start, after which no lane may be closed before its tap is heard.
+		if err := s.guard.learnColdNotes(ctx); err != nil {
+			return err
+		}
 	}
 	slot := state.NextSlot(evidence.Chain, 0)
 	state, err := s.copier.fresh(ctx)

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -40,6 +42,14 @@ func TestTapsGiveBackTheRecordsThatRestoredReplicasLack(t *testing.T) {
 				}
 				c.Restart("replica")
 				time.Sleep(test.late)
+				for _, a := range answers {
+					if r, _ := evidence.ParseReceipt(a.Receipt); test.late > 0 && a.Tap == "tap-0" {
+						found, err := c.Ledger().Pinned("replica-0").Releases(t.Context(), []wire.Release{r.Release})
+						if err == nil && found[0].State == ledger.Missing {
+							t.Error("a true receipt reads as missing while its tap is awaited")
+						}
+					}
+				}
 				if test.crashes {
 					c.Restart("tap-0")
 				}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -15,9 +16,12 @@ import (
 // coldTap returns the key of a tap's wait. It ends in a slash, so that it is no prefix of another tap's.
 func coldTap(tap string) key[time.Duration] { return coldTaps.under(tap).named("") }
 
+// tapsInService includes those that are retired only from a later epoch.
+func (s State) tapsInService() []string { return s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) }
+
 // awaitRecords returns the notes that begin the wait. Another cold start does not prolong one.
 func (s State) awaitRecords() (notes []kv.Entry) {
-	for _, tap := range s.Accord.Names(wire.Tap) {
+	for _, tap := range s.tapsInService() {
 		if s.HasReminded(tap) && !coldTap(tap).exists(s) {
 			notes = append(notes, s.stamp(coldTap(tap)))
 		}
@@ -28,8 +32,7 @@ func (s State) awaitRecords() (notes []kv.Entry) {
 // AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
 func (s State) AwaitsRecords(tap string) bool {
 	since := coldTap(tap)
-	n, _ := s.Accord.Node(tap)
-	return n.Role == wire.Tap && since.exists(s) && s.Now()-s.timeOf(since) < evidence.LongestPutOff
+	return since.exists(s) && s.Now()-s.timeOf(since) < evidence.LongestPutOff && slices.Contains(s.tapsInService(), tap)
 }
 
 // NoteTakenBack returns the change that ends the wait for a tap. Records that it has sent again are no sign that a
