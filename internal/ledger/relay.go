@@ -27,9 +27,11 @@ func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*SettledSeal, er
 			return nil, err
 		}
 		proof := new(wire.Reminder)
-		if canon.Decode(reply.Reminder, proof.Code) != nil || reply.Epoch < atLeast || reply.Epoch > proof.Reach().Settled ||
-			proof.Permit != nil {
+		if canon.Decode(reply.Reminder, proof.Code) != nil || reply.Epoch < atLeast || reply.Epoch > proof.Reach().Settled {
 			return nil, errors.New("the tap does not prove that the epoch is settled")
+		}
+		if proof.Permit != nil {
+			return nil, errors.New("the tap gives only its own word that the epoch is settled")
 		}
 		p, _, err := c.ParseSeal(ctx, tap, reply.Epoch, cmp.Or(reply.Seal, new(replicapb.Facts)))
 		if err != nil {
