@@ -135,7 +135,7 @@ func refuseIfGone(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		n, _, err := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
 		return err == nil && n == 0 || err == syscall.ECONNRESET
 	})
-	if gone {
+	if gone || hello.Context().Err() != nil { // A socket that the server has closed cannot be asked.
 		return nil, net.ErrClosed
 	}
 	return nil, nil

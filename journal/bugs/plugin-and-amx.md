@@ -6,7 +6,7 @@
 
 **Cause.** With AMX, two kernels change with the number of rows. Rounding hides all but one difference in 10,000, and small steps compared only their first few rows.
 
-**Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. **The fix itself was not run on a processor with AMX.**
+**Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. **The fix itself was not run on a processor with AMX.** On one without, oneDNN obeyed a lower limit that was set after vLLM had been imported.
 
 **Cost.** AMX is not used, and the self-test takes about 90 more steps.
 
