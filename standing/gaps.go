@@ -173,7 +173,7 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 			if !needed && (all.Refused > p.RefusalBudget || all.Aborted > p.AbortBudget) {
 				lost := func(d dated) uint64 { return d.Crash.Refused + d.Crash.Aborted }
 				worst = slices.MaxFunc(w, func(d, e dated) int { return cmp.Compare(lost(d), lost(e)) })
-				needed = lost(worst) > 0
+				needed = worst.Crash.Refused > p.RefusalBudget || worst.Crash.Aborted > p.AbortBudget // Smaller ones add up.
 			}
 			if needed && worst.at >= nextCrash[in.Tap] {
 				w[slices.Index(w, worst)].ExcuseCrash(p)

@@ -113,33 +113,27 @@ func (f *Frame) Code(c *canon.Coder) {
 	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
 }
 
-// PromptTokens returns that field of each piece that is not the last, and Cached of each that completes an answer.
-func (f *Frame) PromptTokens() (counts []uint32) {
+// PromptTokens returns Cached of each piece that completes an answer, and that field of every other.
+func (f *Frame) PromptTokens() []uint32 {
+	counts := make([]uint32, len(f.Pieces))
 	for i := range f.Pieces {
-		if n := f.Pieces[i].statedCount(); n != nil {
-			counts = append(counts, *n)
-		}
+		counts[i] = *f.Pieces[i].statedCount()
 	}
 	return counts
 }
 
 // SetPromptTokens gives a decoded frame the result of PromptTokens.
 func (f *Frame) SetPromptTokens(counts []uint32) {
-	for i := 0; i < len(f.Pieces) && len(counts) > 0; i++ {
-		if n := f.Pieces[i].statedCount(); n != nil {
-			*n, counts = counts[0], counts[1:]
-		}
+	for i := range min(len(f.Pieces), len(counts)) {
+		*f.Pieces[i].statedCount() = counts[i]
 	}
 }
 
 func (p *Piece) statedCount() *uint32 {
-	switch {
-	case p.Finish.Complete():
+	if p.Finish.Complete() {
 		return &p.Cached
-	case p.Finish == wire.Open:
-		return &p.PromptTokens
 	}
-	return nil
+	return &p.PromptTokens
 }
 
 // A Slot says which piece one leaf of a frame's tree stands for.

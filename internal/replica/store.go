@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -141,7 +141,7 @@ func (b *base) noteProposal(proposal *evidence.Certificate) (err error) {
 
 // bootClock returns [rules.State.Boot]. A simulated machine has none.
 func (b *base) bootClock() func() time.Duration {
-	if _, isSystem := b.self.Machine.(node.System); isSystem {
+	if nodedisk.OnSystem(b.self) {
 		return sinceBoot
 	}
 	return nil

@@ -6,7 +6,7 @@
 
 **Cause.** Only a first piece carried a count, and the tap capped it at one context.
 
-**Fix.** Every open piece carries the sum so far. The tap lets it rise once for each input.
+**Fix.** Every piece, even one that cuts the stream, carries the sum so far. The tap lets it rise once for each input.
 
 **Cost.** A byte for each piece on the link. Under a schedule, each further input's count is priced at 31 bits.
 

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAPieceThatOnlyCatchesUpIsCounted`, in `test/link`.
+
+The finder's check counted tokens by their log-probabilities. A choice now opens with a chunk that has none, so the check was changed to skip that one chunk. It still fails on the last release.

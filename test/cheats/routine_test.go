@@ -2,6 +2,7 @@ package cheats
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,8 +45,12 @@ func TestADrainingGatewayGoesOnWithIdleWork(t *testing.T) {
 		c := start(t, "--taps=1", "--gateways=1", "--accelerators=1", "--epoch=4s", "--samples=10", "--pace=5",
 			"--node-flag=gateway=--drain=1m")
 		c.WaitSealed(1)
-		go c.Post("tap-0", `{"model":"nano","stream":true,"max_tokens":60,"ignore_eos":true,`+
-			`"messages":[{"role":"user","content":"Hello"}]}`)
+		var streaming sync.WaitGroup
+		defer streaming.Wait()
+		streaming.Go(func() {
+			c.Post("tap-0", `{"model":"nano","stream":true,"max_tokens":60,"ignore_eos":true,`+
+				`"messages":[{"role":"user","content":"Hello"}]}`)
+		})
 		time.Sleep(time.Second)
 		during := c.Progress().Sealed + 2
 		c.Stop("gateway-0")

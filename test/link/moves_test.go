@@ -208,3 +208,16 @@ func TestOthersTrafficDoesNotEndThePadding(t *testing.T) {
 		knownbug.Shows(t, broken, "not padded")
 	})
 }
+
+func TestAPieceThatCutsAStreamStatesItsPromptsToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		x, last := newPair(t, withCompletions).counted("completions", `"prompt":["a","b"]`)
+		x.conn.prompts = []uint32{5}
+		x.answer("a", wire.Open)
+		x.conn.prompts = []uint32{12}
+		x.answer("b", wire.Rejected)
+		if got := last(); got != "12 2" {
+			t.Errorf("the last counts are %s", got)
+		}
+	})
+}

@@ -43,7 +43,7 @@ type Message struct {
 	// empty piece of each, and which it does not send.
 	Stalled   []uint64 `protobuf:"varint,11,rep,packed,name=stalled,proto3" json:"stalled,omitempty"`
 	RecordKey []byte   `protobuf:"bytes,20,opt,name=record_key,json=recordKey,proto3" json:"record_key,omitempty"` // from the gateway: a link.RecordKey; only the first message counts
-	// From the gateway, with a frame: the tokens in the prompt of each stream that begins there, in the order of the
+	// From the gateway, with a frame: a count of tokens for each piece, in the order of the
 	// pieces. See link.Piece.PromptTokens.
 	PromptTokens  []uint32 `protobuf:"varint,21,rep,packed,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
 	Begun         uint64   `protobuf:"varint,30,opt,name=begun,proto3" json:"begun,omitempty"` // from the gateway: how many of this connection's exchanges it has passed to an engine, or refused
