@@ -75,9 +75,9 @@ func (c *conn) resume(ctx context.Context, lost []*exchange) {
 	}
 }
 
-// retries reports whether an exchange that ends so is begun again. A client that has part of its answer cannot retry.
+// retries reports whether an exchange that ends so is begun again. A client that has had status 200 does not retry.
 func (x *exchange) retries(finish wire.FinishReason) bool {
-	return finish == wire.Overloaded && x.size == 0 && x.repetition.size > 0 && x.refusals < maxRefusals
+	return finish == wire.Overloaded && x.size == 0 && x.promised && x.refusals < maxRefusals
 }
 
 // retry begins an exchange again, after a pause, if [exchange.retries] has said so.
@@ -151,6 +151,7 @@ func (x *exchange) rewind() *link.Exchange {
 		x.profiles = x.profiles[x.named:][:1]
 	}
 	request.Admitted = x.size > 0 || x.repetition.size > 0
+	x.promised = request.Admitted || x.call.Streamed() && time.Since(x.admitted) >= keepAliveEvery
 	served := models.profiles[request.Model]
 	x.profiles = slices.DeleteFunc(slices.Clone(x.profiles), func(profile wire.Hash) bool {
 		return len(served) == 0 || !request.Admitted && !slices.Contains(served, profile)
@@ -197,14 +198,14 @@ func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (m
 
 // catchUp compares a resumed exchange's next piece with what its call has. The transcript must not have the piece yet.
 func (x *exchange) catchUp(p *link.Piece) repeated {
+	if p.Size() == 0 && x.retries(p.Finish) {
+		return repeated{withheld: true, again: true}
+	}
 	want, at := &x.repetition, x.transcript.Extent()
 	if want.size == 0 {
 		return repeated{}
 	} else if at.Text >= want.size { // An earlier piece differed.
 		return repeated{withheld: true, broken: true}
-	}
-	if p.Size() == 0 && x.retries(p.Finish) {
-		return repeated{withheld: true, again: true}
 	}
 	lacking := want.size - at.Text
 	if uint32(len(p.Text)) < lacking {

@@ -221,3 +221,16 @@ func TestAPieceThatCutsAStreamStatesItsPromptsToo(t *testing.T) {
 		}
 	})
 }
+
+func TestAMovedStreamThatHasHadOnlyAKeepAliveIsOfferedAgainToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newPair(t)
+		client, x := r.ask(true)
+		time.Sleep(16 * time.Second)
+		x.lose()
+		r.resumed(x).answer("", wire.Overloaded)
+		time.Sleep(2 * time.Second)
+		r.resumed(x).answer("ab", wire.Stop)
+		r.wantText(client, "ab", false)
+	})
+}
