@@ -458,7 +458,7 @@ func (s *stripe) note(index int, outcome shardOutcome) (confirmed, possible bool
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.outcomes[index] = outcome
-	var left, synced int
+	var left, synced, lasting int
 	for i, v := range s.placement.vaults {
 		if v.retired() || s.outcomes[i] == refusedShard {
 			continue
@@ -467,9 +467,12 @@ func (s *stripe) note(index int, outcome shardOutcome) (confirmed, possible bool
 		if s.outcomes[i] == syncedShard {
 			synced++
 		}
+		if s.outcomes[i] == syncedShard && !v.standsIn.Load() {
+			lasting++
+		}
 	}
 	quorum := s.placement.shape.Quorum()
-	return synced >= quorum, left >= quorum
+	return synced >= quorum && lasting >= s.placement.shape.Data, left >= quorum
 }
 
 // resolve fixes the outcome of the write. Only the first call has any effect.

@@ -57,3 +57,16 @@ func TestNewWritesDoWithoutStandInsAndLaggards(t *testing.T) {
 	f.vaults[0].standsIn.Store(true)
 	want(4, "while an old disk may come back")
 }
+
+func TestAWriteIsConfirmedOnlyOnceItCanDoWithoutTheStandIns(t *testing.T) {
+	f := newFakeRing(t, 9)
+	for _, v := range f.vaults[:4] {
+		v.standsIn.Store(true)
+	}
+	s := &stripe{placement: f.choosePlacement(), outcomes: make([]shardOutcome, 9)}
+	for i := range 8 {
+		if confirmed, _ := s.note(i, syncedShard); confirmed != (i == 7) {
+			t.Errorf("with %d shards, confirmed is %t", i+1, confirmed)
+		}
+	}
+}

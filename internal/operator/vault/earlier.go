@@ -126,6 +126,18 @@ func (e *earlierFrames) count() (gone, lost int) {
 	return gone, lost
 }
 
+// goneWereAudited reports whether some watermarks cover every frame that is gone.
+func (e *earlierFrames) goneWereAudited(audited *watermarks) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for f, state := range e.frames {
+		if !state.goneSince.IsZero() && !audited.covers(f.lane, f.record.Totals.Bytes) {
+			return false
+		}
+	}
+	return true
+}
+
 // checkEarlier reads the frames, until ctx ends.
 func (v *Vault) checkEarlier(ctx context.Context) {
 	for sleep.Beat(ctx, sleep.Tick) {

@@ -72,6 +72,9 @@ func (v *Vault) withholding() bool {
 	}
 	state := v.repairState.Load()
 	gone, _ := v.earlier.count()
+	if state.HeldShort && v.earlier.goneWereAudited(&v.audited) {
+		gone = 0
+	}
 	return !v.vetted.Load() || gone > 0 || state.Missing || v.Refilling() && (!state.Tried || state.Stuck)
 }
 

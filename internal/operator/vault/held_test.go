@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -46,4 +47,17 @@ func TestAVaultIsCaughtUpOnlyOnceItHasCheckedItsRecipes(t *testing.T) {
 		broken = errors.New("it is caught up first")
 	}
 	knownbug.Shows(t, broken, "caught up first")
+}
+
+func TestARestartedTapsLostFrameStopsWritesOnlyUntilItIsAudited(t *testing.T) {
+	v, lane := new(Vault), wire.LaneID{Tap: "tap-0", Number: 1}
+	v.provisional.Store(true)
+	v.vetted.Store(true)
+	v.repairState.Store(&repair.State{HeldShort: true})
+	v.earlier.frames = map[lastFrame]frameState{{lane: lane}: {goneSince: time.Now()}}
+	before := v.withholding()
+	v.audited.advance(&wire.Seal{Epoch: 1, Latest: []wire.LaneID{{Tap: lane.Tap, Number: 2}}})
+	if !before || v.withholding() {
+		t.Errorf("it withholds before the audit (%t), and after it (%t)", before, v.withholding())
+	}
 }
