@@ -26,6 +26,7 @@ The racks' rule was already "three more vaults answer than are needed to read". 
 
 - The search for a placement on a wide ring wanted one prompt vault more than a quorum. With a quorum of eight that left 8 of 18 placements, and one got 2,650 of 18,000 gateways. Without racks it is now content with a quorum.
 - Only silence changed the code. With one vault down and one at 256 kbit/s, every answer waited for the slow one. A vault that takes 100 ms, and four times as long as most, now counts as absent when a code is chosen.
+- Sturdier data let four empty folders refill and confirm 6+3 writes, which their four old disks then hid. Writes now keep the sturdiest code while four or five vaults have lately refilled.
 - The check for silence ran only after the hedge's delay, which grows with slow vaults. It now has its own bound.
 
 Lack of space used to be "no reason for a sturdier code". But then one nearly full vault and one stopped vault ended all service. The vaults that have room are now judged by the sturdiest code's quorum.

@@ -7,12 +7,11 @@
 package vaultpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -935,6 +934,8 @@ type Ack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Old disks may soon take the place of this vault's folder and of some others, so writes need the sturdiest code.
 	StandsIn bool `protobuf:"varint,20,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	// It has lately refilled its folder, in whose place its old disk may yet be mounted.
+	Refilled bool `protobuf:"varint,21,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	// How many of the shards sent on this call are on disk, counted from the call's start.
 	Synced uint64 `protobuf:"varint,1,opt,name=synced,proto3" json:"synced,omitempty"`
 	// The vault still stores shards, but keeps its remaining space for exchanges that are under way.
@@ -993,6 +994,13 @@ func (*Ack) Descriptor() ([]byte, []int) {
 func (x *Ack) GetStandsIn() bool {
 	if x != nil {
 		return x.StandsIn
+	}
+	return false
+}
+
+func (x *Ack) GetRefilled() bool {
+	if x != nil {
+		return x.Refilled
 	}
 	return false
 }
@@ -1845,9 +1853,10 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\xc4\x02\n" +
+	"\b_extents\"\xe0\x02\n" +
 	"\x03Ack\x12\x1b\n" +
-	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x16\n" +
+	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x1a\n" +
+	"\brefilled\x18\x15 \x01(\bR\brefilled\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +

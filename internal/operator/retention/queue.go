@@ -103,6 +103,7 @@ type vaultQueue struct {
 	outOfSpace  atomic.Bool
 	endedAt     atomic.Int64  // the tick at which its stream last ended
 	standsIn    atomic.Bool   // as in its last Ack
+	refilled    atomic.Bool   // likewise
 	lagging     atomic.Bool   // see findLaggards
 	oldestEpoch atomic.Uint64 // as in its last Ack
 	delayMicros atomic.Uint32 // likewise
@@ -278,6 +279,7 @@ func (v *vaultQueue) runStream() error {
 			return err
 		}
 		v.client.noteLost(ack.Lost)
+		v.refilled.Store(ack.Refilled)
 		v.standsIn.Store(ack.StandsIn)
 		v.oldestEpoch.Store(ack.OldestEpoch)
 		v.delayMicros.Store(ack.DelayMicros)

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -54,6 +55,10 @@ func TestNewWritesDoWithoutStandInsAndLaggards(t *testing.T) {
 	want(4, "with two")
 	lag(f.vaults)
 	want(6, "when all are slow")
+	for i, data := range []int{6, 6, 6, 4, 4, 6} {
+		f.vaults[i].refilled.Store(true)
+		want(data, fmt.Sprint("with refilled vaults: ", i+1))
+	}
 	f.vaults[0].standsIn.Store(true)
 	want(4, "while an old disk may come back")
 }

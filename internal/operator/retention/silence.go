@@ -34,7 +34,10 @@ func (r *ring) coded(p placement) placement {
 	if keepingUp < p.shape.Quorum() && keepingUp >= r.codes.Sturdiest.Quorum() {
 		p.shape = r.codes.On(keepingUp)
 	}
-	if countFunc(p.vaults, func(v *vaultQueue) bool { return v.standsIn.Load() }) > 0 {
+	// Data of a sturdy code can refill more empty folders than the usual code could spare, if their disks came back.
+	refilled := countFunc(p.vaults, func(v *vaultQueue) bool { return v.refilled.Load() })
+	tooMany := r.codes.Usual.Parity < refilled && refilled <= r.codes.Sturdiest.Parity
+	if tooMany || countFunc(p.vaults, func(v *vaultQueue) bool { return v.standsIn.Load() }) > 0 {
 		p.shape = r.codes.Sturdiest
 	}
 	return p

@@ -223,6 +223,9 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 		r.writeFailed(err)
 		return false
 	}
+	if len(shards) > 0 && r.Refilling() {
+		r.refilled.Store(true)
+	}
 	r.rebuilt.Add(int64(len(shards)))
 	var size int
 	for _, s := range shards {

@@ -81,6 +81,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
 		ack.Withholding = s.withholding() || unheard.Load()
+		ack.Refilled = s.provisional.Load() && s.refilled.Load()
 		ack.StandsIn = s.provisional.Load() && s.repairState.Load().HeldShort
 		if now := s.repairState.Load().LostStreams; !slices.Equal(now, lost) {
 			lost = now
@@ -90,7 +91,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
 			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
-			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn
+			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn || ack.Refilled != last.Refilled
 		if wanted := pinged.Swap(false); ctx.Err() == nil && (changed || wanted) {
 			if err := call.Send(ack); err != nil {
 				fail(err)

@@ -99,6 +99,7 @@ type Vault struct {
 	space   atomic.Int32  // a spaceState
 	refused atomic.Bool   // a write has failed since the last call of updateSpace
 
+	refilled   atomic.Bool // it has rebuilt shards while it was refilling
 	outOfSpace atomic.Bool // it is full, or soon will be
 }
 
