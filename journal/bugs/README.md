@@ -220,6 +220,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
 - [A jump of every replica's clock counted as an outage](clock-jump-is-an-outage.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
+- [One tap's crash loop put the misses off for ever](crash-loop-puts-misses-off.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
 - [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
@@ -271,10 +272,12 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
 - [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)
 - [A bypass was forgotten if its link was retired or moved before the probes ended](bypass-forgotten-on-retirement.md)
+- [A bypass was missing from its own period](bypass-misses-its-period.md)
 - [A bypass in a framing that Go refuses was compliant](bypass-that-go-cannot-decode.md)
 - [Coverage held although no checker had run for most of two epochs](checkers-away.md)
 - [A crash during a failover left coverage unconfirmed](crash-during-a-failover.md)
 - [A checker that was cut off during a gap made its own probes pass for customers](cut-off-checker-passes-for-customers.md)
+- [A failover was called concealment if checkers lacked the roster](failover-without-a-roster.md)
 - [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
 - [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
@@ -292,6 +295,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
 - [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
+- [Probes read and retried unlike clients](probes-unlike-clients.md)
 - [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
@@ -338,6 +342,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)
+- [`standing` said `compliant` though training was not looked for](compliant-though-compute-is-unchecked.md)
 - [A period's unexplained share was too low, at some look, in 19% of trials](compute-bound-false-under-repeated-looks.md)
 - [The bound for "all the sites" left one out](compute-bound-omits-a-site.md)
 - [The default price of a prompt could give a slow engine a finding](default-price-blamed-slow-engines.md)
@@ -370,6 +375,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
 - [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
+- [A dossier's report took each bundle's hash on one replica's word](dossier-takes-one-replicas-hash.md)
 - [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
 - [Under a heavy audit the replicas stopped answering](heavy-audit-stops-the-replicas.md)
@@ -388,6 +394,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`export --saved` needed a majority after a restart](saved-export-needs-a-majority.md)
 - [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
 - [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
+- [One silent replica choked the lookups of receipts](silent-replica-chokes-lookups.md)
 - [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
 - [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
 - [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
@@ -428,6 +435,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
 - [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
+- [Large openings jammed a slow link for good](large-openings-jam-a-slow-link.md)
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
 - [An operator that revealed late shortened the time for a replay](late-reveal-shortens-give-up.md)
 - [A late vote was passed over while there was no majority](late-vote-passed-without-a-majority.md)
@@ -436,6 +444,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
 - [Votes and reveals that a short rollback lost were never made again](lost-votes-never-cast-again.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
+- [The page of a missed reveal also listed challenges that accuse nobody](missed-reveal-lists-unreplayed.md)
 - [One unreadable bundle stopped all automatic follow-ups](one-bundle-stops-all-follow-ups.md)
 - [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)
@@ -536,6 +545,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Servers that decode speculatively passed every check](speculation-passed-the-checks.md)
 - [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
 - [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
+- [A stopping tap signed a handshake whose socket it had closed](stopping-server-signs.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
 - [A wrong server behind a balancer convicted an honest operator](wrong-server-behind-a-balancer.md)
@@ -599,6 +609,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Running clients and checkers never learnt that a console had moved](clients-never-learnt-of-a-moved-console.md)
 - [By default, clients could pass a false receipt or check none](clients-unsafe-defaults.md)
 - [A complete stream that was rewritten to end with an error passed](complete-answer-passes-as-aborted.md)
+- [Excused probes counted as receipts, and honest ones were not excused](excused-probes-counted-as-receipts.md)
 - [`receipt verify` passed a line whose `response` was forged](forged-member-passes.md)
 - [A client was told `expired` for a forged receipt of a moment ago](fresh-forgery-reads-expired.md)
 - [The Go verifier passed a cut stream as if it had ended](go-passes-cut-stream.md)
@@ -666,6 +677,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The receipt of an answer that was proved false got a green tick](green-tick-for-a-false-answer.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
+- [A link was judged, and served, before its first epoch](link-judged-before-its-epoch.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
 - [One lost old epoch blinded the register, and silenced the console's alert](lost-epoch-blinds-the-readers.md)
 - [After one old epoch was lost, an office with an empty disk never drew again](lost-epoch-stops-a-new-office.md)
@@ -746,19 +758,24 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
+- [Checkers gave up too soon, never, or worked only on closed epochs](checkers-queues.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [A node whose disk hung stopped following the ledger](hung-disk-stops-following.md)
 - [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
 - [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
+- [A restart hid a proven violation](restart-hides-a-saved-violation.md)
+- [One ailing source, or a backlog, kept a replica from starting](start-never-ends.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
 - [`status` was well while no tap reached a gateway, or no running gateway had an engine](status-took-silence-for-health.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
+- [The upgrade from data format 3 dropped the vaults' proof of what was audited](upgrade-forgot-what-was-audited.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)

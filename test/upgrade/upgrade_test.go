@@ -16,10 +16,13 @@ func TestAClusterOfAnEarlierReleaseGoesOnAndLosesNothing(t *testing.T) {
 	if len(files) == 0 {
 		t.Fatal("there is no recorded cluster:", err)
 	}
+	running := make(chan struct{}, 3) // so that each new release does not crowd the cores further
 	for _, file := range files {
 		release := strings.TrimSuffix(filepath.Base(file), ".tar.gz")
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
+			running <- struct{}{}
+			t.Cleanup(func() { <-running })
 			harness.Binary(t)
 			harness.Lock(t, "upgrade-"+release) // its addresses are fixed
 			c := harness.New(t)
