@@ -9,10 +9,13 @@ import (
 func TestASuccessorInheritsProvenViolations(t *testing.T) {
 	for _, c := range []struct {
 		violations uint64
-		early      bool
+		period     Period
 		want       ClaimState
-	}{{3, true, Violated}, {3, false, Holds}, {0, true, Holds}} {
-		s := Standing{Range: Period{First: 1, early: c.early}}
+	}{
+		{3, Period{ever: true}, Violated}, {0, Period{ever: true}, Holds},
+		{3, Period{early: true}, Holds}, {3, Period{ever: true, Ended: true}, Holds},
+	} {
+		s := Standing{Range: c.period}
 		s.Claims.Answers.State = Holds
 		s.inherit(&wire.Loss{Violations: c.violations})
 		if got := s.Claims.Answers.State; got != c.want {

@@ -19,6 +19,7 @@ type Period struct {
 
 	asked  bool // it was given an end, which has passed
 	early  bool // it begins before the first timesheet that was read
+	ever   bool // it was given no start
 	twice  bool // epochs after it were sealed at its dates too
 	future bool // it was given a start that the replicas' clocks have not reached
 
@@ -43,7 +44,7 @@ func (t Timeline) Between(from, to time.Time) Period {
 		p.First++
 	}
 	if from.IsZero() || from.Before(t[0].Start) {
-		p = Period{First: t.back(t[0].Epoch, 0), early: true}
+		p = Period{First: t.back(t[0].Epoch, 0), early: true, ever: from.IsZero()}
 	}
 	last := sort.Search(len(t), func(i int) bool { return !t[i].End.Before(to) })
 	p.asked = !to.IsZero() && last < len(t)
@@ -134,6 +135,10 @@ func (e CoverageEvidence) periodDoubt(a *wire.Accord) string {
 			"ends later."
 	case e.Period.isAfter(1):
 		return "The inspection had not begun by the end of this period."
+	case loss != nil && e.Period.early && loss.Violations > 0:
+		return fmt.Sprintf("This period reaches back to an earlier accord, under which violations were proven: %d in "+
+			"all. The office's archive has their dates. To judge this accord alone, choose a period that begins after %s UTC.",
+			loss.Violations, e.Timeline[0].Start.Add(time.Second).Format(dateLayout))
 	case loss != nil && e.Period.early:
 		return fmt.Sprintf("This period reaches back to an earlier accord, whose record was lost after its epoch %d. Any "+
 			"violations in it, and the outage that followed, are not shown here: see the office's archive. To judge this "+

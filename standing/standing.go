@@ -202,9 +202,10 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	return s
 }
 
-// inherit counts the violations under earlier accords, if the period reaches back to those. loss may be nil.
+// inherit counts the violations under earlier accords, if the period surely has them. They have no dates, so it must
+// span all the time before this accord. loss may be nil.
 func (s *Standing) inherit(loss *wire.Loss) {
-	if loss == nil || loss.Violations == 0 || !s.Range.early {
+	if loss == nil || loss.Violations == 0 || !s.Range.ever || s.Range.isAfter(1) {
 		return
 	}
 	claim := &s.Claims.Answers.Claim

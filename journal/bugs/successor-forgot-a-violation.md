@@ -6,7 +6,7 @@
 
 **Cause.** The signed loss named only an epoch and a root, and the office's folder was set aside.
 
-**Fix.** `loss declare` counts the violations that the console has kept, and those of earlier losses. Both parties sign the count, and every period that reaches back before the successor is `not-compliant`. Cases and notes still go with the ledger, and the vaults' old folders must be deleted by hand.
+**Fix.** `loss declare` counts the violations that the console has kept, and those of earlier losses. Both parties sign the count, and the whole life stays `not-compliant`. A first form also convicted every period that began before the successor, even a day in 2020. Those are now unconfirmed, and give the count. Cases and notes still go with the ledger, and the vaults' old folders must be deleted by hand.
 
 **Cost.** A loss with violations has one more signed field. An office could sign a false count, but the operator sees it first, and can refuse.
 
