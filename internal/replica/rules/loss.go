@@ -334,10 +334,8 @@ func (s State) ColdNotes() *ColdNotes {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
 		}
-		if s.AwaitsRecords(node.Name) {
-			n.awaitedTaps = append(n.awaitedTaps, node.Name)
-		}
 	}
+	n.awaitedTaps = slices.DeleteFunc(s.tapsInService(), func(tap string) bool { return !s.AwaitsRecords(tap) })
 	for _, id := range coldSizes.lanes(s) {
 		n.lanes = append(n.lanes, ClosedLane{Lane: id, Epoch: coldEpochs.at(id).get(s), Size: coldSizes.at(id).get(s)})
 	}
@@ -372,8 +370,10 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		if len(others) >= enough {
 			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
 		}
-		heard := func(n ColdNotes) bool { return !slices.Contains(n.awaitedTaps, node.Name) }
-		if since := coldTap(node.Name); len(slices.DeleteFunc(slices.Clone(sources), heard)) >= enough && !since.exists(s) {
+	}
+	for _, tap := range s.tapsInService() {
+		heard := func(n ColdNotes) bool { return !slices.Contains(n.awaitedTaps, tap) }
+		if since := coldTap(tap); len(slices.DeleteFunc(slices.Clone(sources), heard)) >= enough && !since.exists(s) {
 			change.Put = append(change.Put, s.stamp(since))
 		}
 	}
