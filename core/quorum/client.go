@@ -212,7 +212,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		defer cancel()
 		conn := measuredConn{c.Self.RPC.Dial(servers[i])}
 		r := Server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, r, c.FailoverAfter(), &lastAlive, stalls)
+		go monitor(ctx, replicapb.NewReplicaClient(c.forChecks(ctx, servers[i])), c.FailoverAfter(), &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}

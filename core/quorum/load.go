@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -27,5 +28,32 @@ type measuredConn struct{ grpc.ClientConnInterface }
 
 func (c measuredConn) Invoke(ctx context.Context, method string, request, reply any, o ...grpc.CallOption) error {
 	Carries(ctx, proto.Size(request.(proto.Message)))
+	return c.ClientConnInterface.Invoke(ctx, method, request, reply, o...)
+}
+
+// A checkConn carries the checks of one attempt. Behind much data on the same connection they would time out, so they then
+// get one of their own.
+type checkConn struct {
+	grpc.ClientConnInterface
+	apart func() *grpc.ClientConn
+}
+
+// forChecks returns the connection for the checks of an attempt that ends with ctx.
+func (c *Client) forChecks(ctx context.Context, server string) checkConn {
+	if c.Replicas == nil { // Within the site links are fast, and a tap allows few connections.
+		return checkConn{ClientConnInterface: c.Self.RPC.Dial(server)}
+	}
+	return checkConn{c.Self.RPC.Dial(server), sync.OnceValue(func() *grpc.ClientConn {
+		conn := c.Self.RPC.DialNew(server)
+		context.AfterFunc(ctx, func() { conn.Close() })
+		return conn
+	})}
+}
+
+func (c checkConn) Invoke(ctx context.Context, method string, request, reply any, o ...grpc.CallOption) error {
+	const much = 512 << 10
+	if l, ok := ctx.Value(loadKey{}).(*load); ok && l.size() > much && c.apart != nil {
+		return c.apart().Invoke(ctx, method, request, reply, o...)
+	}
 	return c.ClientConnInterface.Invoke(ctx, method, request, reply, o...)
 }

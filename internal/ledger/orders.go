@@ -50,13 +50,20 @@ func (c *Client) Drawn(ctx context.Context, epoch uint64) (*wire.Seal, *wire.Dra
 // It tells a majority which places it wants, and then asks a majority which are wanted. Of any callers that succeed,
 // the last to tell has thus seen all the others, so together they keep within the quota. One that sees too many gives
 // its places up, and tries again.
-func (c *Client) BookOrders(ctx context.Context, keys []string, quota int) ([]string, error) {
+//
+// Call release once the replicas have taken or refused each order, and not while that is unknown.
+func (c *Client) BookOrders(ctx context.Context, keys []string, quota int) (_ []string, release func(), _ error) {
 	const tries = 8
 	id, version := rand.Uint64(), uint32(0)
 	hold := func(keys []string) error {
 		version++
 		_, err := c.book(ctx, &replicapb.Booking{Id: id, Version: version, Keys: keys})
 		return err
+	}
+	release = func() {
+		if version > 0 {
+			_ = hold(nil) // Otherwise the booking expires.
+		}
 	}
 	for try := range tries {
 		taken, err := c.book(ctx, new(replicapb.Booking))
@@ -67,20 +74,20 @@ func (c *Client) BookOrders(ctx context.Context, keys []string, quota int) ([]st
 			}
 		}
 		if len(wanted) == 0 {
-			return nil, err
+			return nil, release, err
 		}
 		if err = hold(wanted); err == nil {
 			taken, err = c.book(ctx, new(replicapb.Booking))
 		}
 		if err == nil && len(taken) <= quota {
-			return wanted, nil
+			return wanted, release, nil
 		}
 		if err = cmp.Or(err, hold(nil)); err != nil {
-			return nil, err
+			return nil, release, err
 		}
 		sleep.For(ctx, rand.N(sleep.Backoff(quorum.RetryDelay, quorum.PollHold, try)))
 	}
-	return nil, nil
+	return nil, release, nil
 }
 
 // book sends a booking to a majority, and returns the keys that as many have as two majorities share. So a liar cannot

@@ -5,6 +5,8 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // takeBack stores the records that a tap has sent with its reminder, and returns the next that it should send, or nil.
@@ -17,6 +19,10 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 		}
 		id := claim.Lane
 		if id.Number == state.LatestLane(tap)+1 {
+			if id.Number == 1 && k.Size > 0 { // The copies are from before any replica had heard of the tap.
+				r.change(func(state rules.State) kv.Txn { return state.AwaitRecordsOf(tap) })
+				state = r.local()
+			}
 			if state.AwaitsRecords(tap) { // The limit on new lanes is not for those that were opened long ago.
 				r.save(state.Wanted(k.Claim))
 			} else {

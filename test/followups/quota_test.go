@@ -42,3 +42,16 @@ func TestEveryConfirmedOrderIsOpenedThoughMoreThanTheQuotaComeAtOnce(t *testing.
 		}
 	})
 }
+
+func TestAnOrderThatIsRefusedKeepsNoPlaceInTheQuota(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--taps=1", "--policy=follow_ups=1")
+		for _, key := range []string{"refused", "next"} {
+			booked, release, err := c.Ledger().BookOrders(t.Context(), []string{key}, 1)
+			if len(booked) != 1 {
+				t.Fatalf("the %s order has no place: %v", key, err)
+			}
+			release()
+		}
+	})
+}

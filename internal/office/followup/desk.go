@@ -201,12 +201,15 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 	}
 	d.ordering.Lock()
 	defer d.ordering.Unlock()
-	orders, unbooked, err := d.book(ctx, orders, l.Open)
+	orders, release, unbooked, err := d.book(ctx, orders, l.Open)
 	if err != nil {
 		return nil, err
 	}
 	refusals = errors.Join(refusals, unbooked)
 	results, err := d.client.Submit(ctx, orders...)
+	if err == nil {
+		release()
+	}
 	for i, result := range results {
 		if o := orders[i].(*wire.Order); result == nil {
 			l.noteOrdered(l.find(o.Draw.Epoch, o.Link))
@@ -218,16 +221,18 @@ func (d *Desk) order(ctx context.Context, l *Listing, reserves []*Reserve) (refu
 }
 
 // book returns those of some orders that have a place in the open epoch's quota.
-func (d *Desk) book(ctx context.Context, orders []wire.Fact, open uint64) (booked []wire.Fact, refusals, _ error) {
+func (d *Desk) book(ctx context.Context, orders []wire.Fact, open uint64) (
+	booked []wire.Fact, release func(), refusals, _ error,
+) {
 	var keys []string
 	for _, o := range orders {
 		keys = append(keys, o.Key())
 	}
 	if len(keys) == 0 {
-		return nil, nil, nil
+		return nil, func() {}, nil, nil
 	}
 	quota := evidence.FollowUpQuota(d.client.Self.Accord().TermsAt(open).Policy)
-	keys, err := d.client.BookOrders(ctx, keys, quota)
+	keys, release, err := d.client.BookOrders(ctx, keys, quota)
 	for _, o := range orders {
 		if slices.Contains(keys, o.Key()) {
 			booked = append(booked, o)
@@ -237,5 +242,5 @@ func (d *Desk) book(ctx context.Context, orders []wire.Fact, open uint64) (booke
 			"epoch %d: %w: the quota of %d reserves for epoch %d is used up: order again after its seal",
 			o.(*wire.Order).Draw.Epoch, quorum.ErrRejected, quota, open))
 	}
-	return booked, refusals, err
+	return booked, release, refusals, err
 }

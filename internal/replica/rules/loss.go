@@ -301,7 +301,7 @@ func (s State) hasLaterKey(release *wire.Release, cold wire.LaneID) bool {
 // the present date to those that have none.
 func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 	for _, id := range coldSizes.lanes(s) {
-		if s.IsOpen(id) && !s.AwaitsRecords(id.Tap) && size(id) > coldSizes.at(id).get(s) {
+		if s.IsOpen(id) && !coldTap(id.Tap).exists(s) && size(id) > coldSizes.at(id).get(s) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
 		} else if !coldEpochs.at(id).exists(s) {
 			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))

@@ -29,6 +29,9 @@ func (s State) awaitRecords() (notes []kv.Entry) {
 	return notes
 }
 
+// AwaitRecordsOf returns the change that begins the wait for one tap.
+func (s State) AwaitRecordsOf(tap string) kv.Txn { return put(s.stamp(coldTap(tap))) }
+
 // AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
 func (s State) AwaitsRecords(tap string) bool {
 	since := coldTap(tap)
