@@ -185,7 +185,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 			for link, tap := range taps {
 				away, ended := e.Length-e.Down.Total(), false
 				for k, r := range made {
-					if r.Links[link].Receipted == 0 {
+					if r.Links[link].Receipted == 0 && r.Links[link].Excused == 0 {
 						continue
 					}
 					away = max(0, away-r.Length)

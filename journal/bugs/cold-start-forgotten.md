@@ -10,4 +10,4 @@
 
 **Cost.** New fields in the protocol. A listed tap that has never had a lane can stop the replicas for good, by lying.
 
-**Test.** `TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait`, `TestCheckersStopReplicasThatHaveForgottenAnAudit`, `TestATapWhoseOnlyLaneIsLostGivesAFindingAndGoesOn`, `TestEmptyingStoppedReplicasInTurnDoesNotStartThemAgain`, `TestAReplicaThatAwaitsRemindersVouchesForNoOther` and `TestARecordThatNobodyRemembersIsNoConcealment`, in `test/replicas`.
+**Test.** `TestACheckerAndATapThatWereOffBeforeTheCopiesEndNoWait`, `TestCheckersStopReplicasThatHaveForgottenAnAudit`, `TestATapWhoseOnlyLaneIsLostSendsItAgain`, `TestEmptyingStoppedReplicasInTurnDoesNotStartThemAgain`, `TestAReplicaThatAwaitsRemindersVouchesForNoOther` and `TestARecordThatNobodyRemembersIsNoConcealment`, in `test/replicas`.

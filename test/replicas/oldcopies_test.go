@@ -244,7 +244,7 @@ func TestCheckersStopReplicasThatHaveForgottenAnAudit(t *testing.T) {
 	})
 }
 
-func TestATapWhoseOnlyLaneIsLostGivesAFindingAndGoesOn(t *testing.T) {
+func TestATapWhoseOnlyLaneIsLostSendsItAgain(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := &testCluster{bubble.New(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=6s"), &rootWatch{t: t}}
@@ -253,12 +253,13 @@ func TestATapWhoseOnlyLaneIsLostGivesAFindingAndGoesOn(t *testing.T) {
 		c.WaitClosed(1)
 		restore := c.backUpAll("replica")
 		c.Restart("tap-0")
-		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		first := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
 		c.Wipe("tap-1")
 		restore()
 		c.Restart("replica")
-		c.waitRecordsLost("tap-0")
-		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		next := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitClosed(c.Progress().Sealed + 1)
+		c.WantSealed(first, next)
 	})
 }
 
