@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -72,7 +73,8 @@ func TestVerifyLooksAtAFilesStartBeforeItReadsTheRest(t *testing.T) {
 
 func TestSavedFindingsOfAnotherAccordAreNotOverwritten(t *testing.T) {
 	dir, found := t.TempDir(), []*evidence.Finding{{Cause: evidence.TapSilent, Subject: "tap-0", Lane: 1}}
-	path, earlier := filepath.Join(dir, "tap-silent-tap-0-1"), []byte("what does not verify under this accord")
+	path := filepath.Join(dir, strings.ReplaceAll(found[0].Key(), "/", "-"))
+	earlier := []byte("what does not verify under this accord")
 	err := errors.Join(os.WriteFile(path, earlier, 0o600), writeFindings(nodetest.New(t, nil).Accord, dir, found))
 	kept, _ := os.ReadFile(path)
 	if files, _ := os.ReadDir(dir); err != nil || !bytes.Equal(kept, earlier) || len(files) != 2 {
