@@ -227,7 +227,7 @@ type rosterEnactCmd struct {
 	rosterDirFlag
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
-	Force    bool   `help:"Sign even if a site that leaves has been over its budget for compute since the proposal."`
+	Force    bool   `help:"Sign even if a site that leaves may have been over its budget for compute since the proposal."`
 }
 
 // checkLeaving keeps an operator from holding its proposal back, and training meanwhile. The proposal has the date
@@ -240,9 +240,8 @@ func (c rosterEnactCmd) checkLeaving(ctx context.Context, roster evidence.Roster
 			continue
 		}
 		v := register.ReadSite(ctx, folder.registerConfig(slog.New(slog.DiscardHandler), nil), s)
-		if epoch := v.OverBudgetAfter(s); epoch > 0 {
-			return fmt.Errorf("%s has been over its budget for compute since this proposal, in epoch %d, which the edition "+
-				"would leave out: have the operator propose again, or add --force if its accelerators are gone", s.Name, epoch)
+		if err := v.CheckMayLeave(s); err != nil {
+			return errors.Join(fmt.Errorf("%w; to let it leave all the same, add --force", err), v.Err)
 		}
 	}
 	return nil

@@ -58,20 +58,31 @@ func (p *provider) leave(site int, last uint64) {
 	time.Sleep(2 * time.Second)
 }
 
+func (p *provider) checkMayLeave() error {
+	r := p.newRegister()
+	r.Read(p.t.Context())
+	roster, views := r.Sites()
+	return views[0].CheckMayLeave(roster.Latest().Sites[0])
+}
+
 func TestLeavingErasesNoTrainingFromBeforeTheEdition(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, []string{"--accelerators=1", "--samples=60", "--policy=compute.budget=0.3", "--epoch=3s"})
 		c := p.sites[0]
 		c.Chat(60)
 		last, _ := closeLink(c)
 		p.leave(0, last)
+		if roster, unread := p.newRegister().Sites(); unread[0].CheckMayLeave(roster.Latest().Sites[0]) == nil {
+			t.Error("a site that has not been read counts as within its budget")
+		}
+		must(0, p.checkMayLeave())
 		c.RestartWith("gateway", "--cheat=covert-training=0.8")
 		c.WaitClosed(c.Progress().Sealed + 4)
 		if j := p.agreed(recount.Span{}); j.Grade == standing.GradeOverBudget {
 			t.Errorf("a site is held to its budget after it has left: %s", j.Because)
 		}
-		r := p.newRegister()
-		if roster, views := r.Sites(); views[0].OverBudgetAfter(roster.Latest().Sites[0]) == 0 {
+		if p.checkMayLeave() == nil {
 			t.Error("the office would not be warned of a proposal that had been held back until now")
 		}
 		p.leave(0, last) // as if the parties had signed only now
@@ -82,6 +93,7 @@ func TestLeavingErasesNoTrainingFromBeforeTheEdition(t *testing.T) {
 }
 
 func TestASiteThatHasLeftAndCheatsIsShownByEveryReader(t *testing.T) {
+	longUnderRace(t)
 	for name, leave := range map[string]func(*provider, *bubble.Cluster){
 		"before its last epoch": func(p *provider, _ *bubble.Cluster) { p.leave(0, 1200) },
 		"after its last epoch":  func(p *provider, c *bubble.Cluster) { p.leave(0, c.Progress().Sealed) },
@@ -107,6 +119,7 @@ func TestASiteThatHasLeftAndCheatsIsShownByEveryReader(t *testing.T) {
 }
 
 func TestAPeriodAfterASitesLastEpochLacksItButWarnsOfItsViolation(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil, nil)
 		cheatOnce(p.sites[1])
@@ -127,6 +140,7 @@ func TestAPeriodAfterASitesLastEpochLacksItButWarnsOfItsViolation(t *testing.T) 
 }
 
 func TestASiteOfTheRosterIsNotLeftOutBecauseItsRecordBeginsLater(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p, late := newProvider(t, nil), bubble.New(t, "--vaults=3", "--gateways=1", "--models=nano", "--samples=6")
 		defer p.sites[0].Kill(p.sites[0].Names()...)
@@ -163,6 +177,7 @@ func TestASiteOfTheRosterIsNotLeftOutBecauseItsRecordBeginsLater(t *testing.T) {
 
 // To the reader, a site whose clocks are behind is the same as a clock of its own that is ahead.
 func TestTheLastStretchHasTheSameViolationsWhateverTheReadersClockSays(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newSkewedProvider(t, -45*time.Second, nil, nil)
 		cheat, minute := p.sites[1], recount.Span{Last: time.Minute}
@@ -206,6 +221,7 @@ func TestADossierSaysWhenItsKeyHasBeenReplaced(t *testing.T) {
 }
 
 func TestEveryReaderJudgesEachPeriodOfAFaultyHistoryAlike(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, []string{"--epoch=2s"})
 		c, marks := p.sites[0], []time.Time{{}}
@@ -252,6 +268,7 @@ func TestEveryReaderJudgesEachPeriodOfAFaultyHistoryAlike(t *testing.T) {
 }
 
 func TestADossierDoesNotPassWithoutALostSiteThatServedAfterLeaving(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/register"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var cheating = []string{"--cheat=other-model"}
@@ -89,6 +90,7 @@ func TestARunningRegisterFillsItsEmptiedFolderAgain(t *testing.T) {
 }
 
 func TestAnOldRosterDropsNoSiteAcrossARestartAndARivalIsReported(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p, cheat := newProvider(t, nil), newProvider(t, cheating).sites[0]
 		defer p.sites[0].Kill(p.sites[0].Names()...)
@@ -116,6 +118,7 @@ func TestAnOldRosterDropsNoSiteAcrossARestartAndARivalIsReported(t *testing.T) {
 }
 
 func TestARestoredSiteGetsNoCleanDossierAndKeepsItsViolation(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]
@@ -141,6 +144,7 @@ func TestARestoredSiteGetsNoCleanDossierAndKeepsItsViolation(t *testing.T) {
 }
 
 func TestASiteThatWentBackDoesNotPassAndItsNewViolationShows(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]
@@ -165,6 +169,7 @@ func TestASiteThatWentBackDoesNotPassAndItsNewViolationShows(t *testing.T) {
 }
 
 func TestDamagedTimesheetsMoveNoViolationIntoACleanPeriod(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]
@@ -197,15 +202,22 @@ func TestDamagedTimesheetsMoveNoViolationIntoACleanPeriod(t *testing.T) {
 }
 
 func TestADossierCannotLeaveASuccessorsLossOut(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]
 		c.WaitClosed(1)
+		before := recount.Span{To: time.Now().Add(-time.Second)}
 		c.Wipe("replica")
 		c.Succeed()
 		c.Switch(c.Names()...)
 		c.WaitClosed(1)
 		p.publish(func(e *evidence.Edition) { e.Sites = append(e.Sites, evidence.SiteOf("next", c.Accord(), time.Now())) })
+		r := p.newRegister()
+		r.Read(t.Context())
+		if j := r.Judge(before); len(j.Sites) != 1 || passes(j) {
+			t.Errorf("a period before the loss has %v", j.Sites)
+		}
 		s, parts := p.export(recount.Span{Last: time.Hour})
 		must(p.verify(s, parts...))
 		s.Sites[1].Accord = must(evidence.ParseAccord(evidence.MarshalAccord(c.Accord())))
@@ -216,16 +228,16 @@ func TestADossierCannotLeaveASuccessorsLossOut(t *testing.T) {
 }
 
 func TestASiteWithTwoHistoriesCanLeave(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, nil)
 		c := p.sites[0]
 		c.WaitClosed(1)
 		restore := backUp(c)
+		r, _ := p.startRegister()
 		c.WaitClosed(4)
-		p.newRegister().Read(t.Context())
 		restore()
 		c.WaitClosed(5)
-		r, _ := p.startRegister()
 		p.await(r, "the second history", func(j *register.Judgement) bool { return len(j.Views["site-0"].Replaced) > 0 })
 		last := c.Progress().Sealed + 1
 		c.Kill(c.Names()...)
@@ -236,4 +248,11 @@ func TestASiteWithTwoHistoriesCanLeave(t *testing.T) {
 			t.Errorf("its own time passes, or a later period has %v", j.Sites)
 		}
 	})
+}
+
+// longUnderRace leaves a test to the long tier if the race detector is on, under which it takes minutes.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -33,6 +34,7 @@ func next(t *testing.T, reader *recount.Reader, last *recount.Reading) *recount.
 }
 
 func TestALostChapterFailsOnlyThePeriodsThatNeedIt(t *testing.T) {
+	longUnderRace(t)
 	for _, lost := range []string{"0000000001*.facts", "0000000003*.bundles"} {
 		t.Run(lost, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -93,6 +95,7 @@ func TestALostChapterFailsOnlyThePeriodsThatNeedIt(t *testing.T) {
 }
 
 func TestAReadingIsAsOldAsItsListings(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, smallCluster...)
 		machine := c.Machine("far").(*sim.Process)
@@ -113,6 +116,7 @@ func TestAReadingIsAsOldAsItsListings(t *testing.T) {
 }
 
 func TestAQuietPeriodIsTheSameForEveryReaderAfterTheCheckersRestart(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, smallCluster...)
 		c.WaitClosed(8)
@@ -137,6 +141,7 @@ func TestAQuietPeriodIsTheSameForEveryReaderAfterTheCheckersRestart(t *testing.T
 }
 
 func TestWithoutAMajorityAViolationFallsOnlyInItsOwnPeriod(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, slices.Concat(smallCluster, []string{"--replicas=4"})...)
 		c.WaitClosed(4)
@@ -158,6 +163,7 @@ func TestWithoutAMajorityAViolationFallsOnlyInItsOwnPeriod(t *testing.T) {
 }
 
 func TestARetiredOfficeExportsNoDossierThatWouldBeUnsound(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, slices.Concat(smallCluster, []string{"--offices=2", "--epoch=6s"})...)
 		retired := c.As("office-1")
@@ -174,6 +180,7 @@ func TestARetiredOfficeExportsNoDossierThatWouldBeUnsound(t *testing.T) {
 }
 
 func TestAViolationThatWasVerifiedOutlastsItsChapterAndStaysInItsPeriod(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, slices.Concat(smallCluster, []string{"--cheat=other-model"})...)
 		c.Chat(20)
@@ -218,4 +225,11 @@ func TestADossierTakesNoBundlesHashOnOneReplicasWord(t *testing.T) {
 			t.Error("the report would have the liar's hash, or else:", err)
 		}
 	})
+}
+
+// longUnderRace leaves a test to the long tier if the race detector is on, under which it takes minutes.
+func longUnderRace(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
 }

@@ -144,6 +144,13 @@ func (r *Reading) dateBySeals() {
 	r.Observed.At, r.Observed.Timeline = end, append(o.Timeline, standIn(o.next(), end, end))
 }
 
+// SetAside returns a copy of a reading that will get no more news. All the time since then follows its last epoch.
+func (r *Reading) SetAside() *Reading {
+	aside := *r
+	aside.dateBySeals()
+	return &aside
+}
+
 // dateHoles dates the holes by their seals, where those are known, so that a violation in one stays in its period.
 func (r *Reading) dateHoles() {
 	dated, t := *r, r.Observed.Timeline

@@ -223,7 +223,8 @@ func (f *follower) readNews(ctx context.Context, v *View) error {
 			return conflict // The replicas disagree among themselves.
 		}
 		f.config.Log.Error("a site's history has been replaced", "site", f.site.Name, "error", conflict)
-		f.keepers, v.Replaced = append(f.keepers, f.keeper(v, len(f.keepers))), append(slices.Clip(v.Replaced), v.Reading)
+		f.keepers = append(f.keepers, f.keeper(v, len(f.keepers)))
+		v.Replaced = append(slices.Clip(v.Replaced), v.SetAside())
 	}
 	v.Accord = f.self.Accord()
 	if err != nil {

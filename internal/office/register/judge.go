@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/parallel"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/standing"
@@ -24,7 +25,7 @@ func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time,
 		RosterID: roster.ID().String(), Edition: len(roster), Digest: edition.Digest(), Roster: roster,
 		Views: map[string]*View{}, Others: map[string]*View{},
 	}
-	q := question{p, now, now.Round(0)}
+	q := question{p, edition.Sites, now, now.Round(0)}
 	for _, v := range views {
 		if v == nil || stale(v) != "" {
 			continue
@@ -54,7 +55,8 @@ func judge(roster evidence.Roster, views []*View, p recount.Span, now time.Time,
 // A question is a span, and when it was asked about.
 type question struct {
 	recount.Span
-	now time.Time // by the reader's clock
+	sites []evidence.Site
+	now   time.Time // by the reader's clock
 
 	// today is the earliest date that the reader's clock or any running site's shows. Only dates can tell how long ago a
 	// silent site was last heard, and no one clock that is fast may push its violation out of a period.
@@ -133,9 +135,15 @@ func (v *View) assess(s evidence.Site, r *recount.Reading, p standing.Period, st
 	return site
 }
 
-// hadNotJoined reports whether both the roster and the site's record begin after a period.
+// hadNotJoined reports whether both the roster and the site's record begin after a period. A successor stands
+// for its predecessor's lost time, unless that is in the roster itself.
 func (v *View) hadNotJoined(s evidence.Site, q question, p standing.Period) bool {
-	return p.Ended && p.Last == 0 && !q.To.After(s.Joined) && v.Accord.Loss() == nil
+	if !p.Ended || p.Last > 0 || q.To.After(s.Joined) {
+		return false
+	}
+	return !slices.ContainsFunc(v.Accord.Loss().Ended(), func(lost wire.Hash) bool {
+		return !slices.ContainsFunc(q.sites, func(other evidence.Site) bool { return other.Accord == lost })
+	})
 }
 
 // hadReplacedIn reports whether a history that the site has replaced has any epoch in a period.
@@ -183,15 +191,20 @@ func (d departure) lastEpoch() uint64 {
 	return last
 }
 
-// OverBudgetAfter returns the last epoch that was over its budget for compute, and that a site's entry leaves out by
-// its date of leaving, or 0.
-func (v *View) OverBudgetAfter(s evidence.Site) uint64 {
+// CheckMayLeave returns an error unless the site is known to have kept to any budget for compute since the date on
+// which its entry has it leave.
+func (v *View) CheckMayLeave(s evidence.Site) error {
 	counted := departure{View: v, site: s}.lastEpoch()
 	s.Left = time.Now().AddDate(1, 0, 0) // later than any seal
 	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
-		return last
+		return fmt.Errorf("%s was over its budget for compute in epoch %d, after this proposal: have it proposed again",
+			s.Name, last)
 	}
-	return 0
+	accounted := v.Accord == nil || v.Accord.TermsAt(s.LastEpoch+1).Policy.Compute.Declared()
+	if accounted && v.Doubt(time.Now()) != "" {
+		return fmt.Errorf("%s cannot be read, so it may have been over its budget for compute since this proposal", s.Name)
+	}
+	return nil
 }
 
 // hadLeft reports whether a site had stopped before a period, after its last epoch.
