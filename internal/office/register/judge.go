@@ -78,6 +78,10 @@ func (v *View) present(now time.Time) time.Time {
 func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 	period := v.Period(q.Span, q.now)
 	if stale != "" {
+		if t := v.Observed.Timeline; len(t) > 0 && t[len(t)-1].Epoch <= v.Last() && !v.Testified {
+			v = new(*v) // It fell silent just after a seal, and that epoch must not seem to go on for ever.
+			v.Reading = v.SetAside()
+		}
 		period = v.Period(q.Span, q.today)
 	}
 	if v.unknown == nil && v.hadNotJoined(s, q, period) && !v.hadReplacedIn(q) {
@@ -149,9 +153,13 @@ func (v *View) hadNotJoined(s evidence.Site, q question, p standing.Period) bool
 // hadReplacedIn reports whether a history that the site has replaced has any epoch in a period.
 func (v *View) hadReplacedIn(q question) bool {
 	return slices.ContainsFunc(v.Replaced, func(r *recount.Reading) bool {
-		return len(r.Period(q.Span, q.today).Of(r.Epochs)) > 0
+		return slices.ContainsFunc(r.Period(q.Span, q.today).Of(r.Epochs), isDated)
 	})
 }
+
+// isDated is false for an epoch that was listed just before its site fell silent, and whose seal was never fetched.
+// Such an epoch seems to be in every later period.
+func isDated(e *evidence.Summary) bool { return !e.Unverified || e.Drawn }
 
 // uninspected returns a sentence if a period has some time in which the site was in the roster, but its inspection had
 // not begun. The parties' clocks may differ from the site's by as much as those of two sites.
@@ -217,8 +225,8 @@ func (d departure) hadLeft(last uint64, q question, p standing.Period, silent bo
 	case d.isFinished(last):
 		return p.First > last
 	}
-	epochs := p.Of(d.Epochs)
-	return q.Start(q.today).After(d.site.Left) && (len(epochs) == 0 || epochs[0].Epoch > last)
+	counts := func(e *evidence.Summary) bool { return isDated(e) && e.Epoch <= last }
+	return q.Start(q.today).After(d.site.Left) && !slices.ContainsFunc(p.Of(d.Epochs), counts)
 }
 
 // servedAfter reports whether any epoch after the given one is known to have had output, whether recorded or
