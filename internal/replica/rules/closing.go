@@ -36,8 +36,8 @@ func (s State) endedEarlier(id wire.LaneID) bool {
 
 // LanesToKeep returns the fenced lanes of a cut that its seal should not yet close.
 //
-// A lane waits for at most [evidence.LongestPutOff], and not once ended lanes begin to crowd the seal. Closing one
-// counts as a restart of its link, and waiting must neither hide nor cause a finding of too many. So the lanes that
+// A lane waits for at most [evidence.LongestPutOff], and not once ended lanes begin to crowd the seal. Closing a
+// tap's last counts as a restart, and waiting must neither hide nor cause a finding of too many. So the lanes that
 // ended in this epoch are closed at once if they are over the budget, and older ones only as far as it has room.
 func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 	var recent, older []int // the indexes of the fenced lanes
@@ -45,7 +45,7 @@ func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 	for i, edge := range cut.Edges {
 		switch id := edge.Previous.Lane; {
 		case !edge.Fence:
-		case s.endedEarlier(id):
+		case s.endedEarlier(id) && s.OpenPolicy().RestartBudget > 0: // With none, even a lane fenced at a seal is over it.
 			older = append(older, i)
 		default:
 			recent = append(recent, i)
