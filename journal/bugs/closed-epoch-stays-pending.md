@@ -6,7 +6,7 @@
 
 **Cause.** An epoch was fetched again only if it had more failures, votes or reveals. A match is certified after its last vote, and changed none of those.
 
-**Fix.** Matches count too, also for the bundle that the pages keep.
+**Fix.** The number of verdicts counts too, also for the bundle that the pages keep. We first counted matches, and so refused sound evidence from a replica that called mismatches matches.
 
 **Cost.** Up to one more fetch of each epoch.
 

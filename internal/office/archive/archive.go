@@ -58,7 +58,7 @@ type archiver struct {
 	ledger *ledger.Client
 	folder disk.Folder
 
-	sound   map[string]bool      // for each file that this process has written or read back: whether it is what its name says
+	sound   map[string]bool      // for each file that was written or read back: whether it is what its name says
 	hashes  map[string]wire.Hash // of the content that each of those had then
 	reread  string               // the last file that was read again, in the order of names
 	trouble map[string]trouble   // for each file that could not be judged at the last attempt

@@ -2,6 +2,7 @@ package cases_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -101,12 +102,14 @@ func TestRepliesThatComeTogetherCannotPassTheLimit(t *testing.T) {
 			}
 		}
 		var offices sync.WaitGroup
-		for cause := range evidence.ReplyCause(3) {
-			offices.Go(func() { c.save(c.reply(8, cause)) })
+		errs := make([]error, 3)
+		for i := range errs {
+			offices.Go(func() { errs[i] = c.save(c.reply(8, evidence.ReplyCause(i))) })
 		}
 		offices.Wait()
-		if n := len(c.read().Replies); n > 8 {
-			t.Errorf("the case has %d replies", n)
+		confirmed := 7 + len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
+		if n := len(c.read().Replies); n > 8 || n != confirmed {
+			t.Errorf("the case has %d replies, and %d were confirmed", n, confirmed)
 		}
 	})
 }

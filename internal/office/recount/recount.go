@@ -41,9 +41,9 @@ func hintsIn(listings []*listing) (hints [][]hint) {
 	return hints
 }
 
-// An extent says how much of an epoch's evidence a count has: its verdicts of each kind, its votes, and its draw and
-// reveals. No true figure ever falls. They are never added up, or a liar could leave out a failure, and make up the
-// number with reveals that it alone holds.
+// An extent says how much of an epoch's evidence a count has: its failed verdicts, all its verdicts, its votes, and its
+// draw and reveals. No true figure ever falls. They are never added up, or a liar could leave out a failure, and make up
+// the number with reveals that it alone holds.
 type extent []uint64
 
 func extentOf(s *evidence.Summary) extent {
@@ -55,7 +55,8 @@ func extentOf(s *evidence.Summary) extent {
 		votes += uint64(p.Votes)
 	}
 	v := s.Verdicts() // Votes make a verdict only once it is certified, so verdicts can come after the last vote.
-	return extent{uint64(s.Failures()), uint64(v.Unreplayed), uint64(v.Match), votes, 1 + uint64(s.Reveals)}
+	return extent{uint64(s.Failures()), uint64(v.Unreplayed), uint64(v.Challenges - v.Pending()), votes,
+		1 + uint64(s.Reveals)}
 }
 
 // covers reports whether none of e's figures is below the other's.

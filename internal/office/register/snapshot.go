@@ -40,7 +40,7 @@ type Checkpoint struct {
 	Cosignatures []wire.Cosignature // of its latest epoch, if it has one
 	Dossier      wire.Hash          // the Sum of its dossier, if one follows
 	Violation    bool               // the register has seen one in the span, or ever; only a dossier proves that
-	InSpan       bool               // by what the register has seen, the span has the site, even if the roster says that it had left
+	InSpan       bool               // the register has it in the span, even if it had left by the roster
 }
 
 func (s *Snapshot) code(c *canon.Coder) {
