@@ -21,6 +21,7 @@ func TestALinkIsNeitherServedNorJudgedBeforeItsFirstEpoch(t *testing.T) {
 }
 
 func TestADrainBehindAProxyFailsNoProbeAndEarnsNoReceipt(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--pace=10", "--policy=probe=500ms")
 		go c.Post("tap-0", strings.Replace(bubble.Request("Hello", 300, true), "{", `{"ignore_eos":true,`, 1))

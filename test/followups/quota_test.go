@@ -6,9 +6,13 @@ import (
 
 	"github.com/tapseal/tapseal/internal/office/followup"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func TestEveryConfirmedOrderIsOpenedThoughMoreThanTheQuotaComeAtOnce(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--taps=4", "--epoch=6s", "--policy=hold=1", "--policy=follow_ups=1")
 		stop := c.StartLoad(bubble.Load{Rate: 60})

@@ -12,6 +12,7 @@ import (
 // These show bugs that are open. docs/known-issues.md describes each.
 
 func TestATapsLastSecondOutlastsAPowerCutAndARestore(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=8s")
 		time.Sleep(2 * time.Second)
@@ -47,6 +48,7 @@ func TestACheatThatDeletesALostOpeningIsConvicted(t *testing.T) {
 }
 
 func TestAnOfficesOutageDoesNotUseUpTheReceiptWindow(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--receipt-window=12s", "--policy=hold=0")
 		answers := c.Chat(1)

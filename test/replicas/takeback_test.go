@@ -90,6 +90,7 @@ func TestNoEpochIsSealedAgainWhileTheOneNodeThatRemembersIsAway(t *testing.T) {
 }
 
 func TestANodeThatStartsEmptyEndsTheWaitAfterAPowerCut(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s")
 		c.WaitSealed(2)
@@ -123,6 +124,7 @@ func TestANodeThatStartsEmptyBesideASecondGenesisDoesNotStopTheOriginalDisks(t *
 }
 
 func TestVotesThatRestoredReplicasLackAreCastAgain(t *testing.T) {
+	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=15s")
 		c.Chat(3)

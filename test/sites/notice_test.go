@@ -9,9 +9,13 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func TestAFailoverIsNoBypassWhateverRosterTheCheckersWereStartedWith(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	for _, flag := range []string{"none", "one that lacks their site"} {
 		t.Run(flag, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
