@@ -142,8 +142,8 @@ func TestAnOutageThatOneClockAloneShowsGivesNoFindingOfCompute(t *testing.T) {
 		}
 	}
 	whole, later := in.standing(time.Time{}, time.Time{}), in.standing(in.Now.Add(-25*time.Second), time.Time{})
-	if found := in.computeFindings(); len(found) > 0 || !whole.Overall.InOrder() ||
-		!later.Overall.InOrder() {
+	if found := in.computeFindings(); len(found) > 0 || whole.Overall != standing.Compliant ||
+		later.Overall != standing.Compliant {
 		t.Errorf("the findings of compute are %v.\nThe whole life: %s\nA later period: %s", found, whole.Because, later.Because)
 	}
 }

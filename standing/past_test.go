@@ -178,7 +178,7 @@ func TestTheInspectionsOwnFaultsDoNotLookLikeTraining(t *testing.T) {
 		if got.State != c.state || len(found) > 0 != c.training || got.OverBudgetAt > 0 && !c.training {
 			t.Errorf("%s: compute is %s, with the findings %v: %s", name, got.State, found, got.Because)
 		}
-		if c.state == standing.Holds && !s.Overall.InOrder() {
+		if c.state == standing.Holds && s.Overall != standing.Compliant {
 			t.Errorf("%s: %s", name, s.Because)
 		}
 	}

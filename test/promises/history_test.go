@@ -248,21 +248,22 @@ func TestAnOutageIsTheTimeWithoutAMajority(t *testing.T) {
 }
 
 func TestEachCheckOfTheStandingCanFail(t *testing.T) {
-	const green = `{"standing": "compliant", "claims": {"answers": {"state": "holds"}, "coverage": {"state": "holds", "unrecorded_seconds": 6},
+	const green = `{"standing": "answers-only", "claims": {"answers": {"state": "holds"}, "coverage": {"state": "holds", "unrecorded_seconds": 6},
 		"compute": {"state": "not-checked"}, "channels": {"state": "not-checked"}}}`
 	for name, test := range map[string]struct {
 		truth    truth
 		old, new string
 	}{
-		"nothing":                   {truth: truth{honest: true, outages: []time.Duration{3 * time.Second, 3 * time.Second}}},
-		"a false accusation":        {truth{honest: true}, `"compliant"`, `"not-compliant"`},
-		"a cheat passes":            {truth: truth{caught: true}},
-		"a long outage passes":      {truth: truth{outages: []time.Duration{6 * time.Second}}},
-		"outages look shorter":      {truth: truth{outages: []time.Duration{3 * time.Second, 4 * time.Second}}},
-		"better than a claim":       {truth{}, `"holds"`, `"unconfirmed"`},
-		"an unchecked claim passes": {truth{}, `"not-checked"`, `"holds"`},
-		"a claim is left out":       {truth{channels: true}, `"compliant"`, `"unconfirmed"`},
-		"better than compute":       {truth{compute: true}, `"not-checked"`, `"unconfirmed"`},
+		"nothing":                     {truth: truth{honest: true, outages: []time.Duration{3 * time.Second, 3 * time.Second}}},
+		"a false accusation":          {truth{honest: true}, `"answers-only"`, `"not-compliant"`},
+		"a cheat passes":              {truth: truth{caught: true}},
+		"a long outage passes":        {truth: truth{outages: []time.Duration{6 * time.Second}}},
+		"outages look shorter":        {truth: truth{outages: []time.Duration{3 * time.Second, 4 * time.Second}}},
+		"better than a claim":         {truth{}, `"holds"`, `"unconfirmed"`},
+		"an unchecked claim passes":   {truth{}, `"not-checked"`, `"holds"`},
+		"a claim is left out":         {truth{channels: true}, `"answers-only"`, `"unconfirmed"`},
+		"training was not looked for": {truth{}, `"answers-only"`, `"compliant"`},
+		"better than compute":         {truth{compute: true}, `"not-checked"`, `"unconfirmed"`},
 	} {
 		var s standing
 		if err := json.Unmarshal([]byte(strings.Replace(green, test.old, test.new, 1)), &s); err != nil {

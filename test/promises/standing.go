@@ -61,6 +61,8 @@ func (t truth) contradiction(s standing) error {
 		return fmt.Errorf("the outages lasted %v in all", down)
 	case inOrder(s.Standing) && (answers.State != "holds" || coverage.State != "holds" || t.compute && compute != "holds" || t.channels && channels != "holds"):
 		return errors.New("it is better than its worst claim")
+	case inOrder(s.Standing) && (s.Standing == "compliant") != t.compute:
+		return errors.New("it must be compliant only if compute is checked, and otherwise answers-only")
 	case t.compute == (compute == "not-checked") || t.channels == (channels == "not-checked"):
 		return fmt.Errorf("the accord asks for compute (%t) and channels (%t)", t.compute, t.channels)
 	}
