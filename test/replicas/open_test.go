@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -73,5 +74,30 @@ func TestThreeSoundReplicasStartWithoutTheFourth(t *testing.T) {
 		c.Restart("replica-0", "replica-1", "replica-2")
 		time.Sleep(15 * time.Second)
 		knownbug.Shows(t, c.Ready("replica-0"), "waiting for all other replicas")
+	})
+}
+
+func TestCheckersThatWereCutOffOverALostSealAreNoWitnesses(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s")
+		c.AllowHalt()
+		c.WaitSealed(1)
+		time.Sleep(2 * time.Second)
+		heal := c.Isolate("checker")
+		time.Sleep(time.Second)
+		restore := c.backUpAll("replica", "tap", "vault")
+		c.WaitSealed(2)
+		time.Sleep(3 * time.Second)
+		c.Kill("office")
+		restore()
+		c.Restart("replica", "tap", "vault")
+		heal()
+		c.WaitReady("replica")
+		var broken error
+		if bubble.Within(30*time.Second, func() bool { return c.Progress().Published > 1 }) {
+			broken = errors.New("epoch 2 has a second root")
+		}
+		knownbug.Shows(t, broken, "second root")
 	})
 }
