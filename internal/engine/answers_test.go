@@ -40,13 +40,13 @@ func TestNoSizeOfGrammarSavesAFalseAnswer(t *testing.T) {
 
 func TestAReplayEngineThatIsShortOfMemoryForAGrammarConvictsNobody(t *testing.T) {
 	s, x := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); bytes.Count(body, []byte("Length")) >= 30 {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte(`"pattern"`)) {
 			respond(400, `{"error":{"message":"`+unparsedGrammar+`"}}`)(w, r)
 		} else {
 			answering(w, r)
 		}
 	}), exchange(true)
-	x.Prompt = []byte(longStrings(30, `"maxLength":1999`))
+	x.Prompt = []byte(longStrings(30, `"pattern":"^a{1999}$"`))
 	if err := replayError(t, s, declared(LlamaCpp), x); err == nil || errors.Is(err, inference.ErrImpossible) {
 		t.Errorf("got %v", err)
 	}

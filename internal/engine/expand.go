@@ -101,7 +101,7 @@ func (s *schema) expand() error {
 	}
 	pattern, _ := s.members["pattern"].(string)
 	total.repeats = s.repeats()
-	total.symbols += total.repeats * (objectSymbols + int64(len(pattern)))
+	total.symbols += total.repeats * (objectSymbols + int64(len(escape.ReplaceAllString(pattern, "?"))))
 	for _, inner := range copied {
 		if err := inner.expand(); err != nil {
 			return err
@@ -165,6 +165,9 @@ func (s *schema) repeats() (n int64) {
 	}
 	return n
 }
+
+// escape matches what stands for one character in a pattern.
+var escape = regexp.MustCompile(`\\(x[[:xdigit:]]{2}|.)`)
 
 var smallBounds = regexp.MustCompile(`^\{(\d{0,3})(?:,(\d{0,3}))?\}`)
 

@@ -27,8 +27,8 @@ const (
 // where that fails depends on such things as how the server was started.
 const maxArgumentDepth = 256
 
-// maxGrammar is the most symbols in a request's grammar, which is enough for 250 strings of up to 2,000 characters. Up to
-// there, a checker can find out whether its engine has the memory: see [target.weigh].
+// maxGrammar is the most symbols in a request's grammar, which is enough for 250 strings of up to 2,000 characters.
+// A cheat could otherwise hide behind one for which no checker's engine has the memory.
 const maxGrammar = 16 << 20
 
 const (

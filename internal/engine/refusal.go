@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -144,6 +143,7 @@ var (
 
 // llama.cpp says this of a grammar that is wrong, and also if it runs out of memory while it reads one. For a small
 // grammar the second is ruled out by the known answers before and after: they need more memory than it does.
+// Our own build has other words for it.
 const (
 	unparsedGrammar = "Failed to initialize samplers: failed to parse grammar"
 	smallGrammar    = 256 << 10 // as [guard] measures it
@@ -152,29 +152,16 @@ const (
 const fewStops = "it takes fewer stop strings than clients may send; restart it with VLLM_MAX_STOP_STRINGS=16"
 
 // weigh settles whether a replay's rejection is the input's, where the wording alone does not show that.
-func (t *target) weigh(ctx context.Context, r *refusal, x *link.Exchange) {
+func (t *target) weigh(r *refusal, x *link.Exchange) {
 	limit := dialects[t.model.Engine].usualStops
 	limitIsKnown := slices.ContainsFunc(t.model.KnownAnswers, func(k wire.KnownAnswer) bool { return k.Prompt == mostStopsPrompt })
 	switch {
 	case r.detail == unparsedGrammar:
 		size, err := guard(x.Prompt, latestRules)
-		r.byInput = err == nil && (size <= smallGrammar || t.readsGrammar(ctx, 2*size))
+		r.byInput = t.ourBuild || err == nil && size <= smallGrammar
 	case limit > 0 && !limitIsKnown && len(stopsOf(x.Prompt)) > limit && invalidRequest.MatchString(r.detail):
 		r.byInput, r.what = false, r.what+", and perhaps "+fewStops
 	}
-}
-
-// readsGrammar reports whether the server answers a request whose grammar is sound, and has so many symbols.
-func (t *target) readsGrammar(ctx context.Context, symbols int64) bool {
-	const text = `{"type":"string","maxLength":1999}`
-	x := &link.Exchange{Request: link.Request{MaxTokens: 1, TopP: 1, Prompt: fmt.Appendf(nil,
-		`{"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"prefixItems":[%s{}]}}},%s`,
-		strings.Repeat(text+",", int(1+symbols/(maxRepeats*objectSymbols))), probeChat)}}
-	d := *dialects[t.model.Engine]
-	d.rules = noRules
-	body, err := d.request(x, t.modelID, 1, x.MaxTokens)
-	a := newAnswer(x, t.model, t.digest, func(*link.Piece) bool { return true })
-	return err == nil && t.complete(ctx, &d, body, t.ownHeader(), a) == nil
 }
 
 // llama.cpp says this, with status 500, of an input to embed or rerank.

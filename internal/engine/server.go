@@ -205,6 +205,7 @@ type target struct {
 	modelID   string    // the server's name for it
 	run       string    // the only one that may answer, or "" for any; see run.go
 	loaded    string    // the checksum that each response must have, if any; see readRun
+	ourBuild  bool      // it has the changes of lab/engine
 	vetted    bool      // it has given known answers, so it takes our own key
 	replaying bool      // the target is a checker's, or is being asked for known answers
 
@@ -283,7 +284,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		}
 		r, refused := errors.AsType[*refusal](err)
 		if refused && t.replaying {
-			t.weigh(ctx, r, x)
+			t.weigh(r, x)
 		}
 		if d.path == completionsPath { // There, no limit means 16 tokens.
 			return err
@@ -437,7 +438,7 @@ func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte,
 		return wire.Hash{}, err
 	}
 	t := target(r)
-	t.modelID = st.modelID
+	t.modelID, t.ourBuild = st.modelID, st.loaded != ""
 	return inference.ReplayFunc(t.replay).Replay(ctx, x, metadata, emit)
 }
 

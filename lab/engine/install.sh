@@ -63,6 +63,9 @@ for (const auto & [name, t] : llama_internal_get_tensor_map(model_tgt)) {\
 tapseal_loaded = std::hash<std::string>()(all);
 END
 
+# The fifth, which checkers expect of a server with that header: lack of memory is not reported as a wrong grammar.
+sed -i '/: error parsing grammar: /i if (dynamic_cast<const std::bad_alloc *>(\&err)) throw;' llama.cpp/src/llama-grammar.cpp
+
 options=(
   -DCMAKE_BUILD_TYPE=Release -DCMAKE_BUILD_RPATH_USE_ORIGIN=ON
   # Use the same instructions on every machine. AVX-512 adds numbers up in another order than AVX2.

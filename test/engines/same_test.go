@@ -87,7 +87,8 @@ func TestALinkGivesTheEnginesOwnAnswers(t *testing.T) {
 				var want [2]said
 				var wantPrompt, wantCompletion int
 				for i := range n {
-					own, prompt, completion := readChoices(t, harness.Post(server.URL, fmt.Sprintf(`%s"seed":%d}`, body, seed+i)).Response)
+					bare := fmt.Sprintf(`%s"seed":%d}`, strings.Replace(body, name, "wordnet", 1), seed+i)
+					own, prompt, completion := readChoices(t, harness.Post(server.URL, bare).Response)
 					want[i], wantPrompt, wantCompletion = own[0], prompt, wantCompletion+completion
 				}
 				for _, stream := range []string{"", `,"stream":true,"stream_options":{"include_usage":true}`} {
