@@ -12,7 +12,7 @@ import (
 
 func TestAnUpgradedVaultStillProvesWhatWasAudited(t *testing.T) {
 	w := rulestest.New(t, 1)
-	epoch := w.Publish()
+	epoch := w.DrawnEpoch()
 	permit := &wire.PrunePermit{Epoch: epoch}
 	w.SignAs(permit, "tap-0")
 	self := w.Cluster.Self("vault-0")
@@ -24,11 +24,11 @@ func TestAnUpgradedVaultStillProvesWhatWasAudited(t *testing.T) {
 	kept := quorum.LoadMemory(self).Reminder()
 	shown := &wire.Reminder{Permit: kept.Permit}
 	if w.State().Contradiction(shown) == "" {
-		t.Error("replicas that lack the epoch's draw would go on")
+		t.Error("replicas that lack the epoch's reveals would go on")
 	}
-	err := w.Draw(epoch)
-	if why := w.State().Contradiction(shown); err != nil || why != "" {
-		t.Errorf("replicas that have it would stop: %s, %v", why, err)
+	w.RevealAll(epoch)
+	if why := w.State().Contradiction(shown); why != "" {
+		t.Errorf("replicas that have them would stop: %s", why)
 	}
 
 	kept.Seal.Seal.Rules = wire.CurrentRules

@@ -6,7 +6,7 @@
 
 **Cause.** The migration kept only the number in the name of a tap's permit.
 
-**Fix.** The permit goes into the vault's reminder, and replicas that lack that epoch's draw stop. Lacking only its reveals is not enough, since that release called an epoch settled on weaker grounds. A permit counts only beside a seal of an earlier release, and never for pruning. So a stolen tap key gains a way to stop the replicas only between an upgrade and the draw of the last old epoch.
+**Fix.** The permit goes into the vault's reminder, and replicas that have not settled that epoch stop. A first form asked only for its draw, and failed, since the office draws again before a vault is heard. A permit counts only beside a seal of an earlier release, and never for pruning. So a stolen tap key gains a way to stop the replicas only between an upgrade and the settling of the last old epoch.
 
 **Cost.** A reminder has an optional last field.
 

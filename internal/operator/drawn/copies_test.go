@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestANewFailureIsCopiedThoughOldOnesFillTheirHalf(t *testing.T) {
@@ -59,4 +60,19 @@ func TestAnErasureCoversEveryCaseOfItsExchange(t *testing.T) {
 	if _, kept := failures[Name{3, 0}]; !kept || len(erased) != 3 {
 		t.Errorf("these keep their text: %v", failures)
 	}
+}
+
+func TestAnErasureByAnEarlierReleaseCoversItsFollowUps(t *testing.T) {
+	s := NewStore(disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}, 1<<20)
+	failure := []Challenge{{Verdict: evidence.TextDiffers}}
+	err := errors.Join(s.Keep(&Case{Epoch: 1, Challenges: failure, Erased: true}),
+		s.Keep(&Case{Epoch: 2, Challenges: failure, Exchange: link.Exchange{TextSalt: wire.Salt{1}}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, refusal := s.Erase(func(n Name) bool { return n.Epoch == 1 }, nil)
+	if failures, _, _ := s.Groups(); refusal == nil && len(failures) > 0 {
+		err = errors.New("the follow-up stays, unsaid")
+	}
+	knownbug.Shows(t, err, "stays, unsaid")
 }

@@ -19,7 +19,8 @@ func TestSimulationWithRacks(t *testing.T) {
 // shapeOn returns the code of a new segment.
 func (w *world) shapeOn(rings *shard.Rings) shard.Shape {
 	if len(rings.Racks()) == 0 {
-		return shard.ShapeFor(len(rings.Vaults()))
+		codes := rings.Codes(rings.Current())
+		return codes.On(codes.Usual.Width() - w.rand.IntN(3))
 	}
 	return rings.Codes(rings.Current()).On(5 + w.rand.IntN(5))
 }

@@ -47,8 +47,8 @@ func (s State) MeasureLostRecords(id wire.LaneID, replica string) []wire.Fact {
 // Contradiction says how the store differs from a reminder, or returns "" if it does not. If the reminder is sound, and
 // s has all that a majority had saved after it was made, a difference means that most disks are old copies.
 func (s State) Contradiction(r *wire.Reminder) (why string) {
-	if r.Permit != nil && r.Permit.Epoch > s.LastDrawn() {
-		return fmt.Sprintf("epoch %d was settled, and the replicas have now drawn only %d", r.Permit.Epoch, s.LastDrawn())
+	if r.Permit != nil && r.Permit.Epoch > s.LastSettled() {
+		return fmt.Sprintf("epoch %d was settled, and the replicas have now settled only %d", r.Permit.Epoch, s.LastSettled())
 	}
 	for _, m := range r.Milestones {
 		why = s.contradictsMilestone(&m)
