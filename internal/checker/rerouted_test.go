@@ -43,6 +43,8 @@ func (r registry) Amendments(context.Context, *pb.AccordVersion) (*pb.Facts, err
 	return reply, nil
 }
 
+func (registry) Roster(context.Context, *pb.Cursor) (*pb.Facts, error) { return new(pb.Facts), nil }
+
 func (r registry) Releases(_ context.Context, q *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
 	if q.Complain {
 		r.complained.Store(true)
@@ -147,6 +149,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 				}
 				srv := replica.RPC.Server(rpc.Access{
 					pb.Replica_Save_FullMethodName: wire.Roles, pb.Replica_Amendments_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles,
+					pb.Replica_Roster_FullMethodName: wire.Roles,
 				})
 				pb.RegisterReplicaServer(srv, own)
 				go replica.RPC.Serve(t.Context(), srv)
