@@ -221,6 +221,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [following-the-guides](following-the-guides.md) | Do the guides work as written, and the packages outside the checkout? | Most did. Deploying left out the idle worker, a replaced key led in a circle, and npm could not install from git |
 | [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
+| [eased-tests](eased-tests.md) | What became of the tests that had been eased? | Most are strict again, and the rest were checked |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after c5d421db cost? | A little disk, and no delay beyond the noise |
 
 ## Where the system departs from the first plan
 

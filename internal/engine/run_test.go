@@ -186,7 +186,7 @@ func TestProbesThatOverlapWakeFewMoreServersThanTheyNeed(t *testing.T) {
 				wantAnswer(t, pool, x)
 			}
 		})
-		if n := serversWith(servers, "probe"); n > 2*atOnce { // One that is awake may be left out as the load dips.
+		if n := serversWith(servers, "probe"); n > atOnce+2 { // One that is awake may be left out as the load dips.
 			t.Errorf("they woke %d servers", n)
 		}
 	})

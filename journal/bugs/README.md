@@ -176,6 +176,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`loss resume` gave the new folders to root, and took nodes off their disks](successor-folders-lose-owner-and-disk.md)
 - [A successor accord forgot a proven violation](successor-forgot-a-violation.md)
 - [A successor's findings overwrote the saved proof of its predecessor's](successor-overwrites-saved-findings.md)
+- [A successor was in every earlier period of the roster](successor-spoils-earlier-periods.md)
 - [An exporter could leave a successor's loss out](successors-loss-can-be-stripped.md)
 - [With no console, true receipts could read `invalid`](true-receipts-invalid-offline.md)
 - [Nodes of an accord and of its successor worked together](two-accords-work-together.md)
@@ -762,6 +763,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
+- [A lane that was fenced during a seal gave no finding](fence-at-a-seal-hides-a-restart.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)

@@ -200,7 +200,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 // A person must be able to finish the documents. Words are counted as wc counts them. The known issues do not count, so that
 // none is left out for want of room.
 func TestTheDocumentsStayShort(t *testing.T) {
-	const readme, page, all, terms = 1050, 2500, 52_500, 96
+	const readme, page, all, terms = 1050, 2500, 54_000, 96
 	section := regexp.MustCompile(`\n## Known issues\n[^#]*`)
 	if n := len(strings.Fields(section.ReplaceAllString(read(t, root+"/README.md"), "\n"))); n > readme {
 		t.Errorf("the README has %d words, and may have %d", n, readme)

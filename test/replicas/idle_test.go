@@ -50,7 +50,7 @@ func TestAnIdleClusterMakesFewCalls(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		_, measure := startIdle(t)
 		calls := measure()
-		for method, most := range map[string]float64{"StandBy": 16, "Stored": 3, "Inventory": 6, "Ask": 45, "Saved": 200} {
+		for method, most := range map[string]float64{"StandBy": 16, "Stored": 3, "Inventory": 6, "Ask": 45, "Saved": 135} {
 			if calls[method] == 0 || calls[method] > most {
 				t.Errorf("%s is called %.0f times a second; want 1 to %.0f", method, calls[method], most)
 			}

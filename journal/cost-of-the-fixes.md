@@ -1,0 +1,15 @@
+# What the fixes after c5d421db cost
+
+`tapseal bench --pace=0 --rate=10000 --duration=20s` ran on c5d421db and 0356ef3c in turn, three times each, on 32 cores of an AMD EPYC that ran nothing else. No request was refused, and every sample matched.
+
+| What the audit adds | c5d421db | 0356ef3c |
+|---|---|---|
+| Delay at p50, in ms | 9.1, 7.9, 8.2 | 8.1, 8.5, 8.9 |
+| Delay at p99, in ms | 16.7, 12.4, 12.5 | 12.9, 13.9, 16.6 |
+| Cores | 7.3, 5.7, 6.2 | 5.9, 6.3, 6.9 |
+| Bytes stored for each new byte | 0.73, 0.73, 0.73 | 0.74, 0.74, 0.75 |
+
+The medians of delay and cores are higher, but within the older commit's range, so these runs neither show a cost nor rule a small one out. Each side's worst run was the one from which the host took most time.
+The extra storage is the further copies of drawn samples. Nothing was tuned. Slow or absent vaults [cost more](two-lost-disks.md#what-it-costs).
+
+The tap grew from 27,000 lines to 28,000, and the documents by 1,000 words. Both limits in the tests were raised.

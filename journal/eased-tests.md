@@ -1,0 +1,24 @@
+# Tests that had been eased
+
+An independent reading of c5d421db found tests that had been eased, deleted or left unrun, and four whose own checks were wrong. A second independent reading checked each answer below.
+
+| What was found | The answer |
+|---|---|
+| The test of a lost lane accepted the loss | It wants the answer sealed, since [taps send records again](taking-records-back.md). A tap's last second is a known issue |
+| A restart behind HAProxy got 150 s, from 120 | Kept. The longest answer takes 63.5 s, and an HTTP/1.1 connection may bring two. It still has no recorded pass |
+| The test of an overloaded audit wants the links to stop | Kept, for [its reasons](bugs/overloaded-audit-stops-service.md). No test shows that 500 samples a second can be kept up |
+| An upgrade could certify 50 timesheets a second, from 100 | Restored, and not yet run |
+| The liar's run checked only single gaps | It also compares a link's whole charge with the most that one honest replica signed. Readers drop old watches, so the test sees them as they are signed |
+| Replacing a key of every role could stop the seals | `enact` refuses that without `--force` |
+| Long jobs passed by skipping | `.ci/long` needs root, and fails a job that wants more cores than there are |
+| Planted faults could go dead unseen, and one had | The gate checks that each can still be planted. That found another within the hour |
+| Two tests of overload pass at any delay | Unchanged: they wait for that known issue |
+| Three packages' tests never ran under the race detector | They have jobs, which have not yet run |
+| The test of swamped vaults lost its limit of 6 ms | Restored as it was. Five runs gave 4.3 to 4.9 ms, before writes needed eight vaults |
+| Five of the explorer's tests had 4 to 20 seeds, and runs with engines only chats | Each has 100, and the other APIs are back. The further seeds have not yet run |
+| An idle cluster could make 200 calls of `Saved` a second, from 120 | It makes 121 to 124. The limit is 135 |
+| Six probes could wake twelve servers, from six | One run in 462 woke seven. The limit is eight |
+| The soak deleted the text of answers that were still open | It waits until no exchange is open |
+| The soak called `unproven` a violation | It allows that only past the window, and under a key that its own verifier finds replaced |
+| The twin of the pieces' encoder knew no notes | It has its own rules for them |
+| A fuzzer wanted `Covers` to check who signed a comment | It asks that of `CheckBodies`, and all else of both |
