@@ -267,7 +267,7 @@ func TestAPastPeriodDoesNotHoldWhileOneOfItsProbesIsWaiting(t *testing.T) {
 
 // The requests came while the tap was running, so its end would excuse answers that it might have begun.
 func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {
@@ -305,7 +305,7 @@ func TestAnAnswerThatBeginsAfterItsTapHasStoppedIsNotExcused(t *testing.T) {
 
 // Anything may answer at an address that the accord no longer has. But these answers began before that.
 func TestABypassIsNotForgottenWhenItsLinkIsThenRetiredOrMoved(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	for name, change := range map[string]func(*bubble.Cluster) bubble.Change{
@@ -335,7 +335,7 @@ func TestABypassIsNotForgottenWhenItsLinkIsThenRetiredOrMoved(t *testing.T) {
 
 // One tap is dead, and a load balancer sends its clients to another, which crashes in the middle of their answers.
 func TestACrashDuringAFailoverLeavesCoverageHolding(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {
@@ -388,7 +388,7 @@ func TestProbesThatWereHeldUntilAGapCountAsFailed(t *testing.T) {
 
 // The probes are sent before the period. Their answers begin in one of its epochs, and break off in a later one.
 func TestAnswersThatBeginAndBreakOffInAPeriodCountInIt(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {

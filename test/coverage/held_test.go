@@ -21,7 +21,7 @@ import (
 
 // A front keeps three streamed requests in four waiting, and passes the others on. It hangs up on them in bursts, just before some receipts.
 func TestALinkThatAnswersFewStreamedProbesDoesNotHold(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	t.Run("long waits", func(t *testing.T) { testHeldStreams(t, 16*time.Second, 3) })

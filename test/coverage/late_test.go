@@ -18,7 +18,7 @@ import (
 
 // A front borrows the start of each stream from another tap, or all of it. After a long pause it adds text of its own.
 func TestABypassCannotOutwaitAProbeBehindAValidReceipt(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	for name, borrow := range map[string]func(stream []byte) []byte{

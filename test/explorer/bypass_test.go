@@ -74,7 +74,7 @@ func (o oddity) serve(w http.ResponseWriter, r *http.Request, sent func()) {
 
 // A server answers a link's probes in some odd way, amid the usual faults. The link's tap is dead meanwhile, or is left running.
 func TestNoOddBypassLeavesTheStandingCompliant(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	eachSeed(t, exploreBypass)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryConfirmedOrderIsOpenedThoughMoreThanTheQuotaComeAtOnce(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {

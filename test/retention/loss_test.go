@@ -496,7 +496,7 @@ func TestStorageThatIsAwayForAWhileUnderRunningVaultsCostsNoReveal(t *testing.T)
 }
 
 func TestVaultsGiveUpNoSampleWhileTheirDisksAreUnmounted(t *testing.T) {
-	if longtest.Race() { // under which it takes over a minute
+	if longtest.Race() && testing.Short() { // under which it takes over a minute
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {

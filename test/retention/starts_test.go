@@ -34,7 +34,7 @@ func TestVaultsThatStartBeforeTheirDisksAfterAQuietSpellLoseNoAnswer(t *testing.
 
 // Two vaults die, and one that has long been down is started to bring service back.
 func TestAVaultWithABacklogConfirmsWritesSoonAfterItsStart(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	bubble.Test(t, func(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAFailoverIsNoBypassWhateverRosterTheCheckersWereStartedWith(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	for _, flag := range []string{"none", "one that lacks their site"} {
