@@ -239,7 +239,10 @@ func (c rosterEnactCmd) checkLeaving(ctx context.Context, roster evidence.Roster
 		if !s.HasLeft() || s.Left.Equal(was.Left) || c.Force {
 			continue
 		}
-		v := register.ReadSite(ctx, folder.registerConfig(slog.New(slog.DiscardHandler), nil), s)
+		v := *register.ReadSite(ctx, folder.registerConfig(slog.New(slog.DiscardHandler), nil), s)
+		if a, err := config.LoadAccord(site.Dir(c.Dir).Site(s.Name).Accord()); v.Accord == nil && err == nil {
+			v.Accord = a // Even with no key to ask with, that says whether the site has a budget.
+		}
 		if err := v.CheckMayLeave(s); err != nil {
 			return errors.Join(fmt.Errorf("%w; to let it leave all the same, add --force", err), v.Err)
 		}
