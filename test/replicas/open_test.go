@@ -17,11 +17,8 @@ func TestATapsLastSecondOutlastsAPowerCutAndARestore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=8s")
 		time.Sleep(2 * time.Second)
-		restore := c.backUpAll("replica")
-		c.HangDisk("tap-0") // so that its next sync is sure to be too late
+		restore := c.backUpAll("replica", "tap-0") // The tap's copy is what a power cut leaves of its disk at worst.
 		answers := c.Chat(2)
-		c.Crash("tap-0")
-		c.MendDisk("tap-0")
 		restore()
 		c.Restart("replica", "tap-0")
 		c.WaitClosed(1)
