@@ -56,7 +56,9 @@ func Fits(m *wire.Model, prompt, text []byte) bool {
 	content, calls := readText(text)
 	if len(calls) == 0 && all.Format != nil {
 		format := all.Format.JSONSchema
-		if format.Schema == nil {
+		if format.Schema == nil && len(all.Tools) > 0 && dialects[m.Engine].schemaHidesTools {
+			return true // Any grammar would switch the tools off, so the server applies none.
+		} else if format.Schema == nil {
 			format.Schema = []byte(`{"type":"object"}`)
 		}
 		return newValidator(format.Strict, ignoresPatterns).allows(format.Schema, content)
