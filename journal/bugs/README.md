@@ -6,10 +6,9 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [A lying replica could name a lost chapter's file](liar-names-a-lost-chapter.md)
+- [An accord's first seconds can read as before the inspection](first-seconds-precede-the-inspection.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [A crash behind a proxy with default settings looked like a bypass (open in part)](silent-proxy-and-a-crash.md)
 
 ## Not bugs, but limits
 
@@ -199,6 +198,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`fsck` passed a vault whose files of shards were all gone](fsck-passes-vault-without-files.md)
 - [`fsck` passed files that read as zeros](fsck-passes-zeroed-files.md)
 - [A vault kept the index of a file that was gone](index-outlived-its-file.md)
+- [A lying replica could name a lost chapter's file](liar-names-a-lost-chapter.md)
 - [An old epoch that every replica had lost kept out every empty replica](lost-epoch-keeps-replicas-out.md)
 - [A lost epoch that was mended still hid where its lanes had ended](mended-epoch-forgets-its-lanes.md)
 - [`status` never showed a damaged file at the office](office-damage-unseen.md)
@@ -302,6 +302,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
 - [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
+- [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
 - [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)
@@ -590,6 +591,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An answer with tools could lose all its text](held-text-is-lost.md)
 - [The server broke rules of HTTP](http-mismatches.md)
 - [On llama.cpp, a response format switched tools off](json-mode-switches-tools-off.md)
+- [JSON mode beside tools got 400 after a tool's result](json-mode-with-tools-is-refused.md)
 - [Chats that ended with the assistant were refused on llama.cpp](last-message-from-the-assistant.md)
 - [A cut stream was billed for its first prompt only](later-prompts-are-not-billed.md)
 - [Log-probabilities silently lowered `max_tokens`](logprobs-lower-the-limit.md)
