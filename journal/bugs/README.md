@@ -7,6 +7,11 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 These are among [the known issues](../../docs/known-issues.md).
 
 - [An accord's first seconds can read as before the inspection](first-seconds-precede-the-inspection.md)
+- [An office's outage uses up the receipt window](office-outage-uses-up-the-window.md)
+- [Checkers that were cut off from a seal pass for its witnesses](cut-off-checkers-pass-for-witnesses.md)
+- [An earlier release's erasure leaves its follow-ups](old-erasure-leaves-follow-ups.md)
+- [Short slow streams hide training on imitated accelerators](short-streams-hide-training.md)
+- [A pattern that Go cannot compile refuses an answer that fits](unreadable-pattern-refuses-a-fitting-answer.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 

@@ -19,3 +19,5 @@ We first suspected the count of votes, which grows with the backlog. It took 7% 
 
 **Test.** `TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved` makes each vote take 5 ms on the fake clock. Before, it got `no replica can answer`. Now its slowest answer takes about 0.6 s.
 `TestACallIsNotGivenUpWhileEveryReplicaIsMerelySlow` has the late checks.
+
+**What is left.** Neither long test has passed yet. On 16 cores, the one of honest challenges got all its answers for seven minutes, and was stopped there, in its last wait. Its backlog closed at about an epoch in 3 s.

@@ -11,3 +11,5 @@
 **Cost.** Replies that race for the last place may both be refused. The check that found this asked for exactly eight, and was repeated allowing seven after a race.
 
 **Test.** `TestRepliesThatComeTogetherCannotPassTheLimit`.
+
+The case that first showed it was changed to accept seven replies after a race, since both racers may be refused. It still wants every confirmed reply kept.

@@ -11,3 +11,5 @@
 **Cost.** The check that found this was repeated with the register stopped, since the export is otherwise refused.
 
 **Test.** `TestADossierSaysWhenItsKeyHasBeenReplaced`.
+
+The case that first showed it now stops the register first, since `export` otherwise refuses the old key.
