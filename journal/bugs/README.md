@@ -12,6 +12,7 @@ These are among [the known issues](../../docs/known-issues.md).
 - [An earlier release's erasure leaves its follow-ups](old-erasure-leaves-follow-ups.md)
 - [Short slow streams hide training on imitated accelerators](short-streams-hide-training.md)
 - [A pattern that Go cannot compile refuses an answer that fits](unreadable-pattern-refuses-a-fitting-answer.md)
+- [A request that comes as the vaults fail is refused late](refusal-waits-for-the-vaults.md)
 - [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 
