@@ -133,7 +133,7 @@ func exploreBypass(t *testing.T, seed uint64) {
 			if err == nil && (s.Overall.InOrder() || c.State == standing.Holds && !period[1].IsZero()) {
 				r.violate("VIOLATION P10: with a bypass, the standing is %s: %s", s.Overall, c.Because)
 			}
-			if unbegun := "The inspection had not begun"; err == nil && strings.HasPrefix(c.Because, unbegun) {
+			if unbegun := "The inspection had not begun"; !period[1].IsZero() && strings.HasPrefix(c.Because, unbegun) {
 				knownbug.MayShow(t, errors.New(c.Because), unbegun)
 				return nil
 			}
