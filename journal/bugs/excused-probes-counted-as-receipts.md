@@ -13,3 +13,5 @@ A cheat gains no time, since the drain's limits are as before, and output still 
 **Cost.** A report with excuses has a new form. A period that lies wholly within a drain is unconfirmed.
 
 **Test.** `TestAnExcusedProbeIsNoReceipt`, `TestADrainBehindAProxyFailsNoProbeAndEarnsNoReceipt` and `TestSeedsDoNotLowerTheShareThatATapRefuses`.
+
+**What is left.** A link at its quota can now get too few receipts, and stay unconfirmed. The gate showed that once, and its test marks it as a known bug.
