@@ -4,7 +4,7 @@
 // Package wire has the first links of the chain, from the accord to the draw and the reveal. This package has the rest:
 //
 //   - Three checkers run the model again on each revealed sample, and each casts a [Vote]. Two votes that agree are the
-//     verdict of that [Challenge].
+//     verdict of that [Challenge], once the replicas have certified them.
 //   - A [Bundle] holds all of this for one epoch, and can be verified offline. A [Summary] counts it.
 //   - A [Timesheet] and a [ProbeReport] say whether the links were being recorded.
 //   - A [Finding] is anything else that went wrong. Each reader derives it from signed facts.

@@ -160,8 +160,7 @@ func numberedModels(a *wire.Accord) iter.Seq2[uint16, string] {
 }
 
 // Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
-// The votes must all be on one challenge. There are three checkers and each votes once, so a further
-// vote can never change a verdict. That is not yet the challenge's: see [Challenge.Verdict].
+// The votes must all be on one challenge. Their agreement is not yet its verdict: see [Challenge.Verdict].
 func Verdict(votes []Vote) Reason {
 	for i, v := range votes {
 		for _, w := range votes[:i] {

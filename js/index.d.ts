@@ -17,7 +17,7 @@ export interface Exchange {
   signed_roster?: string;
 }
 
-/** Whether the record that a receipt promises exists. `missing` is concealment. */
+/** Whether the record that a receipt promises exists. `missing` is concealment, unless the record may have been lost. */
 export type Status = "committed" | "sealed" | "expired" | "missing";
 
 /** What a verified proof of inclusion shows. Both members are absent if there is none. */
@@ -88,7 +88,7 @@ export class Verifier {
   /** Checks an exchange, and asks the office whether it is on record. If it is sealed, the result's exchange has the proof. */
   prove(exchange: Exchange): Promise<Checked & { status: Status; exchange: Exchange }>;
 
-  /** Looks a receipt up. If it is missing, the office also records a finding of concealment. */
+  /** Looks a receipt up. If it is missing, the office also records a finding: concealment, or `receipt-unproven`. */
   complain(receipt: string): Promise<{ status: Status; epoch?: number }>;
 
   /** Fetches new amendments, which may have given a tap a new key. */

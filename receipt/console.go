@@ -26,7 +26,7 @@ const (
 	Committed State = "committed" // a majority of replicas has the record, but its epoch is not published yet
 	Sealed    State = "sealed"    // the record is in a published epoch
 	Expired   State = "expired"   // the receipt window has passed, and the record can no longer be looked up
-	Missing   State = "missing"   // the tap signed the receipt, but it is not on record, which is concealment
+	Missing   State = "missing"   // the tap signed the receipt, but it is not on record
 )
 
 // A Status is the office's answer about one release.
@@ -133,7 +133,8 @@ func (c *Console) lookUp(ctx context.Context, releases []wire.Release, prove boo
 	return statuses, nil
 }
 
-// Complain looks up one release. If it is [Missing], the office also records a finding of concealment.
+// Complain looks up one release. If it is [Missing], the office also records a finding: of concealment,
+// unless the record may have been lost.
 func (c *Console) Complain(ctx context.Context, release *wire.Release) (s Status, err error) {
 	err = c.call(ctx, http.MethodPost, "/complaints", map[string][]byte{"release": wire.Marshal(release)}, &s)
 	if err == nil && s.unknown() {

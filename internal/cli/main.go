@@ -35,7 +35,7 @@ type Commands struct {
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
 	Export exportCmd `cmd:"" group:"Evidence" help:"Write the signed dossier of a period, or the evidence bundle of a closed epoch."`
-	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check a dossier or a bundle, with no network. Exits 1 if it is unsound, or proves a violation, and 3 if it leaves a claim unconfirmed."`
+	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check a dossier or a bundle, with no network. Exits 1 if it is unsound or unfinished, or proves a violation, and 3 if it leaves a claim unconfirmed."`
 
 	Keys    keysCmd    `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord  accordCmd  `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
@@ -43,7 +43,7 @@ type Commands struct {
 	Idle    idleCmd    `cmd:"" group:"Deploying" help:"Do idle work on this machine's cores, or measure their peak."`
 	Genesis genesisCmd `cmd:"" group:"Deploying" help:"Write a replica's first state. Run it once, when the accord is new."`
 	Loss    lossCmd    `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
-	Fsck    fsckCmd    `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
+	Fsck    fsckCmd    `cmd:"" group:"Deploying" help:"Check the data folder of a node that is not running."`
 	Erase   eraseCmd   `cmd:"" group:"Deploying" help:"As the operator, erase failed samples' text from every vault."`
 	Status  statusCmd  `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 
