@@ -61,6 +61,7 @@ func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published)
 type usage struct {
 	unserved                       time.Duration
 	restarts                       uint64
+	undated                        uint64               // restarts that earlier rules had yet to count, which give no finding
 	unanswered                     [wire.Parties]uint64 // bytes of requests, by who ended them
 	refused, aborted, abortedBytes uint64               // by the operator
 	crash                          wire.Crash           // the part of those that may be excused
@@ -71,18 +72,22 @@ func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
 	used, before := map[string]usage{}, cmp.Or(before, new(wire.Seal))
 	for _, e := range s.Cut {
 		u, from, to := used[e.Head.Lane.Tap], new(wire.Counters), &e.Head.Counters
-		restarted := s.Ended(&e) && e.Head.Size > 0
+		earlier := false // the lane ended before this epoch
 		if was := before.Entry(e.Head.Lane); was != nil {
 			from = &was.Head.Counters
-			counted := s.Rules == wire.CurrentRules && before.Superseded(was) && was.Head.Size > 0
-			restarted = restarted && !counted
+			earlier = s.Rules == wire.CurrentRules && before.Superseded(was) && was.Head.Size > 0
 		}
-		if restarted && !RetiredBy(a, e.Head.Lane.Tap, s.Epoch) { // A retired tap was meant to stop.
+		switch {
+		case !s.Ended(&e) || e.Head.Size == 0:
+		case RetiredBy(a, e.Head.Lane.Tap, s.Epoch): // It was meant to stop.
+		case !earlier:
 			u.restarts++
+		case before.Rules != wire.CurrentRules:
+			u.undated++
 		}
-		u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
-		u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
 		if a.TermsAt(s.Epoch).Policy.CrashBudget > 0 {
+			u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
+			u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
 			u.crash.AbortedBytes += Growth(from.Extra.Crash.AbortedBytes, to.Extra.Crash.AbortedBytes)
 		}
 		for by := range wire.Parties {
@@ -180,7 +185,8 @@ func interruptionsOf(a *wire.Accord, s, before *wire.Seal) (l Interruptions) {
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
 		i := Interruption{
-			Tap: tap, Restarts: u.restarts, Unserved: u.unserved, Aborted: u.aborted, AbortedBytes: u.abortedBytes,
+			Tap: tap, Restarts: u.restarts + u.undated, Unserved: u.unserved,
+			Aborted: u.aborted, AbortedBytes: u.abortedBytes,
 			Refused: u.refused, RefusedBytes: u.unanswered[wire.ByOperator], Crash: u.crash,
 		}
 		if i != (Interruption{Tap: tap}) {

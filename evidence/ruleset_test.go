@@ -33,7 +33,7 @@ func TestALaneCountsOnceWhenItEndsHoweverLongItIsKept(t *testing.T) {
 		"closed later":         {lanes(now, 3, 3, 0), lanes(now, 4, 3, 2), 0, 0, 10},
 		"kept, in the past":    {lanes(old, 1, 1, 0), lanes(old, 2, 3, 0), 0, 0, 30},
 		"closed, in the past":  {lanes(old, 3, 3, 0), lanes(old, 4, 3, 2), 2, 20, 10},
-		"kept over an upgrade": {lanes(old, 3, 3, 0), lanes(now, 4, 3, 0), 0, 20, 10},
+		"kept over an upgrade": {lanes(old, 3, 3, 0), lanes(now, 4, 3, 0), 2, 20, 10},
 	} {
 		s := (&evidence.Bundle{Previous: c.before, Published: *c.seal}).Count(a)
 		var used evidence.Interruption
@@ -74,5 +74,26 @@ func TestASealCannotGoBackToEarlierRules(t *testing.T) {
 		if err := evidence.CheckFollows(next, prev); err != nil != (before == wire.CurrentRules) {
 			t.Errorf("after rules %d: %v", before, err)
 		}
+	}
+}
+
+// They may have been a day apart, so they cannot be held against the one epoch that counts them.
+func TestRestartsThatWereKeptOverAnUpgradeGiveNoFinding(t *testing.T) {
+	a, before := nodetest.New(t, nil).Accord, lanes(wire.Format4Rules, 3, 9, 0)
+	for n, want := range map[uint64]int{10: 0, 13: 1} {
+		if found := evidence.BudgetFindings(lanes(wire.CurrentRules, 4, n, 0), a, before); len(found) != want {
+			t.Errorf("%d new restarts give %d findings", n-9, len(found))
+		}
+	}
+}
+
+func TestNoCrashIsExcusedWithoutABudgetForIt(t *testing.T) {
+	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.CrashBudget = 0 }).Accord
+	p := lanes(wire.CurrentRules, 1, 1, 0)
+	c := &p.Seal.Cut[0].Head.Counters
+	c.Extra.Crash = wire.Crash{Refused: 1 << 40, Aborted: 1 << 40}
+	c.Refused[wire.ByOperator], c.CutShort[wire.ByOperator] = 1<<40, 1<<40
+	if found := evidence.BudgetFindings(p, a, nil); len(found) != 2 {
+		t.Errorf("there are %d findings", len(found))
 	}
 }

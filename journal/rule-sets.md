@@ -11,7 +11,7 @@
 
 Seals of formats 3 and 4 look alike, so those two are told apart by the bundle. A lying proposer can keep the old rules only until an honest one has made a seal.
 
-Findings keep their old rules. A claim that was falsely green, such as a bound that left work out, is corrected for old epochs too.
+Findings and claims keep their old rules. At first we corrected falsely green claims for old epochs too, which [changed standings that had been reported](bugs/upgrade-changes-old-standings.md). Only the bound on work is still corrected, for epochs that never counted any.
 
 ## Open requests
 

@@ -71,6 +71,8 @@ type ComputeAccount struct {
 	open float64
 	// format3 says that the account is of one epoch under [wire.Format3Rules], and that those give it a finding.
 	format3 bool
+	// lastOld is the last of its epochs that is under earlier rules, or 0.
+	lastOld uint64
 
 	checked       bool          // like Closed, but a timesheet need not be certified yet
 	length        time.Duration // of the epochs, in real time
@@ -121,8 +123,11 @@ func (c ComputeAccount) gradedExcess() time.Duration {
 	return c.ownExcess() + time.Duration(c.open*float64(c.length))
 }
 
-// unexcusedExcess is like excess, but leaves out the outages.
+// unexcusedExcess is like excess, but leaves out the outages. Earlier rules left out the clients' time too.
 func (c ComputeAccount) unexcusedExcess() time.Duration {
+	if c.lastOld == c.LastEpoch {
+		return c.ownExcess()
+	}
 	return c.ownExcess() + time.Duration(c.Unearned*float64(c.length))
 }
 
@@ -269,6 +274,9 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		}
 		c.LastEpoch, c.Through, c.Closed = e.Epoch, e.Time.UTC(), c.Closed && e.Closed()
 		c.checked = c.checked && e.Closed()
+		if e.Rules != wire.CurrentRules {
+			c.lastOld = e.Epoch
+		}
 		capacity := float64(terms.Accelerators) * length.Hours()
 		c.CapacityHours += capacity
 		toleratedHours += terms.Budget * capacity

@@ -142,7 +142,15 @@ func (c *ComputeClaim) measure(a *wire.Accord, e Evidence) (over, found []Comput
 	over = slices.DeleteFunc(lasting(accounts, ComputeAccount.excess), outside)
 	found = slices.DeleteFunc(lasting(accounts, ComputeAccount.gradedExcess), outside)
 	c.shortfalls = len(slices.DeleteFunc(lasting(accounts, ComputeAccount.unexcusedExcess), outside))
-	c.beyond = beyondCapacity(a, c.ComputeAccount, slices.DeleteFunc(slices.Clone(accounts), outside))
+	c.beyond = c.ComputeAccount
+	if c.verifiedHours <= c.CapacityHours*(1+c.Budget) { // Earlier rules asked no more than this.
+		current := c.ComputeAccount
+		if i := slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return e.Epoch == c.lastOld }); i >= 0 {
+			current = account(a, AssureAlways, epochs[i], epochs[i+1:])
+		}
+		exempt := func(one ComputeAccount) bool { return outside(one) || one.lastOld > 0 }
+		c.beyond = beyondCapacity(a, current, slices.DeleteFunc(slices.Clone(accounts), exempt))
+	}
 	c.Worst, c.EpochsOverBudget = worst(slices.DeleteFunc(accounts, outside)), len(over)
 	c.OtherWorkHours = otherWorkHours(a, c.ComputeAccount, epochs[max(first-1, 0):])
 	return over, found

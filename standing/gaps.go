@@ -156,12 +156,16 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 	var now time.Duration
 	for _, e := range judged.Of(of.Epochs) {
 		now += e.Length
-		counts := of.Period.Includes(e.Epoch)
+		counts, old := of.Period.Includes(e.Epoch), e.Rules != wire.CurrentRules
 		for _, in := range e.Interruptions {
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
 			alone := in
 			alone.ExcuseCrash(p)
-			if counts && alone.Exceeds(p) {
+			if (counts || old) && alone.Exceeds(p) {
+				named := func(f *evidence.Finding) bool { return f.Subject == in.Tap }
+				if counts && in.Restarts > uint64(p.RestartBudget) && !slices.ContainsFunc(e.Findings, named) {
+					over[in.Tap] = true // The restarts that an upgrade found uncounted have no finding.
+				}
 				continue
 			}
 			w = slices.DeleteFunc(w, func(d dated) bool { return now-d.at >= p.BudgetWindow.Duration })
@@ -185,7 +189,7 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 					excused[in.Tap] = true
 				}
 			}
-			if counts && sum(w).In(in).Exceeds(p) {
+			if counts && (sum(w).In(in).Exceeds(p) || old && sum(w).Exceeds(p)) {
 				over[in.Tap] = true
 			}
 		}
