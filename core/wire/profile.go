@@ -90,6 +90,8 @@ const (
 	Rerank         Feature = "rerank"
 	// Embeddings is followed by the size of the model's vectors.
 	Embeddings Feature = "embeddings."
+	// MaxInput is followed by the most tokens in an input to embed or rerank.
+	MaxInput Feature = "max_input."
 	// NoChat marks a model that answers no messages, as most that embed or rerank do not.
 	NoChat Feature = "no_chat"
 	// LateNonce marks a model that reads the tap's nonce after the prompt, which may then come from a cache.
@@ -114,7 +116,7 @@ var TaskFeatures = []Feature{
 	Completions, Suffix, PromptLogprobs, Logprobs, SeveralChoices, LogitBias, MinTokens, Regex, CountTokens, Rerank,
 }
 
-var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|no_chat|late_nonce|checked_nonce|short_call_ids)$`)
+var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|no_chat|late_nonce|checked_nonce|short_call_ids)$`)
 
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
@@ -221,8 +223,8 @@ func (m *Model) Check() error {
 		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
 			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, one %sFORMAT, and any other %sNAME",
-			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, Numbers, TemplateKwarg)
+			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
+			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, MaxInput, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")

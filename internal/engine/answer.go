@@ -109,11 +109,12 @@ type answer struct {
 	callName  string
 	callBegun bool
 
-	finish       wire.FinishReason
-	stoppedAt    *jsontext.Value // the StopReason that came with the finish reason "stop"
-	usage        *wire.Usage
-	promptTokens uint32 // as the latest chunk gave them
-	cachedTokens uint32 // of those
+	finish         wire.FinishReason
+	stoppedAt      *jsontext.Value // the StopReason that came with the finish reason "stop"
+	usage          *wire.Usage
+	promptTokens   uint32 // as the latest chunk gave them
+	cachedTokens   uint32 // of those
+	computedTokens uint32 // the rest, if the engine has timings
 }
 
 func newAnswer(x *link.Exchange, m *wire.Model, digest wire.Hash, emit func(*link.Piece) bool) *answer {
@@ -144,7 +145,7 @@ func (a *answer) add(c *chunk) error {
 		a.promptTokens = t.Cached + t.Computed
 	}
 	if c.Timings != nil {
-		a.cachedTokens = c.Timings.Cached
+		a.cachedTokens, a.computedTokens = c.Timings.Cached, c.Timings.Computed
 	}
 	if len(c.Choices) == 0 {
 		return nil

@@ -41,13 +41,17 @@ func fingerprintsOf(x *link.Exchange, client tenant.ID) placement.Fingerprints {
 
 // withCacheSalt returns the body of a request that may share a server's cache only with those that have the same salt.
 // That does not change what the engine answers.
-func (d *dialect) withCacheSalt(body, salt []byte) []byte {
-	if len(salt) == 0 {
-		return body
+//
+// Only the present build of lab/engine/install.sh gets a cache among llama-servers. Others know no salts, or save a
+// sliding window's state in another order.
+func (t *target) withCacheSalt(d *dialect, body, salt []byte) []byte {
+	var members []byte
+	llama := d.owner == "llamacpp"
+	if len(salt) > 0 && (t.ourBuild || !llama) {
+		members = fmt.Appendf(nil, `"cache_salt":"%x",`, salt)
 	}
-	members := fmt.Appendf(nil, `"cache_salt":"%x",`, salt)
-	if d.owner == "llamacpp" { // Only the build of lab/engine/install.sh knows salts. Given one, it ignores this.
-		members = append(members, `"cache_prompt":false,`...)
+	if llama && (len(salt) > 0 || !t.ourBuild) { // Given a salt, our build ignores this.
+		members = fmt.Appendf(members, `"cache_prompt":%t,`, t.computed != nil && d.path == "")
 	}
 	return slices.Insert(body, len("{"), members...)
 }

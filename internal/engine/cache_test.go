@@ -35,6 +35,9 @@ func TestEveryRequestHasASaltOfItsTenantAndItsCacheSalt(t *testing.T) {
 			var mu sync.Mutex
 			members, salts, requests := regexp.MustCompile(`"cache_salt":"\w{64}",`+more), map[string]bool{}, 0
 			pool := newPool(t, declared(engine), 0, inMemory(t, func(w http.ResponseWriter, r *http.Request) {
+				if engine == LlamaCpp {
+					w.Header().Set(runHeader, "loaded=1")
+				}
 				if r.Method == http.MethodGet {
 					reporting(w, r)
 					return

@@ -81,8 +81,10 @@ type dialect struct {
 	mustNotJoin bool
 	// choosesGrammarLibrary says that the engine lets a request choose that for all later ones, unless a flag has.
 	choosesGrammarLibrary bool
-	// byInput matches the errors that depend on the input alone. See [refusal].
+	// byInput matches the errors that are known to depend on the input alone.
 	byInput *regexp.Regexp
+	// ourBuild and hasMaxInput make more errors count as the input's: see rejection.go.
+	ourBuild, hasMaxInput bool
 	// usualStops is how many stop strings the engine takes unless its environment says otherwise, or 0 if it has no limit.
 	usualStops int
 	// holdsCalls says that the adapter asks again for what the engine's parser of calls has held back: see held.go.
@@ -252,15 +254,11 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if d.dropsHeldText {
 		prompt = withoutStops(prompt)
 	}
-	var options struct {
-		Tools  jsontext.Value `json:"tools"`
-		Choice jsontext.Value `json:"tool_choice"`
-		Format jsontext.Value `json:"response_format"`
-	}
+	var options formatOptions
 	if d.schemaHidesTools && hasOption(prompt, `"response_format":`) && readOptions(prompt, &options) != nil {
 		return nil, errBadPrompt
 	}
-	switch choice := cmp.Or(string(options.Choice), `"auto"`); {
+	switch choice := options.choice(); {
 	case options.Tools == nil || options.Format == nil || choice == `"none"`:
 		if d.ignoresJSONObject {
 			prompt = requireObject(prompt)
@@ -276,12 +274,20 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	return prompt, nil
 }
 
+// formatOptions are the members of a prompt that shape its answer.
+type formatOptions struct {
+	Tools  jsontext.Value `json:"tools"`
+	Choice jsontext.Value `json:"tool_choice"`
+	Format jsontext.Value `json:"response_format"`
+}
+
+func (o formatOptions) choice() string { return cmp.Or(string(o.Choice), `"auto"`) }
+
+const anyObject = `{"type":"json_object"}`
+
 // requireObject gives a schema to a prompt that asks for any JSON object, and returns any other prompt as it is.
 func requireObject(prompt []byte) []byte {
-	const (
-		anyObject  = `{"type":"json_object"}`
-		withSchema = `{"type":"json_object","schema":{"type":"object"}}`
-	)
+	const withSchema = `{"type":"json_object","schema":{"type":"object"}}`
 	// A tool's schema could have the same bytes, but the tools come before the response format.
 	options, _ := split(prompt)
 	at := bytes.LastIndex(options, []byte(anyObject))

@@ -2,9 +2,13 @@ package engine
 
 import (
 	"bytes"
+	stdjson "encoding/json"
+	"errors"
 	"regexp"
 	"slices"
+	"time"
 
+	"github.com/dlclark/regexp2/v2"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/santhosh-tekuri/jsonschema/v6"
@@ -50,18 +54,15 @@ func promisesSchema(prompt []byte) bool {
 }
 
 // Fits reports whether an answer that the model has ended obeys its prompt's response format and strict tools.
-func Fits(m *wire.Model, prompt, text []byte) bool {
-	ignoresPatterns := dialects[m.Engine].owner == "llamacpp" // The others refuse one that they cannot compile.
-	all, _ := definitionsOf(prompt)                           // An engine has read them.
+func Fits(prompt, text []byte) bool {
+	all, _ := definitionsOf(prompt) // An engine has read them.
 	content, calls := readText(text)
 	if len(calls) == 0 && all.Format != nil {
 		format := all.Format.JSONSchema
-		if format.Schema == nil && len(all.Tools) > 0 && dialects[m.Engine].schemaHidesTools {
-			return true // Any grammar would switch the tools off, so the server applies none.
-		} else if format.Schema == nil {
+		if format.Schema == nil {
 			format.Schema = []byte(`{"type":"object"}`)
 		}
-		return newValidator(format.Strict, ignoresPatterns).allows(format.Schema, content)
+		return newValidator(format.Strict).allows(format.Schema, content)
 	}
 	arguments := map[string][]string{}
 	for _, call := range calls {
@@ -69,7 +70,7 @@ func Fits(m *wire.Model, prompt, text []byte) bool {
 	}
 	for _, tool := range all.Tools {
 		f := tool.Function
-		if f.Strict && arguments[f.Name] != nil && !newValidator(true, ignoresPatterns).allows(f.Parameters, arguments[f.Name]...) {
+		if f.Strict && arguments[f.Name] != nil && !newValidator(true).allows(f.Parameters, arguments[f.Name]...) {
 			return false
 		}
 		delete(arguments, f.Name)
@@ -81,6 +82,7 @@ func Fits(m *wire.Model, prompt, text []byte) bool {
 type validator struct {
 	*jsonschema.Compiler
 	stepsLeft int
+	timeLeft  time.Duration // for backtracking
 }
 
 const (
@@ -90,13 +92,15 @@ const (
 	bytesPerStep = 16
 	// maxChecked is the size in bytes of the largest schema that is compiled.
 	maxChecked = 128 << 10
+	// maxBacktracking is the time for all the patterns that Go's own matcher, which takes linear time, cannot compile.
+	maxBacktracking = 250 * time.Millisecond
 )
 
-func newValidator(strict, ignoresPatterns bool) *validator {
-	v := &validator{jsonschema.NewCompiler(), maxSteps}
+func newValidator(strict bool) *validator {
+	v := &validator{jsonschema.NewCompiler(), maxSteps, maxBacktracking}
 	v.UseLoader(jsonschema.SchemeURLLoader{}) // so that a reference opens no file
 	v.UseRegexpEngine(func(text string) (jsonschema.Regexp, error) {
-		return &pattern{v: v, text: text, ifUnreadable: !strict || !ignoresPatterns}, nil
+		return &pattern{v: v, text: text}, nil
 	})
 	v.RegisterVocabulary(&jsonschema.Vocabulary{
 		URL:     "urn:tapseal:steps",
@@ -135,35 +139,83 @@ func (v *validator) allows(schema jsontext.Value, texts ...string) (ok bool) {
 	const name = "urn:tapseal:schema"
 	var decoded any
 	tooLarge := len(schema) > maxChecked || bytes.Count(schema, []byte("{")) > maxObjects
-	if tooLarge || json.Unmarshal(schema, &decoded) != nil || v.AddResource(name, decoded) != nil {
+	if tooLarge || json.Unmarshal(schema, &decoded, exact) != nil || v.AddResource(name, withNull(decoded)) != nil {
 		return true
 	}
 	compiled, err := v.Compile(name)
 	return err != nil || !slices.ContainsFunc(texts, func(text string) bool {
 		var value any
-		return json.Unmarshal([]byte(text), &value, lenient) != nil || compiled.Validate(value) != nil
+		return json.Unmarshal([]byte(text), &value, lenient, exact) != nil || compiled.Validate(value) != nil
 	})
+}
+
+// cheapNumber matches the numbers that take little time to turn into fractions.
+var cheapNumber = regexp.MustCompile(`^[-\d.]{1,400}([eE][-+]?\d{1,3})?$`)
+
+// exact decodes those without rounding them.
+var exact = json.WithUnmarshalers(json.UnmarshalFromFunc(func(d *jsontext.Decoder, into *any) error {
+	if d.PeekKind() != '0' {
+		return errors.ErrUnsupported
+	}
+	number, err := d.ReadValue()
+	*into = stdjson.Number(number)
+	if err == nil && !cheapNumber.Match(number) {
+		panic("a number is too long to check") // as [validator.spend] does
+	}
+	return err
+}))
+
+// withNull rewrites OpenAPI's "nullable", which clients often send, as JSON Schema has it.
+func withNull(schema any) any {
+	switch s := schema.(type) {
+	case []any:
+		for _, item := range s {
+			withNull(item)
+		}
+	case map[string]any:
+		for _, member := range s {
+			withNull(member)
+		}
+		if kind, ok := s["type"].(string); ok && s["nullable"] == true && kind != "null" {
+			s["type"] = []any{kind, "null"}
+		}
+	}
+	return schema
 }
 
 // A pattern is compiled only once it is used.
 type pattern struct {
 	v            *validator
 	text         string
-	compiled     *regexp.Regexp
-	ifUnreadable bool // whether it matches if Go cannot compile it, as when it looks ahead
+	linear       *regexp.Regexp
+	backtracking *regexp2.Regexp // in its place, as for a pattern that looks ahead
 }
 
 var unicodeEscape = regexp.MustCompile(`\\u([0-9a-fA-F]{4})`)
 
 func (p *pattern) String() string { return p.text }
 
+// MatchString ends the validation, as [validator.spend] does, if it runs out of time. What is no pattern matches all.
 func (p *pattern) MatchString(s string) bool {
-	if p.compiled == nil {
+	if p.linear == nil && p.backtracking == nil {
 		p.v.spend(bytesPerStep * len(p.text))
-		p.compiled, _ = regexp.Compile(unicodeEscape.ReplaceAllString(p.text, `\x{$1}`))
+		p.linear, _ = regexp.Compile(unicodeEscape.ReplaceAllString(p.text, `\x{$1}`))
+		if p.linear == nil {
+			p.backtracking, _ = regexp2.Compile(p.text, regexp2.RE2) // with Go's meaning of \d and $
+		}
 	}
-	if p.compiled == nil {
-		return p.ifUnreadable
+	if p.backtracking == nil {
+		return p.linear == nil || p.linear.MatchString(s)
 	}
-	return p.compiled.MatchString(s)
+	if p.v.timeLeft <= 0 {
+		panic(p.v)
+	}
+	began := time.Now()
+	p.backtracking.MatchTimeout = p.v.timeLeft
+	matches, err := p.backtracking.MatchString(s)
+	p.v.timeLeft -= time.Since(began)
+	if err != nil {
+		panic(p.v)
+	}
+	return matches
 }

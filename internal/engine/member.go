@@ -204,7 +204,7 @@ func (p *Pool) poll(ctx context.Context, m *member, works func()) error {
 		return nil
 	}
 	t := &target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID, run: st.run, loaded: st.loaded}
-	t.vetted = p.checks()
+	t.vetted, t.ourBuild = p.checks(), st.loaded != ""
 	t.unread = func() int {
 		load := p.fleet.placements.LoadOfOthers(m.placed)
 		return max(0, load.Bytes()-load.Exchanges()*usualChat)

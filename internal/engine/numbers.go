@@ -41,6 +41,7 @@ type inputResult struct {
 // fetchNumbers is generate for such a task.
 func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Task, h http.Header, a *answer) error {
 	a.task, a.finish, a.usage = task, wire.Stop, new(wire.Usage)
+	d.hasMaxInput = declaredMaxInput(t.model) != ""
 	if task.Kind == link.Count {
 		chat := *a.x
 		chat.Prompt, chat.Seed, d.path = task.Rest, new(uint64), d.countPath
@@ -61,7 +62,7 @@ func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Ta
 		}
 		body, _ := json.Marshal(request) // it came from JSON
 		a.awaited = len(inputs)
-		if err := t.complete(ctx, &d, d.withCacheSalt(body, a.x.Cache.Salt), h, a); err != nil {
+		if err := t.complete(ctx, &d, t.withCacheSalt(&d, body, a.x.Cache.Salt), h, a); err != nil {
 			return err
 		}
 		h = t.onceAdmitted(h)

@@ -94,6 +94,13 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 	if len(m.KnownAnswers) == 0 {
 		return nil, err
 	}
+	if m.Engine == LlamaCpp && (m.Dimensions() > 0 || slices.Contains(m.Accepts, wire.Rerank)) {
+		limit, err := s.replayer(m).maxInput(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("trying a long input on the engine at %s: %w", s, Explain(err))
+		}
+		m.Accepts = append(m.Accepts, limit)
+	}
 	return m, nil
 }
 

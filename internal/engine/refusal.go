@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,21 +16,20 @@ import (
 	"github.com/tapseal/tapseal/inference"
 )
 
-// This file says what an engine's errors mean: for a gateway, which party to blame, and for a checker, whether any server
-// with the same profile would have given the same error.
+// This file reads an engine's errors, and says which party a gateway blames for each.
 
 // A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
 // unless it is a [brokenRule].
 //
-// A status does not show whose fault a rejection is: llama.cpp answers 400 when it runs out of memory. So a rejection
-// counts as the input's only if its wording is known to mean that.
+// A status does not show whose fault a rejection is: llama.cpp answers 400 when it runs out of memory. rejection.go
+// says when a checker believes one.
 type refusal struct {
-	reason   wire.FinishReason
-	what     string // in our own words
-	detail   string // in the server's words, which can quote the prompt, so Error leaves them out
-	byInput  bool   // every server with the same profile would have stopped at the same point
-	ofOutput bool   // it is about the text that the model gave, so another seed may do better
-	doubtful bool   // it is a 500 in unknown words, so the server may just as well be failing
+	reason   wire.FinishReason // Open if the server has failed after all
+	what     string            // in our own words
+	detail   string            // in the server's words, which can quote the prompt, so Error leaves them out
+	byInput  bool              // every server with the same profile would have stopped at the same point
+	ofOutput bool              // it is about the text that the model gave, so another seed may do better
+	doubtful bool              // it is a 500 in unknown words, so the server may just as well be failing
 }
 
 func (r *refusal) Error() string { return r.what }
@@ -124,9 +122,11 @@ var (
 	// Engines put words of their own before the message of an exception, so this shows at the end of any error.
 	outOfMemory = regexp.MustCompile(`(std::bad_alloc|MemoryError|maximum recursion depth exceeded[\w ]*)\s*$`)
 
-	// vLLM says the first of a request that does not fit its API, and the second if it is too slow for a regular expression.
+	// llama.cpp says this, with status 500, of an input to embed or rerank.
+	tooLargeToPool = regexp.MustCompile(`^input \(\d+ tokens\) is too large to process\D*(\d*)`)
+
+	// vLLM says this of a request that does not fit its API.
 	invalidRequest = regexp.MustCompile(`^\d+ validation error`)
-	slowRegex      = regexp.MustCompile(`^Failed to transform (json schema|regex) into a grammar: Regex compilation timed out`)
 
 	// These errors come from code that looks only at the request, or at the text that the model has given for it. An error can
 	// quote the request, so only its start counts.
@@ -140,32 +140,6 @@ var (
 		`Token id \d+ is out of vocabulary|token_id\(s\) \[[\d, ]+\] in logit_bias contain out-of-vocab|` +
 		`Failed to transform (json schema|regex) into a grammar: \S|Invalid JSON grammar specification|Conversation roles must alternate)`)
 )
-
-// llama.cpp says this of a grammar that is wrong, and also if it runs out of memory while it reads one. For a small
-// grammar the second is ruled out by the known answers before and after: they need more memory than it does.
-// Our own build has other words for it.
-const (
-	unparsedGrammar = "Failed to initialize samplers: failed to parse grammar"
-	smallGrammar    = 256 << 10 // as [guard] measures it
-)
-
-const fewStops = "it takes fewer stop strings than clients may send; restart it with VLLM_MAX_STOP_STRINGS=16"
-
-// weigh settles whether a replay's rejection is the input's, where the wording alone does not show that.
-func (t *target) weigh(r *refusal, x *link.Exchange) {
-	limit := dialects[t.model.Engine].usualStops
-	limitIsKnown := slices.ContainsFunc(t.model.KnownAnswers, func(k wire.KnownAnswer) bool { return k.Prompt == mostStopsPrompt })
-	switch {
-	case r.detail == unparsedGrammar:
-		size, err := guard(x.Prompt, latestRules)
-		r.byInput = t.ourBuild || err == nil && size <= smallGrammar
-	case limit > 0 && !limitIsKnown && len(stopsOf(x.Prompt)) > limit && invalidRequest.MatchString(r.detail):
-		r.byInput, r.what = false, r.what+", and perhaps "+fewStops
-	}
-}
-
-// llama.cpp says this, with status 500, of an input to embed or rerank.
-const tooLargeToPool = "is too large to process. increase the physical batch size"
 
 // errorStart matches an error of vLLM's or llama.cpp's up to the end of its message, or the last whole character.
 var errorStart = regexp.MustCompile(`^\s*\{\s*"error":\s*\{\s*(?:"code":\s*\d+,\s*)?"message":\s*"(?:[^"\\]|\\[^u]|\\u[0-9a-fA-F]{4})*`)
@@ -203,14 +177,16 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	case status == http.StatusGatewayTimeout: // a proxy has given up before we did
 		return errTimeout
 	case outOfMemory.MatchString(detail):
-		return errors.New("the engine has run out of memory or stack")
+		return &refusal{reason: wire.Open, what: "the engine has run out of memory or stack", detail: detail}
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
 		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail, byInput: true}
-	case strings.Contains(detail, tooLargeToPool): // That limit is a flag, which known answers do not show.
-		return &refusal{reason: wire.ContextTooLong, what: "an input does not fit in the engine's batch", detail: detail}
+	case tooLargeToPool.MatchString(detail):
+		const what = "an input does not fit in the engine's batch"
+		return &refusal{reason: wire.ContextTooLong, what: what, detail: detail, byInput: d.hasMaxInput}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusNotImplemented, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
-		known := !overLimit && d.byInput.MatchString(detail) && !slowRegex.MatchString(detail)
+		known := !overLimit && d.byInput.MatchString(detail) || d.ourBuild && !blank.MatchString(detail)
+		known = known && (!shortage.MatchString(detail) || unparsedOutput.MatchString(detail))
 		return &refusal{
 			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
 			byInput: known, doubtful: !known && status == http.StatusInternalServerError,

@@ -209,7 +209,8 @@ type target struct {
 	vetted    bool      // it has given known answers, so it takes our own key
 	replaying bool      // the target is a checker's, or is being asked for known answers
 
-	unread func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
+	computed *uint32    // if set, it gets how much of a prompt another build of llama-server computed; see window.go
+	unread   func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
 }
 
 // onceAdmitted returns the headers for an exchange's other requests than the one which admits it. They bear our own key
@@ -259,11 +260,26 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 	a.recovers, a.stopsCalls, a.state.withRunnerUp = d.recovers(x), d.stopsCalls, earns(x, &t.model.Profile)
 	a.countsReasoning = d.countsReasoning
 	if !t.replaying && promisesSchema(x.Prompt) {
-		a.fits = func(text []byte) bool { return Fits(t.model, x.Prompt, text) }
+		a.fits = func(text []byte) bool { return Fits(x.Prompt, text) }
 	}
 	if err := t.checkLine(ctx, *d, x, t.onceAdmitted(header)); err != nil {
 		return err
 	}
+	if d.schemaHidesTools && wantsObjectOrCall(x.Prompt) {
+		calls, err := t.callsOrGivesObject(ctx, d, x, header)
+		if err != nil {
+			return err
+		}
+		header = t.onceAdmitted(header)
+		if !calls {
+			d = d.forObject()
+		}
+	}
+	return t.ask(ctx, d, x, header, a)
+}
+
+// ask is the part of generate that has the server continue a prompt.
+func (t *target) ask(ctx context.Context, d *dialect, x *link.Exchange, header http.Header, a *answer) error {
 	// An engine that refuses a max_tokens which does not fit is given none. It then stops at the end of its context, which is sooner.
 	maxTokens := min(x.MaxTokens, t.model.Context)
 	if maxTokens == t.model.Context && d.owner == "sglang" { // It would refuse, after reading the whole prompt.
@@ -297,6 +313,15 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 
 // complete sends one request to the server, and feeds its response to an answer.
 func (t *target) complete(ctx context.Context, d *dialect, body []byte, header http.Header, a *answer) error {
+	err := t.post(ctx, d, body, header, a)
+	if t.replaying {
+		return t.unmask(ctx, d, body, header, err)
+	}
+	return err
+}
+
+// post is complete, but takes any words of a shortage for the server's own.
+func (t *target) post(ctx context.Context, d *dialect, body []byte, header http.Header, a *answer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // closing the connection is what stops the server
 	watchdog := t.queue.join(t.timeout, inference.TimeoutFactor(ctx), func() { cancel(errTimeout) })
@@ -309,6 +334,9 @@ func (t *target) complete(ctx context.Context, d *dialect, body []byte, header h
 		return withoutResponse(err)
 	}
 	defer response.Body.Close()
+	if _, loaded := readRun(response.Header); t.replaying && len(loaded) > 0 {
+		d = d.forOurBuild()
+	}
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
 		if len(message) == maxMessage {
@@ -344,7 +372,7 @@ func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, like
 	if err != nil {
 		return nil, err
 	}
-	return d.withCacheSalt(body, x.Cache.Salt), nil
+	return t.withCacheSalt(d, body, x.Cache.Salt), nil
 }
 
 // withoutResponse returns an error of the HTTP client in a form that may be logged. The client quotes whatever it
@@ -424,7 +452,9 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 }
 
 // Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
-func (s *Server) Replayer(m *wire.Model) inference.Replayer {
+func (s *Server) Replayer(m *wire.Model) inference.Replayer { return s.replayer(m) }
+
+func (s *Server) replayer(m *wire.Model) replayer {
 	return replayer{Server: s, model: m, digest: m.Digest(), replaying: true}
 }
 
@@ -433,13 +463,19 @@ type replayer target
 // Replay implements [inference.Replayer]. It asks the server about itself every time, because the server may have been
 // restarted with other settings.
 func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
-	st, err := r.checkedStatus(ctx, r.model)
+	t, err := r.current(ctx)
 	if err != nil {
 		return wire.Hash{}, err
 	}
+	return inference.ReplayFunc(t.replay).Replay(ctx, x, metadata, emit)
+}
+
+// current returns the target as its server now describes itself.
+func (r replayer) current(ctx context.Context) (*target, error) {
+	st, err := r.checkedStatus(ctx, r.model)
 	t := target(r)
 	t.modelID, t.ourBuild = st.modelID, st.loaded != ""
-	return inference.ReplayFunc(t.replay).Replay(ctx, x, metadata, emit)
+	return &t, err
 }
 
 // replay is Replay for an exchange with one choice.
@@ -450,6 +486,9 @@ func (t *target) replay(
 	a.state.traceFor(metadata)
 	if err := t.generate(ctx, x, t.ownHeader(), a); err != nil {
 		return wire.Hash{}, err
+	}
+	if t.computed != nil && !t.ourBuild {
+		*t.computed = a.computedTokens
 	}
 	if a.task != nil && (a.task.Kind == link.Embed || a.task.Kind == link.Rerank) {
 		return t.traceOfNumbers(ctx, x, a.task.Kind)

@@ -48,15 +48,10 @@ func (r replayer) Vet(ctx context.Context) error {
 	if len(r.model.KnownAnswers) == 0 {
 		return nil
 	}
-	first := &coverage{Replayer: r} // That is all that other weights need be asked.
-	if err := inference.CheckKnownAnswer(ctx, first, r.model, 0); err != nil {
-		return err
-	}
-	if err := cmp.Or(first.check(r.model), r.checkMetrics(ctx)); err != nil {
-		return err
-	}
-	if err := r.checkGrammarLibrary(ctx); err != nil {
-		return err
+	for _, check := range []func(context.Context) error{r.checkFirst, r.checkMetrics, r.checkGrammarLibrary, r.checkMaxInput} {
+		if err := check(ctx); err != nil {
+			return err
+		}
 	}
 	rounds := 1
 	if _, doubted := r.doubted.Load(r.digest); doubted {

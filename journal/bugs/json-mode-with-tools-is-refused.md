@@ -6,8 +6,8 @@
 
 **Cause.** [Keeping the tools on](json-mode-switches-tools-off.md) took the grammar away, and the new check of answers then refused the model's words.
 
-**Fix.** That one combination is not checked, so the client gets the server's own answer.
+**Fix.** We first left that combination unchecked, and clients got prose. Now the model first answers freely, unseen. If that gives a call or an object, it is asked the same again. Otherwise it answers under the grammar of an object. A replay takes the same two steps, so the operator has no choice.
 
-**Cost.** It may be prose. That is a known issue.
+**Cost.** Such an answer is computed twice, though a call only up to its name.
 
-**Test.** `TestJSONModeBesideToolsGivesTheServersOwnWords`.
+**Test.** `TestJSONModeBesideToolsNeverGivesProse`.

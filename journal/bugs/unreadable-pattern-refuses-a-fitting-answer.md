@@ -1,11 +1,13 @@
-# A pattern that Go cannot compile refuses an answer that fits (open)
+# The check of answers refused some that fit
 
 **Found by** an independent test of the fixes to engines.
 
-**How it showed.** On llama.cpp, 4 of 4 fitting answers got 400, under a strict schema whose pattern looked ahead. c5d421db served them.
+**How it showed.** On llama.cpp, 4 of 4 fitting answers got 400, under a strict schema whose pattern looked ahead. So did a repeat of over 1,000, a multiple above 2^53, and OpenAPI's `nullable`.
 
-**Cause.** [The check of answers](schema-is-ignored-in-part.md) counts such a pattern as broken, since the server ignores it.
+**Cause.** [The check](schema-is-ignored-in-part.md) counted a pattern as broken if Go could not compile it, and rounded numbers.
 
-**Fix.** None yet: a backtracking matcher with a budget could decide. The check stays, because a wrong answer is worse than a refusal.
+**Fix.** Such a pattern goes to a backtracking matcher. Numbers are exact, and `nullable` counts.
 
-**Test.** None yet.
+**Cost.** An answer passes unchecked if its patterns backtrack for over 250 ms, or a number has over 400 digits.
+
+**Test.** `TestAnAnswerIsJudgedByWhatItsSchemaMeans` and `TestNoPatternOrNumberKeepsTheCheckOfAnAnswerBusy`.

@@ -236,7 +236,7 @@ func judge(ctx context.Context, m *wire.Model, r inference.Replayer, c *Case, x 
 	case f == wire.Rejected, f == wire.Overloaded: // a model can sample text that its engine cannot parse
 		whole := recorder{Replayer: r}
 		_, err := whole.Replay(ctx, x, nil, func(*link.Piece) bool { return true })
-		unfit := whole.answer.Finish == wire.Stop && !engine.Fits(m, x.Prompt, whole.answer.Text)
+		unfit := whole.answer.Finish == wire.Stop && !engine.Fits(x.Prompt, whole.answer.Text)
 		if !engine.IsRejection(err) && !unfit {
 			return Failed, "the serving engine failed or rejected it, and the replay engine did not reject it"
 		}

@@ -19,7 +19,7 @@ from vllm.entrypoints.serve.middleware.authenticate import AuthenticationMiddlew
 
 import one_token_at_a_time  # noqa: F401 (importing it is what installs it)
 
-from . import idle, loop
+from . import errors, idle, loop
 
 RUN = "Tapseal-Run"
 LONGEST_TASK = 1024  # in bytes
@@ -105,5 +105,8 @@ class Middleware:
         self.run = f"{identity['run']} loaded={','.join(loaded)}"
         if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
             self.keys = AuthenticationMiddleware(self.app, keys)
+        if identity["schedules"]:
+            server.state.openai_serving_chat._raise_if_error = errors.raise_if_error
+            server.state.openai_serving_completion._raise_if_error = errors.raise_if_error
         # The response to an uncaught exception would otherwise be written outside every middleware.
-        self.app = ServerErrorMiddleware(self.app, handler=server.exception_handlers.get(Exception))
+        self.app = ServerErrorMiddleware(self.app, handler=errors.naming(server.exception_handlers[Exception]))

@@ -20,7 +20,7 @@ from vllm.v1.core.sched.output import GrammarOutput
 from vllm.v1.outputs import AsyncModelRunnerOutput, ModelRunnerOutput
 from vllm.v1.worker.worker_base import CompilationTimes
 
-from . import arithmetic, loop, selftest, weights
+from . import arithmetic, errors, loop, selftest, weights
 
 logger = init_logger("vllm.tapseal")  # vLLM shows only the loggers under its own name
 
@@ -52,6 +52,7 @@ class Worker(CPUWorker):
     def __init__(self, vllm_config: VllmConfig, *args: Any, **kwargs: Any) -> None:
         check_settings(vllm_config)
         arithmetic.install()
+        errors.install()
         if (tick := loop.tick()) is not None:
             loop.Idler(tick).install()
         vllm_config.additional_config["tapseal_vllm"] = 1  # keeps its compiled models apart from stock vLLM's on disk
@@ -62,7 +63,8 @@ class Worker(CPUWorker):
 
     def identity(self) -> dict[str, Any]:
         """Tells the middleware what this worker has loaded."""
-        return {"run": self.run, "weights": self.weights, "adapters": self.adapters}
+        executor = self.vllm_config.parallel_config.distributed_executor_backend
+        return {"run": self.run, "weights": self.weights, "adapters": self.adapters, "schedules": executor == "uni"}
 
     def load_model(self, **kwargs: Any) -> None:
         """Hashes the weights once they are in memory, and before they are packed for this processor's kernels."""
