@@ -67,12 +67,19 @@ func (b *Bundle) Body(c *canon.Coder) {
 // The accord's first terms are enough, because the bundle carries the amendments that it needs. But
 // pass the latest accord if you have it. A forger who holds a retired key could leave out the amendment
 // that retired it.
-func (b *Bundle) Verify(a *wire.Accord) error { return b.verify(a, true) }
+func (b *Bundle) Verify(a *wire.Accord) error { return b.verify(a, true, nothingKnown) }
+
+// VerifyRest is like [Bundle.Verify], but trusts the signatures of the reveals and votes that the caller has verified.
+func (b *Bundle) VerifyRest(a *wire.Accord, verified func(wire.Fact) bool) error {
+	return b.verify(a, true, verified)
+}
+
+func nothingKnown(wire.Fact) bool { return false }
 
 // VerifySoFar is like [Bundle.Verify], but allows challenges that have no verdict yet.
-func (b *Bundle) VerifySoFar(a *wire.Accord) error { return b.verify(a, false) }
+func (b *Bundle) VerifySoFar(a *wire.Accord) error { return b.verify(a, false, nothingKnown) }
 
-func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
+func (b *Bundle) verify(a *wire.Accord, needVerdicts bool, verified func(wire.Fact) bool) error {
 	a, err := a.Merge(b.Amendments)
 	if err != nil {
 		return err
@@ -102,7 +109,7 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 	if len(b.Challenges) != len(samples) {
 		return fmt.Errorf("the draw has %d samples, but the bundle has %d challenges", len(samples), len(b.Challenges))
 	}
-	for i, err := range b.verifyChallenges(a, samples) {
+	for i, err := range b.verifyChallenges(a, samples, verified) {
 		if err != nil {
 			return fmt.Errorf("challenge %d: %w", i, err)
 		}
@@ -117,13 +124,13 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
 }
 
 // verifyChallenges returns each challenge's error, at least up to the first. A large draw takes several processors.
-func (b *Bundle) verifyChallenges(a *wire.Accord, samples []wire.Sample) []error {
+func (b *Bundle) verifyChallenges(a *wire.Accord, samples []wire.Sample, verified func(wire.Fact) bool) []error {
 	errs, share := make([]error, len(samples)), max(1000, len(samples)/8+1)
 	var verifying sync.WaitGroup
 	for from := 0; from < len(samples); from += share {
 		verifying.Go(func() {
 			for i := from; i < min(from+share, len(samples)) && (i == from || errs[i-1] == nil); i++ {
-				errs[i] = b.Challenges[i].Verify(a, &b.Published.Seal, samples[i])
+				errs[i] = b.Challenges[i].verify(a, &b.Published.Seal, samples[i], verified)
 			}
 		})
 	}

@@ -235,6 +235,16 @@ func (ch *Challenge) Idle() bool { return ch.Proof.Record.Finish == wire.Worked 
 
 // Verify checks that the proof, the reveal and the votes are all valid, and all about the sample.
 func (ch *Challenge) Verify(a *wire.Accord, s *wire.Seal, sample wire.Sample) error {
+	return ch.verify(a, s, sample, nothingKnown)
+}
+
+func (ch *Challenge) verify(a *wire.Accord, s *wire.Seal, sample wire.Sample, verified func(wire.Fact) bool) error {
+	checkSigned := func(f wire.Fact) error {
+		if verified(f) {
+			return nil
+		}
+		return f.Verify(a)
+	}
 	if err := ch.Proof.Check(s, sample); err != nil {
 		return err
 	}
@@ -247,7 +257,7 @@ func (ch *Challenge) Verify(a *wire.Accord, s *wire.Seal, sample wire.Sample) er
 	if ch.Reveal.Epoch != sample.Epoch || ch.Reveal.Index != sample.Index {
 		return errors.New("the reveal is for another challenge")
 	}
-	if err := ch.Reveal.Verify(a); err != nil {
+	if err := checkSigned(ch.Reveal); err != nil {
 		return err
 	}
 	for _, v := range ch.FirstVotes {
@@ -256,13 +266,13 @@ func (ch *Challenge) Verify(a *wire.Accord, s *wire.Seal, sample wire.Sample) er
 			return errVoteOrder
 		}
 	}
-	return cmp.Or(ch.verifyVotes(a, ch.Votes), ch.verifyVotes(a, ch.FirstVotes))
+	return cmp.Or(ch.verifyVotes(ch.Votes, checkSigned), ch.verifyVotes(ch.FirstVotes, checkSigned))
 }
 
 var errVoteOrder = errors.New("its votes are repeated or out of order")
 
 // verifyVotes checks that some votes are on the challenge's reveal, and in the order of their signers.
-func (ch *Challenge) verifyVotes(a *wire.Accord, votes []Vote) error {
+func (ch *Challenge) verifyVotes(votes []Vote, checkSigned func(wire.Fact) error) error {
 	for i, v := range votes {
 		if v.Epoch != ch.Reveal.Epoch || v.Index != ch.Reveal.Index || v.Blob != ch.Reveal.Blob {
 			return fmt.Errorf("the vote of %s is for another challenge or reveal", v.Signer)
@@ -270,7 +280,7 @@ func (ch *Challenge) verifyVotes(a *wire.Accord, votes []Vote) error {
 		if i > 0 && votes[i-1].Signer >= v.Signer {
 			return errVoteOrder
 		}
-		if err := v.Verify(a); err != nil {
+		if err := checkSigned(&votes[i]); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +22,8 @@ import (
 type prover struct {
 	*base
 
-	mu     sleep.Mutex // held while any are made
-	epochs map[uint64][]wire.Proof
+	mu     sleep.Mutex                             // held while any are made
+	epochs atomic.Pointer[map[uint64][]wire.Proof] // replaced, and never modified
 }
 
 // keptProofs is how many proofs a replica keeps in memory, apart from those of the epoch that was last asked for.
@@ -33,9 +34,12 @@ func (p *prover) proofs(ctx context.Context, state rules.State, epoch uint64) ([
 	if err := state.CheckUnderReview(epoch); err != nil {
 		return nil, err
 	}
+	if proofs, ok := p.kept()[epoch]; ok { // The oldest epochs must not wait while a backlog's newest are proved again.
+		return proofs, nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if proofs, ok := p.epochs[epoch]; ok {
+	if proofs, ok := p.kept()[epoch]; ok {
 		return proofs, nil
 	}
 	seal := state.Seal(epoch)
@@ -48,13 +52,17 @@ func (p *prover) proofs(ctx context.Context, state rules.State, epoch uint64) ([
 		return nil, err
 	}
 	kept, room := map[uint64][]wire.Proof{epoch: proofs}, keptProofs
-	for _, other := range slices.Sorted(maps.Keys(p.epochs)) {
-		if n := len(p.epochs[other]); other > state.LastArchived() && n <= room {
-			kept[other], room = p.epochs[other], room-n
+	for _, other := range slices.Sorted(maps.Keys(p.kept())) {
+		if n := len(p.kept()[other]); other > state.LastArchived() && n <= room {
+			kept[other], room = p.kept()[other], room-n
 		}
 	}
-	p.epochs = kept
+	p.epochs.Store(&kept)
 	return proofs, nil
+}
+
+func (p *prover) kept() map[uint64][]wire.Proof {
+	return *cmp.Or(p.epochs.Load(), new(map[uint64][]wire.Proof))
 }
 
 // prove finds the record that holds each sample, with its proof of inclusion in the seal.

@@ -87,7 +87,12 @@ func (r *revealer) reveal(caller context.Context, tap string, req *pb.Submission
 		}
 	}
 	results := make([]error, len(reveals))
-	verifyEach(len(reveals), func(i int) { results[i] = reveals[i].Verify(r.self.Accord()) })
+	before := r.local()
+	verifyEach(len(reveals), func(i int) {
+		if before.Reveal(epoch, reveals[i].Index) == nil { // Otherwise it goes into no batch.
+			results[i] = reveals[i].Verify(before.Accord)
+		}
+	})
 	for stored, singly := false, false; ; {
 		var batch evidence.Batch
 		state, named := r.local(), map[wire.Hash][]byte{}

@@ -15,7 +15,7 @@ import (
 // verdictsLast is how long one answer to Verdicts serves all the taps that ask.
 const verdictsLast = time.Second
 
-// A verdictCache holds the recent answers to Verdicts.
+// A verdictCache holds the recent answers to Verdicts about archived epochs.
 type verdictCache struct {
 	mu      sleep.Mutex // held while an answer is made, so that this work takes at most one core
 	byEpoch map[uint64]cachedVerdicts
@@ -39,6 +39,9 @@ func (s *service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error)
 
 // reasons returns an epoch's verdicts so far, a byte each.
 func (s *service) reasons(ctx context.Context, epoch uint64) ([]byte, error) {
+	if state := s.local(); state.CheckUnderReview(epoch) == nil {
+		return s.bundler.counts.Get(state, epoch).Reasons, nil
+	}
 	// Taps keep asking about old epochs, and nearly all of those need not be read.
 	if archive := s.local().Archive(epoch); archive != nil {
 		if v := archive.Summary.Verdicts(); v.Match == v.Challenges {

@@ -20,4 +20,11 @@ We first suspected the count of votes, which grows with the backlog. It took 7% 
 **Test.** `TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved` makes each vote take 5 ms on the fake clock. Before, it got `no replica can answer`. Now its slowest answer takes about 0.6 s.
 `TestACallIsNotGivenUpWhileEveryReplicaIsMerelySlow` has the late checks.
 
-**What is left.** Neither long test has passed yet. On 16 cores, the one of honest challenges got all its answers for seven minutes, and was stopped there, in its last wait. Its backlog closed at about an epoch in 3 s.
+**The backlog still closed slowly,** at about an epoch in 3 s, with idle cores. We took that for a queue that was draining. But probes give every epoch its 3,000 samples, so the load never ends. Profiles and the code showed that being behind made more work:
+
+- An endorser verified every vote and reveal of a bundle again. The memory of signatures holds 16,384, or little more than one such epoch, so this doubled the signatures just when there was a backlog. It now skips those that its store has, byte for byte (`TestAnEndorserVerifiesExactlyThoseVotesOfABundleThatItLacks`).
+- Taps ask for the verdicts of every open epoch, and each answer decoded all its votes. They now come from the running count.
+- Proofs beyond 100,000 are made again for each reader, under the lock that the oldest epoch's also needed. Kept ones now need no lock.
+- A second tap's reveals were verified although they could go into no batch.
+
+The cores were idle because `tapseal up` gave each replica two threads of 16, and a replica verifies votes on half of its own. It now gives four.

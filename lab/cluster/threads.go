@@ -30,6 +30,9 @@ func shareThreads(nodes []Node, cores int) []int {
 	for i, n := range nodes {
 		share := max(overcommit*cpuWeight[n.Role]/total, leastShare[n.Role])
 		threads[i] = min(cores, max(2, int(math.Round(share*float64(cores)))))
+		if n.Role == "replica" { // Each verifies every vote, on half of its threads, so they limit the whole audit.
+			threads[i] = max(threads[i], min(4, cores/3))
+		}
 	}
 	return threads
 }

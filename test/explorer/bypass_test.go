@@ -5,7 +5,6 @@ package explorer
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -132,10 +130,6 @@ func exploreBypass(t *testing.T, seed uint64) {
 			c := s.Claims.Coverage
 			if err == nil && (s.Overall.InOrder() || c.State == standing.Holds && !period[1].IsZero()) {
 				r.violate("VIOLATION P10: with a bypass, the standing is %s: %s", s.Overall, c.Because)
-			}
-			if unbegun := "The inspection had not begun"; !period[1].IsZero() && strings.HasPrefix(c.Because, unbegun) {
-				knownbug.MayShow(t, errors.New(c.Because), unbegun)
-				return nil
 			}
 			if err == nil && !seen.MatchString(c.Because) {
 				time.Sleep(time.Second)

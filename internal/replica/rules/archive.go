@@ -158,7 +158,7 @@ func (s State) CheckBundle(a *Archive, data []byte) error {
 	if slices.ContainsFunc(a.absent, func(set wire.ChallengeSet) bool { return len(set) > 0 }) && !s.graceIsOver(epoch, 0) {
 		return fmt.Errorf("%w: the bundle lacks votes, and the checkers have not had their grace", ErrNotYet)
 	}
-	if err := cmp.Or(bundle.Verify(s.Accord), a.Summary.Verify(s.Accord)); err != nil {
+	if err := cmp.Or(bundle.VerifyRest(s.Accord, s.hasVerified), a.Summary.Verify(s.Accord)); err != nil {
 		return err
 	}
 	if err := s.checkEnded(bundle); err != nil {
@@ -170,6 +170,17 @@ func (s State) CheckBundle(a *Archive, data []byte) error {
 		return errors.New("the proposal misstates its bundle")
 	}
 	return nil
+}
+
+// hasVerified reports whether the store has exactly this reveal or vote. To verify those again would double a replica's
+// work just when it is behind: only a short backlog fits in the memory that package wire has for signatures.
+func (s State) hasVerified(f wire.Fact) bool {
+	if r, ok := f.(*wire.Reveal); ok {
+		held := s.Reveal(r.Epoch, r.Index)
+		return held != nil && bytes.Equal(wire.Marshal(held), wire.Marshal(r))
+	}
+	held, _ := s.View.Get(s.keyFor(f))
+	return bytes.Equal(held.Value, wire.Marshal(f))
 }
 
 // lateVotes returns the saved votes that an archive's bundle lacks.

@@ -113,6 +113,9 @@ var (
 	// founding is there from a genesis until the first wait for reminders is over.
 	foundingKey = key[string]{own + "founding", text}
 
+	// began holds the date, in Unix milliseconds, by which a tap had claimed a lane in the first epoch.
+	beganKey = key[uint64]{own + "began", expiredKey.codec}
+
 	// waiting is "yes" from a cold start until other nodes have had their chance to show that the disks are old copies.
 	waitingKey = key[string]{own + "waiting", text}
 

@@ -314,6 +314,7 @@ func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 type ColdNotes struct {
 	rolledBack   bool
 	awaitsVaults bool
+	began        uint64 // see [State.noteBegan]; 0 if there is no such note
 	reminders    []string
 	awaitedTaps  []string     // see [State.AwaitsRecords]
 	lanes        []ClosedLane // each with its size at a cold start, and the date of that or 0
@@ -322,6 +323,7 @@ type ColdNotes struct {
 func (n *ColdNotes) Code(c *canon.Coder) {
 	c.Bool(&n.rolledBack)
 	c.Bool(&n.awaitsVaults)
+	c.U64(&n.began)
 	canon.List(c, &n.reminders, func(name *string, c *canon.Coder) { c.Name(name) })
 	canon.List(c, &n.awaitedTaps, func(name *string, c *canon.Coder) { c.Name(name) })
 	canon.List(c, &n.lanes, (*ClosedLane).code)
@@ -329,7 +331,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 
 // ColdNotes returns this replica's.
 func (s State) ColdNotes() *ColdNotes {
-	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.AwaitsVaults()}
+	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.AwaitsVaults(), began: beganKey.get(s)}
 	for _, node := range s.Accord.Nodes {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
@@ -347,7 +349,11 @@ func (s State) ColdNotes() *ColdNotes {
 func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 	enough, rolledBack := s.Accord.Overlap(), 0
 	sizes, epochs := map[wire.LaneID][]uint64{}, map[wire.LaneID][]uint64{}
+	var began []uint64
 	for _, n := range sources {
+		if n.began > 0 {
+			began = append(began, n.began)
+		}
 		if n.rolledBack {
 			rolledBack++
 		}
@@ -361,6 +367,10 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 	}
 	if rolledBack >= enough && !s.IsWhole() {
 		change = RecordRollback("the replicas from which this one was filled had found so")
+	}
+	slices.Sort(began)
+	if len(began) >= enough {
+		change.Put = append(change.Put, s.noteBegan(began[enough-1])...)
 	}
 	if len(slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !n.awaitsVaults })) >= enough {
 		change.Put = append(change.Put, s.awaitVaults()...)

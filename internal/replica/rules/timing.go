@@ -87,7 +87,21 @@ func (s State) timesheetAfter(previous *evidence.Timesheet) (t *evidence.Timing,
 			awaited = true
 		}
 	}
-	return s.timesheetOf(previous, final), awaited
+	return s.timesheetOf(previous, s.withFewerBlind(final)), awaited
+}
+
+// withFewerBlind keeps just one of the watches whose replicas have lost their record of the epoch, if those
+// would outvote the rest.
+func (s State) withFewerBlind(final []evidence.Watch) []evidence.Watch {
+	blind := func(w evidence.Watch) bool { return w.Doubt == evidence.LongestEpoch && w.Down.Total() >= w.Length }
+	if seeing := len(slices.DeleteFunc(slices.Clone(final), blind)); seeing+1 != s.Accord.Majority() {
+		return final
+	}
+	for len(final) > s.Accord.Majority() {
+		i := slices.IndexFunc(final, blind)
+		final = slices.Delete(final, i, i+1)
+	}
+	return final
 }
 
 // timesheetOf returns the value that some final watches give the timesheet after previous, or nil.

@@ -22,6 +22,7 @@ type VoteCount struct {
 	Verdicts      [wire.BasisCount]evidence.Verdicts // indexed by wire.Basis
 	FollowUps     evidence.Verdicts
 	Participation []evidence.Participation // one for each checker
+	Reasons       []byte                   // each challenge's verdict so far
 	Endings       evidence.EndingList      // to propose for the next slot of endings
 
 	awaited []wire.Hash // the openings that checkers have yet to fetch, for a verdict or else for a third vote
@@ -83,12 +84,13 @@ func (s State) addUp(epoch uint64, each []counted) *VoteCount {
 		seal := s.Seal(epoch)
 		bases = s.Draw(epoch).Bases(s.AccordFor(seal), seal)
 	}
-	c := &VoteCount{Challenges: uint32(len(each))}
+	c := &VoteCount{Challenges: uint32(len(each)), Reasons: make([]byte, len(each))}
 	for _, name := range s.Accord.Names(wire.Checker) {
 		c.Participation = append(c.Participation, evidence.Participation{Checker: name})
 	}
 	var forThirdVotes []wire.Hash
 	for index, ch := range each {
+		c.Reasons[index] = byte(ch.verdict)
 		if ch.revealed {
 			c.Reveals++
 		}

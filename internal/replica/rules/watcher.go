@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // This file keeps one replica's [evidence.Watch] of the open epoch. timing.go makes timesheets from a majority's
@@ -43,6 +44,7 @@ type Watcher struct {
 	trail  trail
 
 	missed  uint64 // the last epoch that was sealed before its first look
+	blank   bool   // it had no saved watch then
 	untimed bool   // its clock went back while it was stopped, and it has closed no epoch since
 
 	reported  uint64        // the last epoch for whose seal this replica made a report
@@ -88,6 +90,9 @@ func (w *Watcher) Look(s State, now time.Duration, sights map[string]Sight) (fin
 	for w.open.Epoch <= s.LastSealed() && w.placeCut(s) {
 		closed := splitWatch(&w.open, max(w.offset(w.cut.likely), 0))
 		closed.Doubt = min(w.cut.latest-w.cut.earliest, evidence.LongestEpoch)
+		if w.blank && closed.Epoch <= w.missed {
+			closed.Doubt = evidence.LongestEpoch
+		}
 		w.follow(s, closed)
 		if closed.Epoch == w.reported && closed.Slept > w.slept {
 			// Replicas close at different moments, and must agree on whose that is.
@@ -150,9 +155,19 @@ func (w *Watcher) Reported(s State, age, now time.Duration) {
 	}
 }
 
+// noteBegan returns the note that the inspection had begun by a date, if that is news to the first timesheet. The note is
+// synced with the first claim to a lane, and so before anything is served. A watch is synced only a second or two later.
+func (s State) noteBegan(unixMilli uint64) []kv.Entry {
+	if was, noted := beganKey.lookup(s); s.LastTimed() > 0 || noted && was <= unixMilli {
+		return nil
+	}
+	return []kv.Entry{beganKey.entry(unixMilli)}
+}
+
 // resume begins with the replica's last saved watch, or else at the last timesheet. The wall clock times the rest.
 func (w *Watcher) resume(s State, now time.Duration) {
 	w.open, w.missed = evidence.Watch{Epoch: s.LastTimed() + 1, Date: s.Wall}, s.LastSealed()
+	w.blank = s.lastWatch(w.Name) == nil
 	if last := s.lastWatch(w.Name); last != nil && !last.Final {
 		w.open = *last
 	} else if last != nil {
@@ -162,6 +177,9 @@ func (w *Watcher) resume(s State, now time.Duration) {
 		w.open.Date = date.Add(-length)
 	} else if ok {
 		w.open.Date = date
+	}
+	if began, noted := beganKey.lookup(s); noted && s.LastTimed() == 0 && w.blank {
+		w.open.Date = slices.MinFunc([]time.Time{w.open.Date, time.UnixMilli(int64(began))}, time.Time.Compare)
 	}
 	pause := s.Wall.Sub(w.open.Date)
 	w.untimed = pause < -time.Second
