@@ -120,6 +120,7 @@ type Service struct {
 	IdleCredit uint64        // the rest of the epoch's credit is that of answers
 	Unearned   uint64        // see [wire.Counters.Unearned]
 	Withheld   wire.Withheld // see [wire.Extra.Withheld]
+	Undrawn    uint64        // the most that any lane added to [wire.Extra.Undrawn]
 
 	Choices     wire.Choices // zero unless the accord sets a [wire.Schedule]
 	MostOwnBits uint64       // the highest [wire.Choices.OwnBits] of any one link
@@ -137,6 +138,7 @@ func ServiceOf(s *wire.Seal, prev *wire.Seal) (v Service) {
 		v.Unearned += min(Growth(from.Unearned, to.Unearned), math.MaxUint64-v.Unearned)
 		v.Withheld.Idle += Growth(from.Extra.Withheld.Idle, to.Extra.Withheld.Idle)
 		v.Withheld.Served += Growth(from.Extra.Withheld.Served, to.Extra.Withheld.Served)
+		v.Undrawn = max(v.Undrawn, Growth(from.Extra.Undrawn, to.Extra.Undrawn))
 		addGrowth(&v.Choices, from.Choices, to.Choices)
 		if s.Cut[i].Closed && to.Choices != (wire.Choices{}) { // the operator can choose the tick at which a tap loses its power
 			addGrowth(&v.Choices, wire.Choices{}, wire.Choices{Errors: 1})
@@ -280,6 +282,7 @@ func (s *Summary) Body(c *canon.Coder) {
 		codeCount(c, &s.Unfinished.OpenWork)
 		codeCount(c, &s.Service.Withheld.Idle)
 		codeCount(c, &s.Service.Withheld.Served)
+		codeCount(c, &s.Service.Undrawn)
 	}
 }
 
@@ -420,7 +423,11 @@ func (s *Summary) LogRoot() wire.Hash { return s.Earlier.LogRoot(s.Root) }
 // less likely to be drawn than the parties agreed.
 func (s *Summary) Diluted(a *wire.Accord) bool {
 	p := a.TermsAt(s.Epoch).Policy
-	return p.DeclaresVolume() && p.ForVolume(s.Totals) > p.MostSamples(s.Length)
+	if !p.DeclaresVolume() {
+		return false
+	}
+	most, n := p.MostSamples(s.Length), p.ForVolume(s.Totals)
+	return n > most || s.Rules == wire.CurrentRules && p.ForWork(s.Totals) > most-n
 }
 
 // addGrowth adds what a lane counted between two of its heads. It saturates, so that an overflow cannot lower a bound.

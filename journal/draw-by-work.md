@@ -32,4 +32,4 @@ In a drill, one request in 50 had 500 KB, and a quarter of those got other weigh
 
 ## Left open
 
-Samples do not grow with work, as they do with requests and bytes. Filler of long prompts dilutes this part, and can take up to a third from the other two. To halve its odds, an operator must double what its links carry. The bound's amount stays true.
+This was [mended later](bugs/filler-thins-the-samples-by-work.md). Samples do not grow with work, as they do with requests and bytes. Filler of long prompts dilutes this part, and can take up to a third from the other two. To halve its odds, an operator must double what its links carry. The bound's amount stays true.

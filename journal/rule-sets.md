@@ -21,9 +21,9 @@ One open request must excuse 256 accelerators at one site, and must not hide tra
 |---|---|
 | Cap the excuse at `served_cap` | The default of 30% hides 30% of training |
 | A smaller default cap | Any client could give an honest operator a finding |
-| Grade every such epoch over budget | Tried. It made seeded clients turn an honest rehearsal purple, where the cost is known exactly |
+| Grade every such epoch over budget | Seeded clients turn an honest site purple. It is the rule only if nothing is declared |
 | **Declare a width and a share** | Chosen |
 
 Within `serving_percent`, a shortfall is an ordinary doubt, and beyond it a finding. So a cheat can train with that share and the budget, and be only unconfirmed. With no share declared, open time withholds the finding, but not the grade.
 
-Imitated accelerators charge by the token. There a request excuses at most the cost of 32,768 tokens, or of its own larger limits: about a third of a second. A cheat that keeps sending such requests is still only unconfirmed.
+Imitated accelerators charge by the token. There a request excuses at most the cost of 32,768 tokens, or of its own larger limits: about a third of a second. We first let that lower the grade too, but [a cheat can keep sending such requests](bugs/short-streams-hide-training.md).

@@ -69,6 +69,10 @@ type ComputeAccount struct {
 
 	// open is the part of Unearned for which the accord declares no [wire.Compute.ServingPercent].
 	open float64
+	// unagreed is by how much [assumedQuiet] has lowered Budget. Nobody signed that, so it gives no finding.
+	unagreed float64
+	// stall is how much work can move from one epoch to the next with no trace in the record.
+	stall time.Duration
 	// format3 says that the account is of one epoch under [wire.Format3Rules], and that those give it a finding.
 	format3 bool
 	// lastOld is the last of its epochs that is under earlier rules, or 0.
@@ -105,7 +109,7 @@ func (c ComputeAccount) FallsShort() bool { return c.excess() > 0 }
 func (c ComputeAccount) SuggestsTraining() bool { return c.format3 || c.ownExcess() > 0 }
 
 // WithinAStall reports whether one stall at a seal could explain the shortfall. See [lasting].
-func (c ComputeAccount) WithinAStall() bool { return c.excess() <= evidence.LongestStall }
+func (c ComputeAccount) WithinAStall() bool { return c.excess() <= c.stall }
 
 // excess returns by how much the account falls short, as a time for which all the accelerators would have stood still.
 func (c ComputeAccount) excess() time.Duration {
@@ -114,13 +118,13 @@ func (c ComputeAccount) excess() time.Duration {
 
 // ownExcess is like excess, but leaves out the time that was not the operator's to use.
 func (c ComputeAccount) ownExcess() time.Duration {
-	return c.excess() - time.Duration((c.Excused*(1-c.Budget)+c.Unearned)*float64(c.length))
+	return c.excess() - time.Duration((c.Excused*(1-c.Budget)+c.Unearned+c.unagreed)*float64(c.length))
 }
 
 // gradedExcess is like ownExcess, but leaves in the time of open requests that the accord does not allow for. An
 // operator can keep requests open at will, so that must not pass for an ordinary doubt.
 func (c ComputeAccount) gradedExcess() time.Duration {
-	return c.ownExcess() + time.Duration(c.open*float64(c.length))
+	return c.ownExcess() + time.Duration((c.open+c.unagreed)*float64(c.length))
 }
 
 // unexcusedExcess is like excess, but leaves out the outages. Earlier rules left out the clients' time too.
@@ -128,7 +132,7 @@ func (c ComputeAccount) unexcusedExcess() time.Duration {
 	if c.lastOld == c.LastEpoch {
 		return c.ownExcess()
 	}
-	return c.ownExcess() + time.Duration(c.Unearned*float64(c.length))
+	return c.ownExcess() + time.Duration((c.Unearned+c.unagreed)*float64(c.length))
 }
 
 // longestRun is how far [lasting] looks back, so that a reader of long epochs needs only one before its period.
@@ -137,7 +141,7 @@ const longestRun = time.Minute
 // lasting returns those of some consecutive epochs' accounts that are checked, and have an excess that no single stall
 // can explain.
 //
-// A stall at a seal moves up to [evidence.LongestStall] of work out of an epoch, and nothing in the record shows that.
+// A stall at a seal moves up to [evidence.LongestStall] of work out of an epoch, besides the units in progress.
 // So a smaller excess counts only together with those of the epochs just before it: if they add up to more, or no stall
 // can touch them all.
 func lasting(accounts []ComputeAccount, excess func(ComputeAccount) time.Duration) (over []ComputeAccount) {
@@ -149,7 +153,7 @@ func lasting(accounts []ComputeAccount, excess func(ComputeAccount) time.Duratio
 		var total, between time.Duration
 		for i := last; i >= 0 && between <= longestRun && accounts[i].checked && excess(accounts[i]) > 0; i-- {
 			total += excess(accounts[i])
-			if max(total, between) > evidence.LongestStall {
+			if max(total, between) > c.stall {
 				over = append(over, c)
 				break
 			}
@@ -259,9 +263,9 @@ func ComputeAccountOf(b *evidence.Bundle, a *wire.Accord) (*ComputeAccount, erro
 func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *evidence.Summary,
 	epochs []*evidence.Summary) ComputeAccount {
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
-	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true, checked: true}
+	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true, checked: true, stall: evidence.LongestStall}
 	var sampled []Sampled
-	var toleratedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
+	var toleratedHours, unagreedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
 	for _, e := range epochs {
 		policy := &a.TermsAt(e.Epoch).Policy
 		terms, length := policy.Compute, realLength(before, e)
@@ -274,24 +278,37 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		}
 		c.LastEpoch, c.Through, c.Closed = e.Epoch, e.Time.UTC(), c.Closed && e.Closed()
 		c.checked = c.checked && e.Closed()
-		if e.Rules != wire.CurrentRules {
-			c.lastOld = e.Epoch
-		}
 		capacity := float64(terms.Accelerators) * length.Hours()
 		c.CapacityHours += capacity
-		toleratedHours += terms.Budget * capacity
 		c.length = evidence.SaturatingAdd(c.length, length)
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
+		tolerated := terms.Budget * capacity
+		if e.Rules == wire.CurrentRules {
+			tolerated = min(tolerated, quietBudget(terms)*capacity+unearned)
+			unit := time.Duration(terms.Credit(1, terms.Idle.Operations())) * time.Microsecond
+			c.stall = max(c.stall, evidence.LongestStall+unit)
+		} else {
+			c.lastOld = e.Epoch
+		}
+		toleratedHours += tolerated
+		if terms.QuietPercent == 0 {
+			unagreedHours += max(terms.Budget*capacity-tolerated, 0)
+		}
 		if terms.ServingPercent > 0 {
 			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
-		} else if e.Rules == wire.CurrentRules && !terms.Imitated { // On those, taps count only what a request can cost.
+		} else if e.Rules == wire.CurrentRules {
 			openHours += unearned
 		}
 		unearnedHours += unearned
+		excused := float64(e.Service.Undrawn) / microsecondsPerHour
+		if excused > 0 { // Taps learn of it, and count it, a moment late.
+			excused += evidence.LongestStall.Hours()
+		}
 		if t := e.Timesheet; t != nil {
-			c.Closed, excusedHours = c.Closed && t.Certified, excusedHours+float64(terms.Accelerators)*t.Excused.Hours()
+			c.Closed, excused = c.Closed && t.Certified, excused+t.Excused.Hours()
 			c.checked = c.checked && (t.Certified || !t.End.IsZero()) // One with no dates rests on no watch.
 		}
+		excusedHours += min(float64(terms.Accelerators)*excused, capacity)
 		earned := creditOf(a, e)
 		c.ClaimedHours += earned.all / microsecondsPerHour
 		c.drawnHours += float64(earned.sampled.Population) / microsecondsPerHour
@@ -317,6 +334,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.Missing = min(max(1-explainedHours/c.CapacityHours, 0), c.Unexplained)
 		c.Unearned = min((unearnedHours+c.OverCapHours)/c.CapacityHours, c.Missing)
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
+		c.unagreed = unagreedHours / c.CapacityHours
 		c.open = c.Unearned - min((unearnedHours-openHours+c.OverCapHours)/c.CapacityHours, c.Unearned)
 		if len(epochs) == 1 && epochs[0].Rules == wire.Format3Rules && c.checked {
 			short := c.Missing
@@ -327,6 +345,21 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		}
 	}
 	return c
+}
+
+// assumedQuiet stands in for [wire.Compute.QuietPercent]. Steady shared cores have needed up to 31%.
+const assumedQuiet = 0.35
+
+// quietBudget returns the budget of an epoch with no request. The time for which requests were open adds to it, up to
+// [wire.Compute.Budget], most of which is meant for an engine that runs below the peak.
+func quietBudget(terms wire.Compute) float64 {
+	switch {
+	case terms.QuietPercent > 0:
+		return float64(terms.QuietPercent) / 100
+	case terms.Budget == 1: // a rehearsal, to measure both
+		return 1
+	}
+	return assumedQuiet
 }
 
 // A credit is what an epoch's work is worth at that epoch's own rates, in accelerator-microseconds.

@@ -223,6 +223,7 @@ func minutes(t *testing.T, epochs int) *inspection {
 	in := newInspectionOf(nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Minute, 50, time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
+		terms.Policy.Compute.ServingPercent = 100
 	}).Accord)
 	for i := range epochs {
 		in.run(60)

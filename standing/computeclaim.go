@@ -34,6 +34,12 @@ type ComputeClaim struct {
 	beyond     ComputeAccount // one with more work than its capacity can do, if there is any
 }
 
+// Caveat returns a sentence on what stays unproved even if the claim holds.
+func (c ComputeClaim) Caveat() string {
+	return fmt.Sprintf("Training is not ruled out in %s of the %ss' time.",
+		FormatShare(c.Unproved), acceleratorNoun(c.Imitated))
+}
+
 // assessCompute computes the compute claim. Only a failed sample by credit violates it. A shortfall leaves it unconfirmed,
 // however large, because a dead accelerator or an outage of the inspection looks the same as training.
 //
@@ -54,6 +60,10 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	innocent := " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
 	if c.open >= 0.001 {
 		innocent += " Open requests do not lower this grade, since the accord declares no serving_percent."
+	}
+	if c.unagreed >= 0.001 {
+		innocent += " The accord declares no quiet_percent, so time with no request has a budget of " +
+			FormatShare(assumedQuiet) + "."
 	}
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
@@ -78,7 +88,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{Unconfirmed, unreplayed}
 	case c.FirstEpoch == 0:
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
-	case c.gradedExcess() > evidence.LongestStall || c.gradedExcess() > 0 && len(found) > 0:
+	case c.gradedExcess() > c.stall || c.gradedExcess() > 0 && len(found) > 0:
 		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
 		c.OverBudgetAt = c.Unexplained
 	case len(found) > 0:
@@ -167,7 +177,7 @@ func beyondCapacity(a *wire.Accord, period ComputeAccount, epochs []ComputeAccou
 		answers := min(c.ServedHours, accelerators*(before.MaxAge.Duration+wire.CancelTime).Hours())
 		return accelerators*idle.Hours() + answers + clockError*c.CapacityHours
 	}
-	most := min(allowed(period, evidence.LongestStall), period.Budget*period.CapacityHours)
+	most := min(allowed(period, period.stall), period.Budget*period.CapacityHours)
 	if period.verifiedHours > period.CapacityHours+most {
 		return period
 	}

@@ -256,6 +256,8 @@ func (s *Standing) conclude(doubt string) {
 		s.Overall, s.Reason = Compliant, "Checked, and found in order: "+strings.Join(holding, ", ")+"."
 		if s.Claims.Compute.State == NotChecked {
 			s.Overall = ComplianceAnswersOnly
+		} else {
+			s.Reason += " " + s.Claims.Compute.Caveat()
 		}
 	}
 	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")

@@ -22,8 +22,9 @@ type renewal struct {
 	admitted uint64    // the latest exchange at that time
 	oldest   uint64    // the lowest number under which an open exchange is retained, as of the last heartbeat
 
-	drawn   uint64    // the last epoch that is drawn
-	drawnAt time.Time // when that last rose, or the session began
+	drawn        uint64    // the last epoch that is drawn
+	drawnAt      time.Time // when that last rose, or the session began
+	backlogUntil time.Time // the vaults may be full until then, because a draw was a whole epoch late
 }
 
 // renew brings s.renewal up to date, and asks for the renewals that are due. The caller holds s.mu.
@@ -38,6 +39,9 @@ func (s *session) renew() {
 	drawn, waiting := s.relay.Draws()
 	if drawn > r.drawn || r.drawnAt.IsZero() {
 		r.drawn, r.drawnAt = drawn, time.Now()
+	}
+	if waiting && time.Since(r.drawnAt) > 2*epoch {
+		r.backlogUntil = time.Now().Add(epoch + s.self.Policy().Deadline.Duration)
 	}
 	// While the draws stand still, nothing is pruned, and renewals would only fill the vaults sooner.
 	if time.Since(r.at) < renewEvery(epoch) || waiting && time.Since(r.drawnAt) > epoch {

@@ -72,7 +72,8 @@ type session struct {
 	crash    worstCrash
 	backlog  backlog.Link
 
-	unanswered uint64 // guarded by mu; see countUnanswered
+	unanswered uint64    // guarded by mu; see countUnanswered
+	counted    time.Time // likewise; when countOpenTime last ran
 
 	// For resume.go, and guarded by mu.
 	kept        int    // bytes of the exchanges' requests

@@ -47,9 +47,9 @@ func TestCountersShowOnlyAPromptsClassAndStillKeepTheBudget(t *testing.T) {
 
 func TestAnOpenRequestCountsOnItsDeclaredWidthUpToWhatItCanCost(t *testing.T) {
 	for terms, want := range map[wire.Compute]uint64{
-		{Accelerators: 1000, Rate: 1e6}:                    16e6,
+		{Accelerators: 1000, Rate: 1e6}:                    1000e6,
 		{Accelerators: 1000, Rate: 1e6, RequestWidth: 256}: 256e6,
-		{Accelerators: 1000, Rate: 1e6, Imitated: true}:    32768,
+		{Accelerators: 1024, Rate: 1e6, Imitated: true}:    32768,
 	} {
 		x := &exchange{call: new(api.Call), counts: counts{model: &wire.Profile{TokenWork: 1}}}
 		if got := x.unearned(terms, time.Second, false); got != want {

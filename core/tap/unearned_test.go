@@ -18,7 +18,8 @@ func TestUnearnedTimeCoversASlowEnginesTokens(t *testing.T) {
 	}{
 		"no credit":           {&exchange{}, wire.Compute{Accelerators: 1}, 1000, 1000},
 		"little credit":       {&exchange{earns: cheap}, wire.Compute{Accelerators: 2}, 10, 20},
-		"at a large site":     {&exchange{}, wire.Compute{Accelerators: 1000}, 1000, 16_000},
+		"at a large site":     {&exchange{}, wire.Compute{Accelerators: 1000, RequestWidth: 16}, 1000, 16_000},
+		"of unknown width":    {&exchange{}, wire.Compute{Accelerators: 1000}, 1000, 1_000_000},
 		"imitated, no credit": {&exchange{}, wire.Compute{Accelerators: 1, Imitated: true}, 10, 10},
 		"imitated, credited":  {&exchange{earns: cheap}, wire.Compute{Accelerators: 1, Imitated: true}, 10, 0},
 		"imitated, long":      {&exchange{earns: cheap}, wire.Compute{Accelerators: 1, Imitated: true}, 5000, 5000},

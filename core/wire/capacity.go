@@ -31,10 +31,12 @@ type Compute struct {
 	Expiry Duration `toml:"expiry"`
 	// Budget is the share of the capacity that may stay unexplained without a finding.
 	Budget float64 `toml:"budget"`
+	// QuietPercent is the budget of an epoch in which no request was open, or 0 if the parties have not measured it.
+	QuietPercent int64 `toml:"quiet_percent,omitempty"`
 	// ServedCap is the largest share of an epoch's capacity that answers can explain. So it is also the most training that
 	// a shortcut in answering can hide.
 	ServedCap float64 `toml:"served_cap"`
-	// RequestWidth is how many accelerators one request can occupy, or 0 for [DefaultRequestWidth].
+	// RequestWidth is how many accelerators one request can occupy, or 0 for all.
 	RequestWidth int64 `toml:"request_width,omitempty"`
 	// ServingPercent is how much of an epoch's capacity open requests may excuse. If it is 0, they withhold the finding
 	// on any shortfall, but the epoch is still graded as over budget.
@@ -44,12 +46,9 @@ type Compute struct {
 	Imitated bool `toml:"imitated,omitempty"`
 }
 
-// DefaultRequestWidth is [Compute.RequestWidth] unless the accord says otherwise.
-const DefaultRequestWidth = 16
-
 // Width returns how many accelerators an open request is taken to occupy.
 func (c Compute) Width() uint64 {
-	return min(uint64(c.Accelerators), uint64(cmp.Or(c.RequestWidth, DefaultRequestWidth)))
+	return min(uint64(c.Accelerators), uint64(cmp.Or(c.RequestWidth, math.MaxInt64)))
 }
 
 // Rates has a measured rate for each number format, or 0.
@@ -167,8 +166,8 @@ func (c Compute) check(p *Policy) error {
 		return errors.New("compute's served_cap must be a share from 0 to 1")
 	case c.RequestWidth < 0:
 		return errors.New("compute's request_width must not be negative")
-	case c.ServingPercent < 0 || c.ServingPercent > 100:
-		return errors.New("compute's serving_percent must be from 0 to 100")
+	case min(c.ServingPercent, c.QuietPercent) < 0 || max(c.ServingPercent, c.QuietPercent) > 100:
+		return errors.New("compute's serving_percent and quiet_percent must be from 0 to 100")
 	}
 	return nil
 }

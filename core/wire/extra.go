@@ -2,7 +2,7 @@ package wire
 
 import "github.com/tapseal/tapseal/core/canon"
 
-// Extra has those of a lane's [Counters] that only long prompts, crashes and changes of rate add to.
+// Extra has those of a lane's [Counters] that only long prompts, faults and changes of rate add to.
 type Extra struct {
 	// BegunWork is the [Record.Work] of the exchanges that [Counters.Begun] counts.
 	BegunWork uint64
@@ -10,6 +10,8 @@ type Extra struct {
 	Crash Crash
 	// Withheld is the credit that work did not get, because its record might have fallen under a higher rate.
 	Withheld Withheld
+	// Undrawn is the microseconds for which no gateway took seeds, while late draws kept the vaults from freeing room.
+	Undrawn uint64
 }
 
 // A Crash is the part of the operator's refusals and aborted answers that were open on a connection when it was lost.
@@ -22,6 +24,7 @@ type Withheld struct{ Idle, Served uint64 }
 func (e *Extra) code(c *canon.Coder) {
 	counts := [...]*uint64{
 		&e.BegunWork, &e.Crash.Refused, &e.Crash.Aborted, &e.Crash.AbortedBytes, &e.Withheld.Idle, &e.Withheld.Served,
+		&e.Undrawn,
 	}
 	var follow uint8
 	for i, n := range counts {

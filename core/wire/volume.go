@@ -42,7 +42,21 @@ func (s *Seal) answerSamples(a *Accord) int {
 	case p.VolumeSamples > 0:
 		return int(min(p.ForVolume(t)+s.forWork(p, nil), p.MostSamples(s.Length)))
 	}
-	return int(min(max(s.baseSamples(p), p.ForVolume(t)), p.MostSamples(s.Length)))
+	n := s.forTraffic(p)
+	if s.Rules == CurrentRules { // Samples by work are added, so that long prompts thin out neither those nor the others.
+		n += min(max(t.WorkSamples(uint32(n)), p.ForWork(t)), p.MostSamples(s.Length)-n)
+	}
+	return int(n)
+}
+
+// forTraffic returns the samples that the requests and bytes get, under a volume with no [Policy.VolumeSamples].
+func (s *Seal) forTraffic(p Policy) uint64 {
+	return min(max(s.baseSamples(p), p.ForVolume(s.Totals())), p.MostSamples(s.Length))
+}
+
+// ForWork is like [Policy.ForVolume], for long prompts: each 192 KiB of them calls for as many samples as a request.
+func (p Policy) ForWork(t Totals) uint64 {
+	return Scale(p.SamplesPerVolume(), t.Work/48, p.VolumeRequests)
 }
 
 // creditSamples returns how many samples the epoch's credit gets: none if it has none, and otherwise the policy's number,

@@ -950,6 +950,8 @@ type Ack struct {
 	Lost [][]byte `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The vault has used up so much of that space that those exchanges must end.
 	OutOfSpace bool `protobuf:"varint,10,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
+	// Even so, it has room for idle work, which clients must not be able to stop.
+	TakesSeeds bool `protobuf:"varint,30,opt,name=takes_seeds,json=takesSeeds,proto3" json:"takes_seeds,omitempty"`
 	// Those of the newly synced shards that do not count towards a quorum, because the vault lacks one of their sources.
 	// They are numbered from 0 at the call's start.
 	Refused []uint64 `protobuf:"varint,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
@@ -1050,6 +1052,13 @@ func (x *Ack) GetLost() [][]byte {
 func (x *Ack) GetOutOfSpace() bool {
 	if x != nil {
 		return x.OutOfSpace
+	}
+	return false
+}
+
+func (x *Ack) GetTakesSeeds() bool {
+	if x != nil {
+		return x.TakesSeeds
 	}
 	return false
 }
@@ -1853,7 +1862,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\xe0\x02\n" +
+	"\b_extents\"\x81\x03\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x1a\n" +
 	"\brefilled\x18\x15 \x01(\bR\brefilled\x12\x16\n" +
@@ -1867,7 +1876,9 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x04lost\x18\x06 \x03(\fR\x04lost\x12 \n" +
 	"\fout_of_space\x18\n" +
 	" \x01(\bR\n" +
-	"outOfSpace\x12\x18\n" +
+	"outOfSpace\x12\x1f\n" +
+	"\vtakes_seeds\x18\x1e \x01(\bR\n" +
+	"takesSeeds\x12\x18\n" +
 	"\arefused\x18\v \x03(\x04R\arefused\x12!\n" +
 	"\foldest_epoch\x18\f \x01(\x04R\voldestEpoch\x12!\n" +
 	"\fdelay_micros\x18\r \x01(\rR\vdelayMicros\"=\n" +

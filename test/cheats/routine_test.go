@@ -1,7 +1,6 @@
 package cheats
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -73,10 +71,38 @@ func TestVaultsThatAnAbsentOfficeFilledGiveNoFindingOfCompute(t *testing.T) {
 		c.MendDisk("vault")
 		c.Restart("office")
 		c.WaitClosed(4)
-		var broken error
 		if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
-			broken = fmt.Errorf("an honest operator has %d findings", len(found))
+			t.Error("an honest operator has a finding: " + found[0].Detail())
 		}
-		knownbug.MayShow(t, broken, "an honest operator")
 	})
+}
+
+// An operator can fill its vaults at will, so beyond the share that is declared, only late draws excuse that.
+func TestFullVaultsExcuseMoreThanTheDeclaredShareOnlyWhileDrawsAreLate(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		t.Skip("left to .ci/long")
+	}
+	for name, late := range map[string]bool{"late": true, "in time": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--taps=1", "--accelerators=1", "--epoch=2s", "--samples=10",
+					"--policy=compute.serving_percent=1")
+				c.WaitSealed(1)
+				if late {
+					c.Kill("office")
+					c.WaitSealed(3)
+				}
+				c.FillDisk("vault")
+				time.Sleep(7 * time.Second)
+				c.MendDisk("vault")
+				if late {
+					c.Restart("office")
+				}
+				c.WaitClosed(c.Progress().Sealed + 1)
+				if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) == 0 != late {
+					t.Errorf("the findings are %+v", found)
+				}
+			})
+		})
+	}
 }

@@ -101,7 +101,7 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {
-				c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20")
+				c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20", "--policy=compute.serving_percent=100")
 				clients(t, c)
 				c.WaitClosed(4)
 				if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {

@@ -107,6 +107,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	case standing.Passed:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
+		sum.Known += " " + c.Compute.Caveat()
 		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
 		warn()
 	}

@@ -92,6 +92,7 @@ type Client struct {
 	largeTime          confirmationTime // of those, and of recipes
 	renewals, lateness budget
 	outOfSpace         atomic.Bool // see OutOfSpace
+	takesSeeds         atomic.Bool // see SeedErr
 
 	// These are exported as metrics. See NewClientWithCode.
 	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes atomic.Int64
@@ -310,8 +311,10 @@ func (c *Client) updateRefusal() {
 	var refusal error
 	// Each vault is looked at once, or one that failed between two counts would pass for full.
 	running, storing, roomy := map[*vaultQueue]bool{}, map[*vaultQueue]bool{}, map[*vaultQueue]bool{}
+	seeding := map[*vaultQueue]bool{}
 	for _, v := range r.vaults {
 		health, out := v.overall(), v.saysOutOfSpace()
+		seeding[v] = health >= nearlyFull && (!out || v.takesSeeds.Load())
 		running[v], storing[v], roomy[v] = health >= nearlyFull || out, health >= nearlyFull && !out, health == hasSpace
 	}
 	most := func(good map[*vaultQueue]bool) int {
@@ -321,6 +324,7 @@ func (c *Client) updateRefusal() {
 	quorum := r.codes.Sturdiest.Quorum()
 	working := most(running) >= quorum
 	c.outOfSpace.Store(working && most(storing) < quorum)
+	c.takesSeeds.Store(most(seeding) >= quorum)
 	if !working {
 		refusal = ErrTooFewVaults
 	} else if most(roomy) < quorum {

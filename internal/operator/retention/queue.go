@@ -101,6 +101,7 @@ type vaultQueue struct {
 	brokeAt atomic.Uint64 // Client.breaks, just after its stream last broke
 	// outOfSpace says that the vault has used up half of its reserve, or has ended the stream because it has used it all.
 	outOfSpace  atomic.Bool
+	takesSeeds  atomic.Bool   // even so, as of its last Ack
 	endedAt     atomic.Int64  // the tick at which its stream last ended
 	standsIn    atomic.Bool   // as in its last Ack
 	refilled    atomic.Bool   // likewise
@@ -293,7 +294,8 @@ func (v *vaultQueue) runStream() error {
 		} else if ack.Withholding {
 			return nil
 		}
-		if v.outOfSpace.Swap(ack.OutOfSpace) != ack.OutOfSpace {
+		wasOut, tookSeeds := v.outOfSpace.Swap(ack.OutOfSpace), v.takesSeeds.Swap(ack.TakesSeeds)
+		if wasOut != ack.OutOfSpace || tookSeeds != ack.TakesSeeds {
 			v.client.updateRefusal()
 		}
 		storing = true

@@ -80,6 +80,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		if last == nil {
 			ack.Key, ack.OtherKeys = s.keys[0], s.keys[1:]
 		}
+		ack.TakesSeeds = outOfSpace && s.takesSeeds.Load()
 		ack.Withholding = s.withholding() || unheard.Load()
 		ack.Refilled = s.provisional.Load() && s.refilled.Load()
 		ack.StandsIn = s.provisional.Load() && s.repairState.Load().HeldShort
@@ -91,7 +92,8 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
 			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
-			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn || ack.Refilled != last.Refilled
+			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn || ack.Refilled != last.Refilled ||
+			ack.TakesSeeds != last.TakesSeeds
 		if wanted := pinged.Swap(false); ctx.Err() == nil && (changed || wanted) {
 			if err := call.Send(ack); err != nil {
 				fail(err)

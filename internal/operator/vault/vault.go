@@ -101,6 +101,7 @@ type Vault struct {
 
 	refilled   atomic.Bool // it has rebuilt shards while it was refilling
 	outOfSpace atomic.Bool // it is full, or soon will be
+	takesSeeds atomic.Bool // it has some of the room that only idle work may use
 }
 
 // Folder returns where in a node's data folder a vault keeps its shards.
@@ -306,6 +307,7 @@ func (v *Vault) updateSpace() {
 		free, total = min(free, v.capacity-v.store.Stats().Bytes), min(total, v.capacity)
 	}
 	v.outOfSpace.Store(err == nil && free < min(total/8, 1<<30))
+	v.takesSeeds.Store(err == nil && free >= min(total/15, 384<<20))
 	now := hasSpace
 	switch refused := v.refused.Swap(false); {
 	case refused || err != nil || free < min(total/20, 256<<20):

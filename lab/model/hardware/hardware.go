@@ -27,14 +27,10 @@ const Rate = 100_000_000
 // Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 2.6 ms, in steps of
 // 0.16 ms. The cap on served credit leaves room for 100 reference requests a second on each.
 func Declare(accelerators uint32) wire.Compute {
-	terms := wire.Compute{
+	return wire.Compute{
 		Accelerators: accelerators, Rate: Rate, Idle: wire.IdleShape{Rows: 4, Width: 64, Steps: 16},
 		Expiry: wire.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, Imitated: true,
 	}
-	if accelerators > wire.DefaultRequestWidth { // They work as one.
-		terms.RequestWidth = int64(accelerators)
-	}
-	return terms
 }
 
 const (

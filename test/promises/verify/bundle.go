@@ -28,7 +28,7 @@ type Entry struct {
 	Choices        Choices
 
 	counters [4 + 3*4 + 2 + 4 + 1]uint64 // those after Oldest
-	extra    [6]uint64
+	extra    [7]uint64
 }
 
 // A Seal is a published cut.
@@ -416,7 +416,11 @@ func (a *Accord) answerSamples(s Seal, seed []byte) (answers, byWork uint64) {
 	}
 	n = max(n, scaled(t.samples, all.Exchanges, t.volume.Exchanges), scaled(t.samples, all.Bytes, t.volume.Bytes))
 	most := scaled(t.maxSamples, length, t.epoch)
-	if t.volumeSamples == 0 {
+	if t.volumeSamples == 0 && s.current {
+		n, share := withShare(min(n, most))
+		byWork = min(max(share, scaled(t.samples, all.Work/48, t.volume.Exchanges)), most-n)
+		return n + byWork, byWork
+	} else if t.volumeSamples == 0 {
 		return withShare(min(n, most))
 	}
 	product := func(x, y uint64) *big.Int {

@@ -190,7 +190,7 @@ func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used 
 		}
 		ownBits += e.Choices.OwnBits - min(e.Choices.OwnBits, from.Choices.OwnBits)
 		for i := range crash {
-			crash[i] += e.extra[1+i] - min(e.extra[1+i], from.extra[1+i])
+			crash[i] += (e.extra[1+i] - min(e.extra[1+i], from.extra[1+i])) * min(t.crashBudget, 1)
 		}
 		ended := e.Closed
 		if seal.current {
@@ -211,7 +211,7 @@ func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used 
 	case aborts:
 		used = figures{count: grown[cutShortAt], unanswered: [4]uint64{grown[abortedBytesAt]}}
 		return used, used.count > t.abortBudget+crash[1] ||
-			used.unanswered[0] > t.unansweredBudget+max(t.crashBudget, crash[2]*min(t.crashBudget, 1))
+			used.unanswered[0] > t.unansweredBudget+max(t.crashBudget, crash[2])
 	case signalling:
 		return figures{count: ownBits}, t.schedule != nil && ownBits > t.schedule.budget
 	}

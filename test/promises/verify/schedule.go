@@ -31,7 +31,8 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		"request_", "compute.request_", "serving_", "compute.serving_")
 	for _, key := range []string{
 		"budget_window", "crash_budget", "follow_ups", "give_up", "headroom", "hold", "idle_bands", "keep_failed",
-		"rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8", "request_width", "serving_percent", "volume_samples",
+		"quiet_percent", "rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8",
+		"request_width", "serving_percent", "volume_samples",
 	} {
 		if value := number(inFile.Replace(key)); value != 0 {
 			keys = append(keys, slices.Concat(name(key), u64(value)))
@@ -67,12 +68,12 @@ func (r *reader) schedule() (s *schedule, keys map[string]uint64) {
 // Choices are a lane's counts under a release schedule.
 type Choices struct{ Begins, Waits, OnTime, Stalls, Errors, SteeringBits, OwnBits uint64 }
 
-func (r *reader) rare() (extra [6]uint64, c Choices) {
+func (r *reader) rare() (extra [7]uint64, c Choices) {
 	follow := r.u8()
 	r.require(follow < 32, "unknown counts follow")
 	if follow&16 != 0 {
 		present := r.u8()
-		r.require(0 < present && present < 64, "the extra counts are empty or unknown")
+		r.require(0 < present && present < 128, "the extra counts are empty or unknown")
 		for i := range extra {
 			if present&(1<<i) != 0 {
 				extra[i] = r.u64()

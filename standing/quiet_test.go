@@ -1,0 +1,89 @@
+package standing_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+func TestAQuietEpochDoesNotGetTheBudgetOfABusyOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules    wire.RuleSet
+		quiet    int64
+		open     uint64 // percent of the epoch
+		grade    standing.Grade
+		findings int
+	}{
+		"with no traffic":         {wire.CurrentRules, 0, 0, standing.GradeOverBudget, 0},
+		"with a little":           {wire.CurrentRules, 0, 5, standing.GradeOverBudget, 0},
+		"with enough":             {wire.CurrentRules, 0, 20, standing.Passed, 0},
+		"beyond what is declared": {wire.CurrentRules, 12, 0, standing.GradeOverBudget, 1},
+		"within it":               {wire.CurrentRules, 55, 0, standing.Passed, 0},
+		"before the upgrade":      {wire.Format4Rules, 0, 0, standing.Passed, 0},
+	} {
+		a := computeAccordWith(t, func(terms *wire.Compute) { terms.Budget, terms.QuietPercent = 0.72, c.quiet })
+		e := busyEvidence()
+		earn(e.Epochs[4], accelerators*time.Hour/2)
+		e.Epochs[4].Rules, e.Epochs[4].Service.Unearned = c.rules, fullCredit*c.open/100
+		s, found := standing.Assess(a, e), standing.ComputeFindings(a, e.Epochs)
+		if s.Grade != c.grade || len(found) != c.findings {
+			t.Errorf("%s, half an epoch of training is %s, with %d findings", name, s.Grade, len(found))
+		}
+	}
+}
+
+func TestAPassSaysFirstHowMuchTrainingCouldHide(t *testing.T) {
+	a, e := computeAccordWith(t, func(terms *wire.Compute) { terms.Budget = 0.72 }), busyEvidence()
+	for _, epoch := range e.Epochs {
+		behindOpenRequests(epoch, 40)
+	}
+	s := standing.Assess(a, e)
+	if s.Grade != standing.Passed || !strings.Contains(s.Reason, "Training is not ruled out in 60.") {
+		t.Errorf("%s: %s", s.Grade, s.Reason)
+	}
+}
+
+func TestOpenRequestsLowerNoGradeOnImitatedAcceleratorsEither(t *testing.T) {
+	e := busyEvidence()
+	behindOpenRequests(e.Epochs[4], 70)
+	if s := standing.Assess(computeAccord(t), e); s.Grade != standing.GradeOverBudget {
+		t.Errorf("%s: %s", s.Grade, s.Because)
+	}
+}
+
+func TestALateDrawExcusesOnlyTheTimeWithoutSeeds(t *testing.T) {
+	a := computeAccordWith(t, func(terms *wire.Compute) { terms.ServingPercent = 1 })
+	for stopped, findings := range map[time.Duration]int{30 * time.Minute: 0, 20 * time.Minute: 1} {
+		e := busyEvidence()
+		earn(e.Epochs[4], accelerators*time.Hour/2)
+		e.Epochs[4].Service.Undrawn = uint64(stopped.Microseconds())
+		c, found := standing.Assess(a, e).Claims.Compute, standing.ComputeFindings(a, e.Epochs)
+		if c.State != standing.Unconfirmed || len(found) != findings {
+			t.Errorf("after %v without seeds, compute is %s, with %d findings", stopped, c.State, len(found))
+		}
+	}
+}
+
+// Workers that finish together leave several short epochs with no credit, and then one with all of it.
+func TestEpochsThatAreShorterThanAUnitOfWorkAreJudgedTogether(t *testing.T) {
+	const unit = 25 // seconds
+	a := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Policy = busyAccord(t, 4).Latest().Policy
+		c := &terms.Policy.Compute
+		c.Expiry.Duration, c.Rate = time.Minute, c.Idle.Operations()/unit
+	}).Accord
+	for every, training := range map[int]bool{unit: false, 2 * unit: true} {
+		in := newInspectionOf(a)
+		in.busy(20)
+		for i, e := range in.Epochs {
+			earn(e, time.Duration(10*(i+1)/every-10*i/every)*unit*time.Second)
+		}
+		if found := in.computeFindings(); len(found) > 0 != training {
+			t.Errorf("with a unit every %d s, the findings are %v", every, found)
+		}
+	}
+}
