@@ -11,5 +11,3 @@
 **Cost.** One small unsynced write for each active file and tick.
 
 **Test.** `TestCheckFindsLossesInTheFileThatAKilledVaultWasWriting`, `TestFsckJudgesTheFoldersOfOtherRoles`.
-
-The gate once found a tally without its file, after a running vault's folder was removed. A tally is no longer written for a file that is gone. That cause is from reading.

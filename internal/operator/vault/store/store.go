@@ -275,6 +275,8 @@ func (s *Store) reindex(f *file, x *index, err error) {
 		s.expiry = expiryProgress{} // the spans have changed, so the next Prune must look at every file again
 	} else if disk.Classify(err) == disk.Unreadable {
 		size = max(size, f.size)
+	} else {
+		_ = s.removeTally(f) // Repair now knows of the loss, so Check must stop reporting it.
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

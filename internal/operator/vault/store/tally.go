@@ -15,9 +15,6 @@ const tallySuffix = ".tally"
 // saveTallies writes the tallies of the active files that have grown. The caller holds maintenance.
 func (s *Store) saveTallies() {
 	for _, f := range s.selectFiles(func(f *file) bool { return s.isActive(f) && f.index.shards != f.tallied }) {
-		if isAbsent(s.disk, f.name(shardsSuffix)) { // Its tally would outlast the repair.
-			continue
-		}
 		s.mu.Lock()
 		f.tallied = f.index.shards
 		s.mu.Unlock()
