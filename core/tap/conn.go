@@ -55,6 +55,7 @@ type conn struct {
 	gather   atomic.Int64           // the time that the gateway would like between batches, or 0
 	refusing atomic.Bool            // the gateway says that it cannot take requests now
 	seedless atomic.Bool            // nor seeds
+	stranded atomic.Bool            // its next frame waits for vaults that are too few
 	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 	awaits   atomic.Pointer[[]byte] // those of them whose engines are being restarted
 
@@ -187,6 +188,7 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)
+		c.stranded.Store(msg.Stuck)
 		c.seedless.Store(msg.Refusing && !msg.TakesSeeds)
 		c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))
 		c.setLacks(c.session.self.Accord(), msg.Lacks)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file looks after answers that wait: for an engine, for the vaults, or for a majority of the replicas.
@@ -47,6 +48,24 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 			x.fail()
 		}
 	}
+}
+
+// cancelLatecomers returns the like when the vaults fail, unless another gateway serves. It cancels them as the operator's
+// refusals, since only the gateway's word shows the failure.
+func (c *conn) cancelLatecomers(lastFrame time.Time) (late []*exchange) {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	if other := c.session.pick(nil); !c.stranded.Load() || other != nil && !other.refusing.Load() {
+		return nil
+	}
+	for _, x := range c.open {
+		gotNothing := x.size == 0 && !x.promised && time.Since(x.admitted) < keepAliveEvery
+		if gotNothing && !x.isSeed() && x.cancelled == wire.Open && !x.admitted.Before(lastFrame.Add(-stalledEvery)) {
+			x.cancelLocked(wire.Unavailable)
+			late = append(late, x)
+		}
+	}
+	return late
 }
 
 // unreleased returns the exchanges that are open, and those whose last piece waits for the replicas.

@@ -1,11 +1,13 @@
-# A request that comes as the vaults fail is refused late (open)
+# A request that came as the vaults failed was refused late
 
 **Found by** the gate, once, under the race detector.
 
 **How it showed.** Three of nine vaults were killed, and a stream was asked for in the same instant. It got two keep-alives, no text, and an error event after 30 s.
 
-**Cause,** by reading. The gateway took it a millisecond before it noticed. It then waited out the outage like an answer that had begun. Taps refuse such latecomers only when the replicas fail.
+**Cause.** The gateway took it a millisecond before it noticed. It then waited out the outage like an answer that had begun. Taps refused such latecomers only when the replicas failed.
 
-**Fix.** None has been tried.
+**Fix.** Once a gateway says that its vaults are too few, and no other serves, the tap refuses the calls that have got nothing and came since about the last frame. Under a schedule the refusal waits for a tick.
 
-**Test.** `TestWithTooFewVaultsRequestsAreRefused` marks exactly that response, to its first request, as a known bug.
+**Cost.** None to a cheat that claims it: those exchanges end as the operator's own refusals.
+
+**Test.** `TestARequestThatComesAsTheVaultsFailIsRefusedPromptly` makes the race certain. It took 30 s without the fix.

@@ -1,18 +1,15 @@
 package retention
 
 import (
-	"errors"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -150,12 +147,8 @@ func TestWithTooFewVaultsRequestsAreRefused(t *testing.T) {
 		c.Chat(8)
 		c.Kill(vault(0), vault(4), vault(8))
 		request := bubble.Request("anyone there?", 10, true)
-		lateRefusal := regexp.MustCompile(`^(: keep-alive\n\n){1,2}data: {"error":.*"code":"unavailable"}}\s*$`)
-		for i := range 5 {
-			a := c.Post("tap-0", request)
-			if i == 0 && a.Status == http.StatusOK && lateRefusal.Match(a.Response) { // It reached its gateway before the news of the vaults did.
-				knownbug.MayShow(t, errors.New("the refusal came late"), "late")
-			} else if a.Status != http.StatusServiceUnavailable {
+		for range 5 {
+			if a := c.Post("tap-0", request); a.Status != http.StatusServiceUnavailable {
 				t.Fatalf("with six of nine vaults, a request got %d: %s", a.Status, a.Response)
 			}
 		}
