@@ -3,9 +3,12 @@ package replica
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -21,12 +24,17 @@ type cleaner struct {
 	// Only its task uses these.
 	revision uint64 // of the store, as far as it has been read
 	expired  uint64
+	unneeded uint64 // see [rules.State.LastUnneeded]
 	dropped  uint64 // the last epoch whose blobs have been deleted
 	toClose  []wire.Head
+
+	reminders  *reminders
+	attendance rules.Attendance
+	ticked     time.Time
 }
 
-func newCleaner(b *base) *cleaner {
-	c := &cleaner{base: b}
+func newCleaner(b *base, r *reminders) *cleaner {
+	c := &cleaner{base: b, reminders: r, ticked: time.Now()}
 	c.proved.Store(new(lanes.Proved))
 	return c
 }
@@ -42,7 +50,21 @@ func (c *cleaner) cleanDisk(_ context.Context, state rules.State) error {
 	if state.View.Revision() != c.revision {
 		c.prove(state)
 	}
+	c.noteAttendance(state)
 	return c.clean(state)
+}
+
+// noteAttendance runs the receipt window's clock: see rules/attendance.go.
+func (c *cleaner) noteAttendance(state rules.State) {
+	heard := slices.ContainsFunc(state.Accord.Names(wire.Office), func(office string) bool {
+		at, ever := c.reminders.remindedAt.Load(office)
+		return ever && time.Since(at.(time.Time)) < 2*quorum.PollHold
+	})
+	notes := c.attendance.Tick(state, min(time.Since(c.ticked), 2*quorum.PollHold), heard)
+	c.ticked = time.Now()
+	if len(notes.Put) > 0 {
+		c.change(func(rules.State) kv.Txn { return notes })
+	}
 }
 
 func (c *cleaner) prove(state rules.State) {
@@ -51,6 +73,7 @@ func (c *cleaner) prove(state rules.State) {
 	if expired := state.LastExpired(); expired > c.expired {
 		proved.OldestKept, c.expired = state.Seal(expired+1), expired
 	}
+	c.unneeded = state.LastUnneeded(c.expired)
 	if heads := state.ClosedHeads(c.revision); len(heads) > 0 {
 		ends := map[wire.LaneID]wire.Head{}
 		maps.Copy(ends, proved.Ends)
@@ -71,12 +94,12 @@ func (c *cleaner) clean(state rules.State) error {
 		}
 		c.toClose = nil
 	}
-	if c.expired > state.LastForgotten() {
+	if c.unneeded > state.LastForgotten() {
 		failpoint.At("prune")
-		if err := c.lanes.Prune(state.ExpiredHeads(c.expired)...); err != nil {
+		if err := c.lanes.Prune(state.ExpiredHeads(c.unneeded)...); err != nil {
 			return err
 		}
-		c.change(func(rules.State) kv.Txn { return rules.Forget(c.expired) }, rules.State.Prune)
+		c.change(func(rules.State) kv.Txn { return rules.Forget(c.unneeded) }, rules.State.Prune)
 	}
 	if archived := state.LastArchived(); archived > c.dropped {
 		if err := c.lanes.DropBlobs(archived); err != nil {

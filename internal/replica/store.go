@@ -64,11 +64,13 @@ func (b *base) change(rules ...func(rules.State) kv.Txn) {
 // save adds verified facts to the store, in order, without syncing it. It skips nil.
 func (b *base) save(facts ...wire.Fact) {
 	var changes []func(rules.State) kv.Txn
+	readChapter := b.local().ReadAhead(facts)
 	for _, f := range facts {
 		if f == nil || b.options.Forget != nil && b.options.Forget(f) || !b.adopt(f) {
 			continue
 		}
 		changes = append(changes, func(state rules.State) kv.Txn {
+			state.ReadChapter = readChapter
 			if state.Lacks(f) && state.OverQuota(f, b.self.Name) {
 				return kv.Txn{}
 			}

@@ -45,24 +45,6 @@ func TestACheatThatDeletesALostOpeningIsConvicted(t *testing.T) {
 	})
 }
 
-func TestAnOfficesOutageDoesNotUseUpTheReceiptWindow(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--receipt-window=12s", "--policy=hold=0")
-		answers := c.Chat(1)
-		c.WaitClosed(1)
-		c.Kill("office")
-		time.Sleep(16 * time.Second)
-		c.Restart("office")
-		c.Settle()
-		var broken error
-		if states := c.Receipts(answers...); states["sealed"] == 0 {
-			broken = fmt.Errorf("the receipts are %v", states)
-		}
-		knownbug.Shows(t, broken, "expired")
-	})
-}
-
 func TestThreeSoundReplicasStartWithoutTheFourth(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3")

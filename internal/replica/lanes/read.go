@@ -104,10 +104,11 @@ func (inc *incarnation) prove(ctx context.Context, q query) (wire.Proof, error) 
 func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	state, tree := inc.logStore.Lane(q.head.Lane)
 	tree = tree.Cached(q.cache)
+	lacking := state.End != nil && q.head.Size > min(state.End.Size, tree.Size())
 	switch {
 	case q.head.Size <= state.Pruned:
 		return p, ErrPruned
-	case state.End != nil && inc.Proved != nil && q.head.Size <= inc.Proved().Expired(q.head.Lane):
+	case lacking && inc.Proved != nil && q.head.Size <= inc.Proved().Expired(q.head.Lane):
 		return p, ErrPruned // the end of a lane that has wholly expired is taken on any peer's word, so it may be false
 	case state.End != nil && q.head.Size > state.End.Size:
 		return p, ErrFenced

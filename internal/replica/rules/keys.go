@@ -154,6 +154,9 @@ var (
 	lengths    = byEpoch(own+"length/", timestamp)
 	expiredKey = key[uint64]{own + "expired", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
 
+	// attended/EPOCH holds for how much of that length this replica knows an office to have been up.
+	attended = byEpoch(own+"attended/", timestamp)
+
 	// bundled is the last epoch up to which this replica has had its own copy of every archived bundle.
 	bundledKey = key[uint64]{own + "bundled", expiredKey.codec}
 
