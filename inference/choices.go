@@ -62,6 +62,7 @@ type joiner struct {
 	cached uint32     // likewise
 	state  wire.Hash  // a chain of the hashes with which their metadata ended, which ends that of the whole answer
 
+	metadata       int // bytes that have been emitted
 	begun, stopped bool
 }
 
@@ -92,7 +93,7 @@ func (j *joiner) add(p *link.Piece) (more bool) {
 	if j.begun {
 		next.Profile = wire.Hash{}
 	}
-	next.Exchange, j.begun = j.x.Number, true
+	next.Exchange, j.begun, j.metadata = j.x.Number, true, j.metadata+len(next.Metadata)
 	j.stopped = !j.emit(next) || next.Finish != wire.Open
 	*next = link.Piece{Text: next.Text[:0], Metadata: next.Metadata[:0]}
 	return !j.stopped
@@ -142,9 +143,11 @@ func StartTask(x *link.Exchange, emit func(*link.Piece), start func(*link.Exchan
 		var running []*backlog
 		for choice := range task.split(x) {
 			b := &backlog{grown: make(chan struct{}, 1)}
+			choice.Retrace = x.Retrace[min(j.metadata, len(x.Retrace)):]
+			alone := len(choice.Retrace) > 0 // Only its end shows where the next choice's part begins.
 			context.AfterFunc(ctx, start(choice, b.add))
 			running = append(running, b)
-			if len(running) == choicesAtOnce {
+			if alone || len(running) == choicesAtOnce {
 				running[0].feed(&j)
 				running = running[1:]
 			}

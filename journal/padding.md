@@ -56,5 +56,5 @@ That is 1 to 2% of the tap's time, which is within the noise, and includes the v
 - Above eight open answers, or eight endings a second, only [a frame that is mostly one answer](bugs/lone-frames-not-padded.md) is padded. An office that makes that traffic itself can subtract it.
 - The office sees which samples share an opening. Where answers overlap and samples are dense, that shows roughly where one ended.
 - A stream's stalls under a schedule depend on its text, and an answer displaces idle work. Neither was measured.
-- The seals show in which epochs an unstreamed answer began and ended. A stream's renewals stop at its true end, which the counter `oldest` can show to within 20 s or a fifteenth of an epoch.
+- The seals show in which epochs an unstreamed answer began and ended.
 - Any steps can leave one guess alone, if its answer is far longer or shorter than all the others.

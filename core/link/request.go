@@ -134,6 +134,8 @@ type Exchange struct {
 	Headers Headers
 	// Admitted says that the operator has taken those credentials already, and that this only resumes its answer.
 	Admitted bool
+	// Retrace is the metadata of that answer so far, if it has [wire.Profile.SteeringBits], which must be repeated.
+	Retrace []byte
 
 	// Hashed, if it is set, is the tap's result of [NewTranscript]. It spares a gateway hashing a large prompt again.
 	// Only a [Slice] carries it.
@@ -185,6 +187,7 @@ type RequestBatch struct {
 	Start  []*Exchange  // new exchanges
 	Cancel []uint64     // the numbers of the exchanges that the gateway should stop
 	Closed []ClosedConn // other connections of the lane that have closed
+	Padded []uint64     // with a renewal: answers that have ended, but that it must cover too
 }
 
 // A ClosedConn tells a gateway that another connection of the same tap and lane has closed. The gateway
@@ -209,8 +212,12 @@ func (o *RequestBatch) Code(c *canon.Coder) {
 		(*x).Headers.Code(c)
 		(*x).Cache.Code(c)
 		c.Bool(&(*x).Admitted)
+		if (*x).Admitted {
+			c.Bytes(&(*x).Retrace)
+		}
 	})
 	canon.List(c, &o.Cancel, func(number *uint64, c *canon.Coder) { c.U64(number) })
+	canon.List(c, &o.Padded, func(number *uint64, c *canon.Coder) { c.U64(number) })
 	canon.List(c, &o.Closed, func(e *ClosedConn, c *canon.Coder) {
 		c.U32(&e.Conn)
 		c.U64(&e.Limit)

@@ -39,6 +39,7 @@ type commit struct {
 	received   time.Time
 	size       int64       // its share of conn.room
 	admitted   uint64      // the lane's highest exchange number when the frame was recorded
+	oldest     uint64      // and [session.oldestOpen] just before
 	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
 	frame      link.Frame  // with no pieces, for a connection's end
 	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
@@ -103,6 +104,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 	var endNonce wire.Nonce
 	m.pieces = append(m.pieces, make([]hashedPiece, len(f.Pieces))...)
 	for i, x := range m.exchanges {
+		x.noteSteering(&f.Pieces[i])
 		if x.resumed {
 			m.pieces[i].repeated = x.catchUp(&f.Pieces[i])
 		}
@@ -120,7 +122,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 	defer s.writer.Flush() // once s.mu is free, since admissions need that
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.admitted, c.recorded = s.counters.Admitted, append(c.recorded, m)
+	m.admitted, m.oldest, c.recorded = s.counters.Admitted, s.oldestOpen(), append(c.recorded, m)
 	worked, before := false, c.padding.recorded
 	c.padding.count(frame.Size, m.received)
 	for i, x := range m.exchanges {
@@ -140,7 +142,7 @@ func (c *conn) commit(ctx context.Context, msg *linkpb.Message) (*commit, error)
 			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == wire.Worked
 			p.Finish = r.Finish // the client, too, is told why the tap cancelled
 			if x.length.hold {
-				c.hold(x, r, m)
+				c.hold(x, r, m, p.Size())
 			} else {
 				records = append(records, r)
 				s.countEndedTime(x)
@@ -318,11 +320,7 @@ func (s *session) append(records []wire.Record) (first, end uint64) {
 		}
 	}
 	s.counters.Delivered = s.delivered.Load() / wire.DeliveredUnit * wire.DeliveredUnit
-	s.counters.Oldest = s.counters.Admitted + 1
-	if e := s.open.Front(); e != nil {
-		s.counters.Oldest = max(e.Value.(*exchange).number, s.renewal.oldest)
-	}
-	s.counters.Oldest = min(s.counters.Oldest, s.oldestHeld())
+	s.counters.Oldest = min(s.oldestOpen(), s.oldestHeld())
 	s.appended = true
 	s.counters.Draining = s.draining.Load()
 	first = s.writer.Append(records, s.counters)

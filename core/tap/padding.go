@@ -46,7 +46,8 @@ type padding struct {
 	latest   time.Time  // when recorded last grew
 	sizes    [16]uint32 // of the latest of those records, as a ring
 	held     []*heldRecord
-	timer    *time.Timer // for the next repeat
+	renewing []*heldRecord // those that were held when the renewal under way was asked for
+	timer    *time.Timer   // for the next repeat
 }
 
 // A length is an exchange's state for this file. It is owned by the goroutine that runs conn.receive.
@@ -66,13 +67,24 @@ type heldRecord struct {
 	x       *exchange
 	record  wire.Record
 	until   uint64 // the connection's bytes at which it is appended; other answers' frames count too
-	oldest  uint64 // the lane's counter, which must stay there while the frame may be repeated
+	oldest  uint64 // the most that the lane's counter may be while the frame is needed
 	records uint64 // how many the connection made while the answer lasted
 	repeats uint64
 	pause   time.Duration // between two of them
 
-	hashes []link.Hashes // these two are of each piece of the answer's last frame
+	frame    *repeatable // the latest with the answer's last piece, which each renewal stores again
+	lastSize uint32      // of that piece
+}
+
+// A repeatable has what a repeat needs of each piece of a frame.
+type repeatable struct {
+	hashes []link.Hashes
 	slots  []link.Slot
+}
+
+func (f *repeatable) add(x *exchange, size uint32) {
+	f.hashes = append(f.hashes, x.transcript.Hashes())
+	f.slots = append(f.slots, link.Slot{Piece: uint32(len(f.slots)), Size: size})
 }
 
 // setKey takes what the gateway's first message has.
@@ -140,19 +152,18 @@ func (x *exchange) evenSize(p *link.Piece) uint32 {
 }
 
 // hold keeps back the record of an answer that ends in m, whose frame has been counted. The caller holds session.mu.
-func (c *conn) hold(x *exchange, r wire.Record, m *commit) {
+func (c *conn) hold(x *exchange, r wire.Record, m *commit, size uint32) {
 	p, l := &c.padding, &x.length
 	step, span := wire.PowerOfTwo(l.alone), p.recorded.bytes-l.before.bytes
 	h := &heldRecord{
-		x: x, record: r, until: l.before.bytes + (span+step-1)/step*step, oldest: c.session.counters.Oldest,
-		records: p.recorded.records - l.before.records,
+		x: x, record: r, until: l.before.bytes + (span+step-1)/step*step, oldest: m.oldest,
+		records: p.recorded.records - l.before.records, frame: new(repeatable), lastSize: size,
 	}
 	if took := m.received.Sub(l.began); took >= quickAnswer {
 		h.pause = min(took/time.Duration(h.records-1), time.Second)
 	}
 	for i, x := range m.exchanges {
-		h.hashes = append(h.hashes, x.transcript.Hashes())
-		h.slots = append(h.slots, link.Slot{Piece: uint32(i), Size: m.frame.Pieces[i].Size()})
+		h.frame.add(x, m.frame.Pieces[i].Size())
 	}
 	p.held = append(p.held, h)
 }
@@ -257,11 +268,11 @@ func (h *heldRecord) repeat(size uint32) wire.Record {
 	h.repeats++
 	r := wire.Record{Kind: wire.FrameRecord, Conn: h.record.Conn, Frame: h.record.Frame, Size: size}
 	cryptorand.Read(r.Nonce[:])
-	slots, leaves := slices.Clone(h.slots), make([]wire.Leaf, len(h.slots))
+	slots, leaves := slices.Clone(h.frame.slots), make([]wire.Leaf, len(h.frame.slots))
 	link.Arrange(r.Nonce, slots)
 	link.Resize(slots, size)
 	for i, slot := range slots {
-		leaves[i] = wire.Leaf{Digest: h.hashes[slot.Piece].Digest(r.Nonce), Size: slot.Size}
+		leaves[i] = wire.Leaf{Digest: h.frame.hashes[slot.Piece].Digest(r.Nonce), Size: slot.Size}
 	}
 	r.Number, r.Digest = uint64(len(leaves)), wire.FrameTree(r.Nonce, leaves).Root()
 	return r

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -48,8 +49,11 @@ func (s *session) renew() {
 		return
 	}
 	for _, c := range s.conns {
-		if r.oldest < r.admitted && c.renewing == 0 && len(c.open) > 0 {
-			c.renewing, c.renew = r.admitted, r.admitted
+		if min(r.oldest, s.oldestHeld()) < r.admitted && c.renewing == 0 && len(c.open)+len(c.padding.held) > 0 {
+			c.renewing, c.renew, c.padding.renewing = r.admitted, r.admitted, slices.Clone(c.padding.held)
+			for _, h := range c.padding.held {
+				c.batch.Padded = append(c.batch.Padded, h.x.number)
+			}
 			c.wake()
 		}
 	}
@@ -68,7 +72,8 @@ func (c *conn) noteRenewed(msg *linkpb.Message) {
 	if below != c.renewing {
 		return
 	}
-	c.renewing, c.renewed = 0, below
+	padded := c.padding.renewing
+	c.renewing, c.renewed, c.padding.renewing = 0, below, nil
 	for _, x := range c.open {
 		if x.first == 0 {
 			x.retainedAs = below
@@ -79,9 +84,23 @@ func (c *conn) noteRenewed(msg *linkpb.Message) {
 	}
 	c.frames++
 	c.session.relay.NoteStored(link.ConnID{Lane: c.session.id, Conn: c.number}, c.session.counters.Admitted, msg.Stored, msg.Checkpoint)
-	for _, number := range msg.Stalled {
+	frame := new(repeatable)
+	for _, number := range msg.Stalled[:min(len(msg.Stalled), maxOpen)] {
 		if x := c.open[number]; x != nil && x.first > 0 {
 			x.last, x.retainedAs = c.frames, below
+			frame.add(x, 0)
+		} else if i := slices.IndexFunc(padded, func(h *heldRecord) bool { return h.x.number == number }); i >= 0 {
+			h := padded[i]
+			h.frame, h.record.Frame, h.oldest = frame, c.frames, below
+			frame.add(h.x, h.lastSize)
 		}
 	}
+}
+
+// oldestOpen returns the lowest number under which an open exchange may be retained. The caller holds s.mu.
+func (s *session) oldestOpen() uint64 {
+	if e := s.open.Front(); e != nil {
+		return max(e.Value.(*exchange).number, s.renewal.oldest)
+	}
+	return s.counters.Admitted + 1
 }

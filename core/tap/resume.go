@@ -130,8 +130,14 @@ func (x *exchange) abandon() {
 }
 
 // resumable reports whether another gateway could go on with the answer. The caller holds session.mu.
-func (x *exchange) resumable() bool {
-	return x.request != nil && (x.size == 0 || !x.call.Streamed() || x.counts.model.SteeringBits == 0)
+func (x *exchange) resumable() bool { return x.request != nil }
+
+// noteSteering keeps the choices behind a stream's next piece, which the transcript must not have yet.
+func (x *exchange) noteSteering(p *link.Piece) {
+	if x.steered != nil {
+		n := copy(x.steered[x.transcript.Extent().Metadata:], p.Metadata)
+		x.steered = append(x.steered, p.Metadata[n:]...)
+	}
 }
 
 // rewind makes an exchange that has ended ready to begin again, and returns its request. It returns nil if no other
@@ -141,16 +147,16 @@ func (x *exchange) resumable() bool {
 func (x *exchange) rewind() *link.Exchange {
 	s, model := x.session, x.counts.model
 	s.mu.Lock()
-	kept, resumable := x.request, x.resumable()
+	kept := x.request
 	s.mu.Unlock()
-	if !resumable {
+	if kept == nil {
 		return nil
 	}
 	request, models := *kept, s.models()
 	if x.size > 0 {
 		x.profiles = x.profiles[x.named:][:1]
 	}
-	request.Admitted = x.size > 0 || x.repetition.size > 0
+	request.Admitted, request.Retrace = x.size > 0 || x.repetition.size > 0, slices.Clone(x.steered)
 	x.promised = request.Admitted || x.call.Streamed() && time.Since(x.admitted) >= keepAliveEvery
 	served := models.profiles[request.Model]
 	x.profiles = slices.DeleteFunc(slices.Clone(x.profiles), func(profile wire.Hash) bool {

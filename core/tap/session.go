@@ -132,6 +132,7 @@ type exchange struct {
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 	named       int    // which of profiles its answer has
+	steered     []byte // see [link.Exchange.Retrace]; nil unless that may be needed
 	repetition  repetition
 	length      length
 	transcript  link.Transcript
@@ -247,6 +248,9 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 		return s.turnAway(wire.ByInput, openai.ErrOverloaded)
 	}
 	x.keep(request)
+	if request.Stream && profile.SteeringBits > 0 {
+		x.steered = []byte{}
+	}
 	c.begin(x, request)
 	if x.scheduled != nil {
 		s.enqueue(x, &request.Request, profile)
@@ -274,7 +278,7 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 		request = c.sliced.add(request, x.transcript)
 	}
 	c.batch.Start = append(c.batch.Start, request)
-	c.queued += len(request.Prompt) + request.Headers.Size()
+	c.queued += len(request.Prompt) + len(request.Retrace) + request.Headers.Size()
 	c.wake()
 }
 

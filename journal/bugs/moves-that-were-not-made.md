@@ -8,6 +8,6 @@
 
 **Fix.** An exchange keeps its request and its profile until it ends, and counts its crashes. It waits for a gateway that has the profile, and a begun answer is offered ten more times to one that has no room. Under a schedule only the new text is buffered. A withdrawn model is still not resumed.
 
-**Cost.** A move frees the link's open streams from the pace, which a gateway could already claim. Begun streams of a profile with `steering_bits` are still cut.
+**Cost.** A move frees the link's open streams from the pace, which a gateway could already claim. Steered streams [came later](steered-streams-are-cut.md).
 
 **Test.** `test/link/moves_test.go`.

@@ -19,7 +19,7 @@ lost. In two runs with no pace, the key was dropped within eight epochs.
 Finishing the file sooner would still have kept the packs for another `hold`.
 In one more such run, the key was dropped after 59 s, or 12 epochs, and all 626 samples matched.
 
-The second stays, and is now in the manual. Removing it would have a gateway renew answers that have ended, which
+The second was [removed later](padding-holds-up-pruning.md), by having a gateway renew answers that have ended, which
 changes the protocol. Paddings that overlap keep the watermark of the first. So a chain of them might hold up pruning for
 longer. Answers of 3.3 s every 0.4 s did not show that: vaults held 49% of what was written, with or without a change that breaks the chain.
 

@@ -45,6 +45,7 @@ type Sequence struct {
 	steps              uint32
 	logits             uint64 // a running hash of the state after each block of the prompt, and of every logit so far
 
+	retrace      []byte // see [link.Exchange.Retrace]
 	promptTokens uint32
 	maxTokens    uint32
 	room         int // how many more bytes of text the answer may have
@@ -105,6 +106,7 @@ func (m *Model) beginText(x *link.Exchange, task *inference.Task) *Sequence {
 	}
 	nonce, _ := x.Nonce()
 	s := m.read(prompt, nonce)
+	s.retrace = x.Retrace
 	s.likeliest, s.biases, s.minTokens = task.Logprobs, newBiases(task.LogitBias), task.MinTokens
 	s.room, s.collates = wire.MaxOutput(x.MaxTokens), !x.Stream && (task.Logprobs != nil || task.NotesStop)
 	if task.Kind == link.Complete {
@@ -178,6 +180,9 @@ func (s *Sequence) allocate() {
 // ends p.
 func (s *Sequence) step(p *link.Piece, class depthClass) {
 	if s.Finish() == wire.Open { // it is not, if the request cannot be answered or asks for no tokens
+		if int(s.steps) < len(s.retrace) {
+			class = depthClass(s.retrace[s.steps]>>hashBits) % depthClasses
+		}
 		class = s.model.rounding(class)
 		s.next(class)
 		s.write(p, class)

@@ -61,6 +61,7 @@ type rig struct {
 	refusing     atomic.Bool   // likewise
 	paused       atomic.Bool   // the gateway sends no heartbeats
 	closed       atomic.Bool   // the gateway takes no new connection
+	lacks        atomic.Value  // of []byte: the profiles for which it has no engine
 	recordKey    []byte        // without one, the tap masks and pads nothing
 }
 
@@ -78,6 +79,7 @@ type conn struct {
 	frames   uint64
 	capacity *atomic.Uint32
 	refusing *atomic.Bool
+	lacks    *atomic.Value
 	key      []byte
 	stopping atomic.Bool // this gateway alone refuses
 	stuck    atomic.Bool // likewise, and it takes no seeds either
@@ -89,6 +91,7 @@ func (c *conn) send(data []byte) error {
 	defer c.mu.Unlock()
 	m := &linkpb.Message{Data: data, Capacity: c.capacity.Load(), Refusing: c.refusing.Load(), RecordKey: c.key}
 	m.Refusing, m.TakesSeeds = m.Refusing || c.stopping.Load() || c.stuck.Load(), c.stopping.Load()
+	m.Lacks, _ = c.lacks.Load().([]byte)
 	if data != nil {
 		m.PromptTokens = c.prompts
 	}
@@ -116,7 +119,7 @@ func (x exchange) answer(text string, finish wire.FinishReason) {
 
 // Connect implements the gateway's side of the link. It sends heartbeats, and leaves all frames to the test.
 func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
-	c := &conn{stream: stream, capacity: &r.capacity, refusing: &r.refusing, key: r.recordKey}
+	c := &conn{stream: stream, capacity: &r.capacity, refusing: &r.refusing, lacks: &r.lacks, key: r.recordKey}
 	if _, err := stream.Recv(); err != nil || r.closed.Load() {
 		return err
 	}

@@ -178,14 +178,19 @@ func TestAScheduledRefusalDoesNotWaitForAMajority(t *testing.T) {
 func TestASteeredStreamOutlivesItsGateway(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newPair(t, func(terms *wire.Terms) { terms.Models[0].SteeringBits = 2 })
-		_, x := r.ask(true)
-		x.answer("ab", wire.Open)
-		x.lose()
-		var broken error
-		if len(r.started) == 0 {
-			broken = errors.New("the stream was not resumed")
+		client, x := r.ask(true)
+		for _, token := range []string{"a", "b"} {
+			p := x.piece(token, wire.Open)
+			p.Metadata = []byte(strings.ToUpper(token))
+			_ = x.conn.send(x.conn.frame(p))
 		}
-		knownbug.Shows(t, broken, "not resumed")
+		x.lose()
+		x = r.resumed(x)
+		if string(x.Retrace) != "AB" {
+			t.Errorf("the second gateway is told to repeat %q", x.Retrace)
+		}
+		x.answer("abcd", wire.Stop)
+		r.wantText(client, "abcd", false)
 	})
 }
 

@@ -185,7 +185,7 @@ func TestRunningCountsGoOnAsIfNothingHadHappened(t *testing.T) {
 	})
 }
 
-func TestWhatIsNotResumed(t *testing.T) {
+func TestASteeredStreamThatComesOutOtherwiseIsCut(t *testing.T) {
 	for name, edit := range map[string]func(*wire.Terms){
 		"the same, on a schedule": func(terms *wire.Terms) { withSchedule(terms); terms.Models[0].SteeringBits = 2 },
 		"if batches steer text":   func(terms *wire.Terms) { terms.Models[0].SteeringBits = 2 },
@@ -197,9 +197,8 @@ func TestWhatIsNotResumed(t *testing.T) {
 				first.answer(text, wire.Open)
 				time.Sleep(5 * time.Second)
 				first.lose()
-				if len(r.started) > 0 {
-					t.Fatal("it was resumed")
-				} else if _, body := client.rest(); !strings.Contains(body, `"unavailable"`) {
+				r.resumed(first).answer(text[1:]+"XXXX", wire.Stop)
+				if _, body := client.rest(); strings.Contains(body, `XXX"`) || !strings.Contains(body, `"unavailable"`) {
 					t.Errorf("the client got %s", body)
 				}
 			})

@@ -268,6 +268,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	if r.accord.Scheduled() && !r.checkScheduled(x, &receipt) {
 		return
 	}
+	x.resumable = x.resumable || x.stream && x.sent.UnixNano() < r.movesUntil.Load()
 	fresh := receipt.Size(len(x.got.Bytes) - x.receipted)
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.
 	onePiece := !x.stream && x.path != verify.EmbeddingsPath

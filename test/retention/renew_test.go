@@ -59,7 +59,7 @@ func TestAStreamThatSendsNothingMoreDoesNotHoldUpPruning(t *testing.T) {
 	})
 }
 
-// The tap pads 33 tokens to 64 by repeating their last frame, which no gateway can renew any more.
+// The tap pads 33 tokens to 64 by repeating their last frame, and is done before any renewal.
 func TestPaddingHoldsUpPruningForAtMostTwiceItsAnswersTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const epoch = 2 * time.Second

@@ -55,14 +55,15 @@ type conn struct {
 	*gateway
 	stream     linkpb.Link_ConnectServer
 	writer     *retention.Writer
-	frameDue   chan struct{}     // has a value when the next frame should be flushed
-	flushTimer *time.Timer       // makes a small frame due after smallFrameDelay
-	frames     chan pendingFrame // from flushFrames to send
-	slots      chan struct{}     // a semaphore for maxRetaining; flushFrames acquires it and send releases it
-	renew      atomic.Uint64     // the renewal that the tap has asked for and flushFrames has yet to finish, or 0
-	begun      atomic.Uint64     // calls of start, from which the tap predicts how long a request would wait
-	shedding   atomic.Bool       // the tap has said that the link is overloaded
-	round      atomic.Int64      // the length of the latest
+	frameDue   chan struct{}            // has a value when the next frame should be flushed
+	flushTimer *time.Timer              // makes a small frame due after smallFrameDelay
+	frames     chan pendingFrame        // from flushFrames to send
+	slots      chan struct{}            // a semaphore for maxRetaining; flushFrames acquires it and send releases it
+	renew      atomic.Uint64            // the renewal that the tap has asked for and flushFrames has yet to finish, or 0
+	padded     atomic.Pointer[[]uint64] // the answers that have ended, and that it wants renewed too
+	begun      atomic.Uint64            // calls of start, from which the tap predicts how long a request would wait
+	shedding   atomic.Bool              // the tap has said that the link is overloaded
+	round      atomic.Int64             // the length of the latest
 
 	// Owned by receive.
 	last     uint64 // the highest exchange number so far
@@ -316,6 +317,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 // to the tap. It takes and returns the number of the last frame, since it may add one. Only flushFrames calls it.
 func (c *conn) tryRenewal(ctx context.Context, below, frames uint64) uint64 {
 	terms := c.self.Accord().AmendmentCount()
+	c.writer.Reopen(below, *c.padded.Load())
 	begun, confirmed := c.writer.Renew(below)
 	for number, write := range begun {
 		c.holdUntil(ctx, number, write, false)

@@ -80,6 +80,7 @@ func (c *conn) handle(ctx context.Context, msg *linkpb.Message) error {
 		c.writer.ConnClosed(e)
 	}
 	if msg.Renew > 0 {
+		c.padded.Store(&batch.Padded)
 		c.renew.Store(msg.Renew)
 		c.markDue()
 	}

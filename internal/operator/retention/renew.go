@@ -82,21 +82,25 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 // FrameStalled retains a frame with an empty piece of each renewed answer that has begun, and has had no piece for some time. If
 // the connection ends, such an answer can be opened from that frame, and needs nothing from before its renewal. It returns their
 // exchanges, and a confirmation that covers the renewal too. If there are none, it retains nothing, and returns nil.
+//
+// Those that [Writer.Reopen] added count too, and have their last pieces again.
 func (w *Writer) FrameStalled(number uint64) (stalled []uint64, _ *Confirmation) {
 	w.framesMu.Lock()
+	f := link.Frame{Number: number}
 	for _, x := range w.open {
-		if x.at.Kind == shard.Bulk && x.answer.Size() > 0 && w.client.now.Load()-x.lastPiece > idleTicks {
-			stalled = append(stalled, x.number)
+		if x.last != nil {
+			f.Pieces = append(f.Pieces, *x.last)
+		} else if x.at.Kind == shard.Bulk && x.answer.Size() > 0 && w.client.now.Load()-x.lastPiece > idleTicks {
+			f.Pieces = append(f.Pieces, link.Piece{Exchange: x.number})
 		}
 	}
 	w.framesMu.Unlock()
-	if len(stalled) == 0 {
+	if len(f.Pieces) == 0 {
 		return nil, nil
 	}
-	slices.Sort(stalled)
-	f := link.Frame{Number: number, Pieces: make([]link.Piece, len(stalled))}
-	for i, exchange := range stalled {
-		f.Pieces[i].Exchange = exchange
+	slices.SortFunc(f.Pieces, func(p, q link.Piece) int { return cmp.Compare(p.Exchange, q.Exchange) })
+	for _, p := range f.Pieces {
+		stalled = append(stalled, p.Exchange)
 	}
 	return stalled, w.Frame(&f)
 }

@@ -78,6 +78,7 @@ type Writer struct {
 	frameLimits limitChooser
 	framed      uint64               // above every exchange number in a frame so far
 	open        map[uint64]*exchange // The answer, at.Block and lastPiece of one that has a tail are out of date.
+	padded      map[uint64]*exchange // see padded.go
 	tails       tails
 	encoder     frameEncoder
 	unsaved     map[uint64]int  // how many exchanges have no saved transcript in this segment of frames, by their requests' segment
@@ -115,6 +116,10 @@ type exchange struct {
 	answer    link.Piece // its pieces so far, joined
 	renewedAs uint64     // see renew.go
 	lastPiece int64      // Client.now at its latest piece
+
+	// For padded.go. The times are those of Client.now.
+	arrived, paddedBy int64
+	last              *link.Piece // nil until it has ended; answer lacks it
 
 	once       sync.Once
 	transcript *link.Transcript
@@ -159,6 +164,7 @@ func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 // block numbers.
 func (c *Client) Writer(conn link.ConnID) *Writer {
 	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{}), lost: make(chan struct{})}
+	w.padded = map[uint64]*exchange{}
 	w.extents.latest, w.sequence.extents = map[shard.Kind]shard.Extent{}, &w.extents
 	w.first.Store(c.position())
 	c.writers.Store(conn, w)
@@ -190,7 +196,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 		}
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
-	x := &exchange{number: request.Number, request: request}
+	x := &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
 	w.arrived = append(w.arrived, x)
 	large, backlog := w.client.sizeUp(request)
 	if err := cmp.Or(w.refusal(request), backlog); err != nil {
@@ -403,6 +409,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		w.tailless = append(w.tailless, i)
 		if p.Finish != wire.Open {
 			delete(w.open, p.Exchange)
+			w.keepForPadding(x, p, now)
 		}
 	}
 	for _, i := range w.tailless { // No later frame needs the request of an exchange that has ended.
@@ -472,6 +479,7 @@ func (w *Writer) endWhenIdle() {
 		case <-w.closed:
 			return
 		case <-sleep.NextBeat(sleep.Tick):
+			w.forgetPadded()
 			if w.client.now.Load()-w.used.Load() > idleTicks {
 				w.endSegments(func() {})
 			}
