@@ -147,15 +147,15 @@ func (p *prober) run(ctx context.Context) {
 }
 
 // urgent reports whether a link should be probed at the fast rate. That is so during a gap, while a new
-// link has yet to give this process a receipt, and while a failing link (see failingLead) seems to be
-// recovering because its last probe got a receipt.
+// link has yet to give this process a receipt, while its quota crowds probes out, and while a failing link (see
+// failingLead) seems to be recovering because its last probe got a receipt.
 func (p *prober) urgent(link quorum.Link) bool {
 	l := p.counters.record(link.Tap)
 	untested := !l.receipted && l.tried < firstProbes
 	recovering := l.failing && !l.missed
 	// The replicas may have been out of reach since they spoke of the gap. So many more probes would then pass for customers.
 	gap := link.Gap && !l.answered.After(p.links.Load().asked)
-	return gap || untested || recovering
+	return gap || untested || recovering || p.counters.isCrowdedOut(link.Tap)
 }
 
 // watch keeps p.links up to date until ctx ends.
@@ -277,6 +277,9 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	// But a link could hold the probes that it dislikes until its next gap.
 	live, tested := wasLive && after.live(link.Tap), found == receipted
+	if tested && !counts && p.counters.isCrowdedOut(link.Tap) {
+		p.counters.gotThrough(link.Tap, time.Now())
+	}
 	if tested {
 		p.counters.gotReceipt(link.Tap, time.Now())
 	}

@@ -3,9 +3,11 @@ package checker
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file judges probes that get the status 429. A link at its quota refuses probes like anybody else, and may leave
@@ -36,7 +38,24 @@ func (c *probeCounters) spendRefusal(tap string) bool {
 	defer c.mu.Unlock()
 	l := c.link(tap)
 	l.refusalsLeft--
+	l.refused = true
 	return l.refusalsLeft >= 0
+}
+
+// isCrowdedOut reports whether a link's quota refuses probes, and none has got a receipt in the open epoch. No period
+// holds without one, so the checker must then try harder.
+func (c *probeCounters) isCrowdedOut(tap string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(tap)
+	return l.refused && l.receiptIn != c.open
+}
+
+// gotThrough counts the receipt of a request that was sent again. It makes up for no failure of a first try.
+func (c *probeCounters) gotThrough(tap string, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.addProbe(tap, evidence.LinkProbes{Sent: 1, Receipted: 1}, now)
 }
 
 // refusedShare returns the share of requests that a tap has turned away for its quota or its rate, since the head of

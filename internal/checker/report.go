@@ -59,7 +59,11 @@ type linkHistory struct {
 	firstFault time.Time     // when the first of those ended
 	drain      drain
 
-	refusalsLeft int // see refusalsPerReceipt
+	sighted time.Time // of the last probe that may have got output with no valid receipt; see late.go
+
+	refusalsLeft int     // see refusalsPerReceipt
+	refused      bool    // the link's quota has refused a probe since the last receipt
+	receiptIn    *report // that was open at the last receipt
 }
 
 // A period is a stretch of time.
@@ -248,6 +252,7 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenSent *report, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.link(tap).sighted = now
 	count := func(d *evidence.LinkDoubt) {
 		if outcome == evidence.ProbeBypass {
 			raise(&d.Bypassed)
@@ -411,6 +416,7 @@ func (c *probeCounters) gotReceipt(tap string, now time.Time) {
 	defer c.mu.Unlock()
 	l := c.link(tap)
 	l.refusalsLeft, l.drain = refusalsPerReceipt, l.drain.afterReceipt(now)
+	l.refused, l.receiptIn = false, c.open
 }
 
 // record returns a copy of a link's history.
@@ -468,6 +474,9 @@ func (p *prober) report(ctx context.Context, started func()) {
 		entered := p.counters.enter(p.self.Accord(), status.Sealed+1, now)
 		if !entered && now.Sub(sent) < reportEvery {
 			return false
+		}
+		if entered && p.counters.hasSighting() {
+			p.counters.openSince(p.earliestStart(ctx, status.Sealed+1), time.Now())
 		}
 		if err := p.save(ctx); err == nil {
 			sent = now

@@ -14,4 +14,4 @@ A cheat gains no time, since the drain's limits are as before, and output still 
 
 **Test.** `TestAnExcusedProbeIsNoReceipt`, `TestADrainBehindAProxyFailsNoProbeAndEarnsNoReceipt` and `TestSeedsDoNotLowerTheShareThatATapRefuses`.
 
-**What is left.** A link at its quota can now get too few receipts, and stay unconfirmed. The gate showed that once, and its test marks it as a known bug.
+This fix [left links at their quota unconfirmed](quota-crowds-probes-out.md) at first.

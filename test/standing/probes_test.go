@@ -1,14 +1,12 @@
 package standing
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // An operator could serve its customers elsewhere, and answer only the probes through its taps. So matching
@@ -73,10 +71,7 @@ func TestClientsThatKeepALinkAtItsQuotaLeaveCoverageHolding(t *testing.T) {
 				t.Fatal(coverage.Because)
 			}
 		}
-		const few = "Too few probes have got a receipt"
-		if coverage := c.Standing().Claims.Coverage; strings.HasPrefix(coverage.Because, few) {
-			knownbug.MayShow(t, errors.New(coverage.Because), few)
-		} else if coverage.State != standing.Holds {
+		if coverage := c.Standing().Claims.Coverage; coverage.State != standing.Holds {
 			t.Error(coverage.Because)
 		}
 	})
