@@ -50,8 +50,8 @@ const (
 	InputOverBudget
 	// RevealsOverdue means that the last Count openings of Epoch were late. Length is the wait since its draw.
 	RevealsOverdue
-	// BypassUnproven is like Bypassed, but over plain HTTP, where a third party could have removed the
-	// receipts.
+	// BypassUnproven is like Bypassed, but over plain HTTP or under a certificate that may be false, so that a third
+	// party could have removed the receipts.
 	BypassUnproven
 	// HistoryLost means that this accord succeeds one whose replicas lost their disks. Count is the
 	// last epoch of that accord which the office had accepted. See [wire.Loss].
@@ -302,7 +302,7 @@ func (f *Finding) Detail() string {
 	case Bypassed:
 		return fmt.Sprintf("%s and %s each got model output from the link without a valid receipt", e.Probes[0].Signer, e.Probes[1].Signer)
 	case BypassUnproven:
-		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP, which anybody on the path can alter", e.Probes[0].Signer, e.Probes[1].Signer)
+		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP or under a certificate that no tap serves, so anybody on the path may have sent it", e.Probes[0].Signer, e.Probes[1].Signer)
 	case ReceiptMissing:
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", e.NonInclusion.Index(), f.Lane)
 	case ReceiptUnproven:

@@ -19,7 +19,7 @@ type ProbeOutcome uint8
 const (
 	ProbeDark     ProbeOutcome = iota // no model output: no connection, no answer, or an error
 	ProbeBypass                       // model output without a valid receipt from any of the accord's taps
-	ProbeUnproven                     // like ProbeBypass, but over plain HTTP, where anybody could have removed the receipt
+	ProbeUnproven                     // like ProbeBypass, but over plain HTTP, or under a certificate that no tap is known to serve
 	ProbeOdd                          // a response that no tap writes and that may hold output, such as a redirect or a stream with no end
 )
 

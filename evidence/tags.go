@@ -74,3 +74,25 @@ func LazyVoters(votes []Vote) (names []string) {
 	}
 	return names
 }
+
+// AwaitThirdVote reports whether just two checkers have voted on a challenge, both for a match, and their tags differ.
+// One of them has then not replayed, or lies about the other, and only the third can show which.
+func AwaitThirdVote(a *wire.Accord, votes []Vote) bool {
+	checkers, voted, differ := slices.Sorted(slices.Values(a.Names(wire.Checker))), [wire.Checkers]bool{}, false
+	for n, v := range votes {
+		i := slices.Index(checkers, v.Signer)
+		voted[i] = true
+		for _, w := range votes[:n] {
+			j := slices.Index(checkers, w.Signer)
+			if i == j || v.Reason != Replayed || w.Reason != Replayed {
+				continue
+			}
+			untagged := v.Tags == Tags{} && w.Tags == Tags{}
+			if untagged || v.Tags[j] == w.Tags[j].hash() && w.Tags[i] == v.Tags[i].hash() {
+				return false
+			}
+			differ = true
+		}
+	}
+	return differ && slices.Contains(voted[:], false)
+}

@@ -152,7 +152,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	background.Go(func() {
 		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) {
 			t.attestations.Store(&ts)
-			t.proxied.Store(ts.Attested(wire.ProxiedLink(self.Name)))
+			t.proxied.Store(len(ts[wire.ProxiedLink(self.Name)]) > 0)
 		})
 	})
 	defer func() { stop(); background.Wait() }()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -17,17 +18,19 @@ import (
 
 // earliestStart returns a time at which an epoch had not begun, or the zero time if the replicas do not say.
 func (p *prober) earliestStart(ctx context.Context, epoch uint64) time.Time {
-	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
+	ctx, cancel := context.WithTimeout(ctx, 2*quorum.PollHold)
 	defer cancel()
 	asked, replicas := time.Now(), p.self.Accord().Names(wire.Replica)
 	ages := make([]time.Duration, len(replicas))
 	var asking sync.WaitGroup
 	for i, replica := range replicas {
 		asking.Go(func() {
-			o, _, _ := p.ledger.Pinned(replica).Observations(ctx, ledger.EpochRange{Skip: epoch - 1}, 0)
-			for _, w := range o.Watches {
-				if w.Epoch == epoch && !w.Final {
-					ages[i] = w.Length
+			for ages[i] == 0 && sleep.For(ctx, quorum.CheckEvery/4) { // It may not have heard of the seal yet.
+				o, _, _ := p.ledger.Pinned(replica).Observations(ctx, ledger.EpochRange{Skip: epoch - 1}, 0)
+				for _, w := range o.Watches {
+					if w.Epoch == epoch && !w.Final {
+						ages[i] = w.Length
+					}
 				}
 			}
 		})

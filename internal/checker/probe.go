@@ -8,10 +8,8 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +61,8 @@ type prober struct {
 	listed    sync.Map                   // from a linkAddress to the last time at which the accord was known to have it
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
+	certificates *tapCertificates
+
 	lookUps sharedLookUps
 	missing sync.Map     // from a tap's name to its first missingReceipt
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
@@ -87,7 +87,7 @@ func (n *linkStatus) inGap(tap string) bool {
 
 func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *prober {
 	p := &prober{
-		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
+		self: self, ledger: l, templates: templates, counters: newProbeCounters(), certificates: loadTapCertificates(self),
 		// Use a new connection for each probe. An old one would still reach the tap after something
 		// else had taken over its address.
 		sender: sender{accord: self.Accord, transport: &http.Transport{
@@ -268,6 +268,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	if !ok || ctx.Err() != nil {
 		return false
 	}
+	p.notePath(x, release)
 	if found == dark && x.status == http.StatusOK && x.answerSize() > 0 {
 		p.sent("interrupted")
 	} else {
@@ -317,6 +318,16 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	return x.wouldBeRetried() && (x.connected || !link.Gap) // A closed port in a gap is probed often enough.
 }
 
+// notePath records what a probe showed of the way to a tap. release is that of its valid receipt, or nil.
+func (p *prober) notePath(x probeResult, release *wire.Release) {
+	switch {
+	case x.reachedTap(p.self.Accord()):
+		p.certificates.note(x.signed.Signer, x.certificateKey)
+	case release != nil && x.signed == nil && x.certificateKey != wire.Hash{}: // A proxy may have failed over.
+		p.sender.proxied.Store(wire.ProxiedLink(release.Lane.Tap), nil)
+	}
+}
+
 // checkRecord returns what a probe has found, once its receipt has been looked up in the lane. The last result is false
 // if the replicas do not bear the receipt out, and that proves nothing yet.
 func (p *prober) checkRecord(ctx context.Context, tap string, release *wire.Release, found sighting, probe period) (
@@ -347,7 +358,7 @@ func (p *prober) testify(ctx context.Context, link quorum.Link, url string, x pr
 	switch {
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
-		fact.Outcome = blame(url)
+		fact.Outcome = p.certificates.blame(url, x.certificateKey)
 		p.counters.sighted(link.Tap, fact.Outcome, report, time.Now())
 		p.retry(ctx, keptBypasses, save)
 	case found == odd:
@@ -514,16 +525,6 @@ func (p *prober) couldSeeBypass(tap string, x probeResult) bool {
 	l := p.counters.record(tap)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](x.err)
 	return l.receipted && !l.failing && !untrusted
-}
-
-// blame returns the outcome of a probe that got output without a receipt from the link at the given URL.
-// Such output is proof against the operator only if nobody else could have altered the answer, which
-// means over HTTPS or loopback.
-func blame(link string) evidence.ProbeOutcome {
-	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
-		return evidence.ProbeBypass
-	}
-	return evidence.ProbeUnproven
 }
 
 // retry calls do, which gives evidence to the ledger, for as long as the ledger is unavailable. It

@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/openai"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -140,6 +142,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 	}{
 		"anybody, over HTTP":       {"http://example.com:80", false, evidence.ProbeUnproven},
 		"an impostor, over TLS":    {"https://example.com:443", false, evidence.ProbeDark}, // and only once it has gone
+		"a false certificate":      {"https://example.com:443", true, evidence.ProbeUnproven},
 		"the operator, over TLS":   {"https://example.com:443", true, evidence.ProbeBypass},
 		"the operator, rehearsing": {"http://127.0.0.1:80", false, evidence.ProbeBypass},
 	} {
@@ -155,7 +158,17 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				go replica.RPC.Serve(t.Context(), srv)
 			}
 
-			stripper := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, completion) }))
+			var isTap atomic.Bool
+			stripper := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !isTap.Load() {
+					io.WriteString(w, completion)
+					return
+				}
+				statement := api.ConnectionOf(r.TLS)
+				nodes.Sign(statement, "tap-0")
+				w.Header().Set(openai.ConnectionHeader, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement)))
+				w.WriteHeader(http.StatusBadRequest)
+			}))
 			if strings.HasPrefix(c.link, "https") {
 				stripper.StartTLS()
 			} else {
@@ -172,6 +185,12 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			}
 			if c.certified {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
+			}
+			if c.certified && c.want == evidence.ProbeBypass {
+				isTap.Store(true)
+				p.probe(t.Context(), quorum.Link{Tap: "tap-0"})
+				isTap.Store(false)
+				p.certificates = loadTapCertificates(self) // as after a restart
 			}
 			if c.want == evidence.ProbeDark {
 				p.counters.count("tap-0", probeForm{}, true, time.Second, time.Now())

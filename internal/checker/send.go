@@ -68,6 +68,7 @@ type probeResult struct {
 	keptAlive         bool             // keep-alives came before the response, which does not have them
 	firstBytes        time.Time        // when the body began
 	signed            *wire.Connection // the response's statement about this very connection, unverified; or nil
+	certificateKey    wire.Hash        // see [certificateKey]
 	err               error            // why the response is missing or incomplete
 }
 
@@ -130,7 +131,7 @@ type sender struct {
 	transport http.RoundTripper
 	accord    func() *wire.Accord
 	held      atomic.Int64 // of sendingBytes
-	proxied   sync.Map     // the set of each [wire.ProxiedLink] whose tap has signed another connection than a probe's
+	proxied   sync.Map     // the set of each [wire.ProxiedLink] whose tap has answered over TLS, on a connection that it did not sign
 }
 
 // send posts a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
@@ -180,8 +181,9 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
 	x.signed, x.toldToRetry = signedConnection(response), response.Header.Get("X-Should-Retry") == "true"
-	if stated := statedConnection(response); x.signed == nil && stated != nil && stated.Verify(s.accord()) == nil {
-		s.proxied.Store(wire.ProxiedLink(stated.Signer), nil)
+	x.certificateKey = certificateKey(response.TLS)
+	if x.signed == nil && response.TLS != nil {
+		s.noteProxy(link, response)
 	}
 	var received atomic.Pointer[[]byte]
 	received.Store(new([]byte))
@@ -207,6 +209,20 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 		x.err = errOldHTTP
 	}
 	return x
+}
+
+// noteProxy notes which taps may be behind a response over TLS, on a connection that none has signed. It cannot wait
+// for a receipt to say so, since this very stream needs interim ones.
+func (s *sender) noteProxy(link string, response *http.Response) {
+	a := s.accord()
+	if stated := statedConnection(response); stated != nil && stated.Verify(a) == nil {
+		s.proxied.Store(wire.ProxiedLink(stated.Signer), nil)
+	}
+	for _, n := range a.Nodes { // A proxy may drop that statement, or have had it in an earlier response.
+		if n.Role == wire.Tap && n.Public == link && response.StatusCode == http.StatusOK {
+			s.proxied.Store(wire.ProxiedLink(n.Name), nil)
+		}
+	}
 }
 
 // signedConnection returns the statement in a response's header, if it is about the connection that brought it.

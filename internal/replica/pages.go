@@ -99,7 +99,7 @@ const revisionPause = 5 * time.Millisecond
 // savePage saves those of a page of another replica's facts that are new and valid.
 //
 // A liar's pages may be costly to verify, and must not hold up the others'. So each replica's pages wait only for each other, and for
-// c.adding, which is held just for new votes. Those come by the thousand and from several sides at once, and are thus verified once.
+// c.adding, which is held just for vouching and for new votes. Those come by the thousand and from several sides at once, and are thus verified once.
 func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) error {
 	if len(encoded) > quorum.MaxBatch {
 		return errors.New("the page has too many facts")
@@ -117,7 +117,7 @@ func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) er
 	if state := c.local(); c.lanes.Err() != nil { // It has nothing else to do yet, and package wire remembers the results.
 		verifyEach(len(encoded), func(i int) { state.Wanted(encoded[i]) })
 	}
-	valid := make([]wire.Fact, len(encoded))
+	valid, unvouched := make([]wire.Fact, len(encoded)), map[int][]wire.Hash{}
 	var newVotes []int
 	for i, data := range encoded {
 		if err := ctx.Err(); err != nil {
@@ -125,8 +125,8 @@ func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) er
 		}
 		if !isVote(data) {
 			valid[i] = c.local().Wanted(data)
-			if valid[i] != nil && !c.vouching.Offer(from, c.local().NeedsVouching(valid[i])) {
-				valid[i] = nil
+			if parts := c.local().NeedsVouching(valid[i]); len(parts) > 0 {
+				unvouched[i] = parts
 			}
 			c.adopt(valid[i]) // An amendment may change the keys of the facts that follow it.
 		} else if !c.local().HasVote(data) {
@@ -136,11 +136,17 @@ func (c *copier) savePage(ctx context.Context, from string, encoded [][]byte) er
 			sender.notBefore = sender.notBefore.Add(revisionPause)
 		}
 	}
-	if len(newVotes) > 0 {
+	if len(newVotes)+len(unvouched) > 0 {
 		c.adding.Lock()
 		defer c.adding.Unlock()
 		state := c.local()
 		verifyEach(len(newVotes), func(i int) { valid[newVotes[i]] = state.Wanted(encoded[newVotes[i]]) })
+	}
+	// Whoever vouches second saves the fact before another page goes on, since that page's next facts may need it.
+	for i, parts := range unvouched {
+		if !c.vouching.Offer(from, parts) {
+			valid[i] = nil
+		}
 	}
 	c.save(valid...)
 	return nil

@@ -10,6 +10,8 @@
 
 Interim receipts for everybody would need no such signs, but would triple the bytes of every stream. Probes cannot ask for them, since a front could then pick probes out.
 
-A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But a checker sees the proxy, because its probes get the tap's statement about another connection. It attests that in the ledger, as it does a profile. Once two have, all the tap's streams get interim receipts, for good. That excuses nothing, so a cheat gains nothing.
+A proxy with none of these signs cannot be told from a client: one that is set to offer ALPN, or that intercepts the tap's own IP address. No checker can excuse the cut afterwards, since a bypass can send the same bytes and kill the tap. But a checker sees the proxy, because an answer comes over TLS on a connection that no tap has signed. It attests that in the ledger, as it does a profile, and all the tap's streams then get interim receipts, for good. That excuses nothing, so a cheat gains nothing.
+
+At first this took two checkers, and the tap's statement about another connection. That missed a proxy on one checker's path, and one that drops the statement or reuses its connections. The cost is that one lying checker can triple the bytes of a link's streams. No design can cover the moment between the first probe through a new proxy and the tap's hearing of it, which is about a second.
 
 **Test.** `TestACrashBehindAProxyBreaksNoProbe`, in `test/coverage`, and `TestAStreamIsUnsignedIfItMayHavePassedAProxyThatDoesNotSaySo`, in `core/api`.

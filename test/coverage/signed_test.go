@@ -139,13 +139,14 @@ func TestAFloodedTapProvesNoCoverageWhileNoProbeIsAnswered(t *testing.T) {
 // A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.
 func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 	for name, p := range map[string]struct {
-		tap, host  string
-		says, alpn bool
+		tap, host         string
+		says, alpn, hides bool
 	}{
-		"that says it is one": {tap: "tap-0", says: true, alpn: true},
-		"that offers no ALPN": {tap: "tap-0", host: "upstream"},
-		"that fails over":     {tap: "tap-1", alpn: true},
-		"that gives no sign":  {tap: "tap-0", alpn: true},
+		"that says it is one":            {tap: "tap-0", says: true, alpn: true},
+		"that offers no ALPN":            {tap: "tap-0", host: "upstream"},
+		"that fails over":                {tap: "tap-1", alpn: true},
+		"that gives no sign":             {tap: "tap-0", alpn: true},
+		"that hides the tap's statement": {tap: "tap-0", alpn: true, hides: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -153,6 +154,12 @@ func TestACrashBehindAProxyBreaksNoProbe(t *testing.T) {
 				proxy := &httputil.ReverseProxy{
 					Transport: &http.Transport{
 						DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front")), ForceAttemptHTTP2: p.alpn,
+					},
+					ModifyResponse: func(r *http.Response) error {
+						if p.hides {
+							r.Header.Del(openai.ConnectionHeader)
+						}
+						return nil
 					},
 					Rewrite: func(r *httputil.ProxyRequest) {
 						if p.says {

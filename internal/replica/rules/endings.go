@@ -37,6 +37,9 @@ func (s State) dueEnding(epoch uint64, index uint32) evidence.Reason {
 		return evidence.Undecided
 	}
 	all := s.votesOn(epoch, index)
+	if evidence.AwaitThirdVote(s.Accord, all) {
+		return evidence.Undecided
+	}
 	return cmp.Or(evidence.Verdict(slices.DeleteFunc(slices.Clone(all), gaveUp)), evidence.Verdict(all))
 }
 
