@@ -63,7 +63,7 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 		}
 		state := secure.ConnectionState()
 		c.Conn, socket.alpn = secure, state.NegotiatedProtocol != ""
-		if statement := ConnectionOf(&state); statement != nil && s.Sign != nil {
+		if statement := ConnectionOf(state.Version, state.ExportKeyingMaterial); statement != nil && s.Sign != nil {
 			s.Sign(statement)
 			socket.signed, socket.signature = true, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement))
 		}

@@ -196,11 +196,11 @@ func (s *socket) timedOut() bool { return errors.Is(s.Err(), os.ErrDeadlineExcee
 
 // ConnectionOf returns a connection's statement, unsigned. It is nil before TLS 1.3, where whoever has the
 // certificate's key may be able to work out the connection's keys.
-func ConnectionOf(state *tls.ConnectionState) *wire.Connection {
-	if state == nil || state.Version < tls.VersionTLS13 {
+func ConnectionOf(version uint16, export func(string, []byte, int) ([]byte, error)) *wire.Connection {
+	if version < tls.VersionTLS13 {
 		return nil
 	}
-	binding, err := state.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, len(wire.Hash{})) // RFC 9266
+	binding, err := export("EXPORTER-Channel-Binding", nil, len(wire.Hash{})) // RFC 9266
 	if err != nil {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -41,6 +42,8 @@ func randomForm() probeForm {
 	return probeForm{api: rand.N(rerankAPI + 1)}
 }
 
+func (api probeAPI) isAnthropics() bool { return api == messagesAPI || api == countAPI }
+
 // parse reads a request as a tap would.
 func (api probeAPI) parse(body []byte) (*openai.Request, error) {
 	return openai.Parse(openai.DialectAt(probePaths[api], ""), body, openai.MaxTokens)
@@ -76,11 +79,13 @@ func (f probeForm) nearest(a *wire.Accord, models []string) (probeForm, string) 
 	return f, models[0]
 }
 
-// request returns the members of a request of the form.
+// request returns the members of a request of the form. It has no limit if tokens is 0.
 func (f probeForm) request(model, text string, tokens uint32) map[string]any {
-	request, messages := map[string]any{"model": model}, []map[string]string{{"role": "user", "content": text}}
+	request, messages := map[string]any{"model": model}, f.api.conversation(text)
 	switch f.api {
-	case chatAPI, messagesAPI:
+	case chatAPI:
+		request["messages"], request[[]string{"max_tokens", "max_completion_tokens"}[rand.N(2)]] = messages, tokens
+	case messagesAPI:
 		request["messages"], request["max_tokens"] = messages, tokens
 	case responsesAPI:
 		request["input"], request["max_output_tokens"] = messages, tokens
@@ -90,10 +95,11 @@ func (f probeForm) request(model, text string, tokens uint32) map[string]any {
 		request["messages"] = messages
 	case embeddingsAPI:
 		request["input"], request["encoding_format"] = text, []string{"float", "base64"}[rand.N(2)]
-		request["dimensions"] = tokens // A whole vector would take as much of a link's quota as 30 other probes.
+		request["dimensions"] = min(tokens, probeTokens) // A whole vector would take as much of a link's quota as 30 other probes.
 	case rerankAPI:
 		request["query"], request["documents"] = text[:len(text)/4], []string{text, text[len(text)/2:]}
 	}
+	maps.DeleteFunc(request, func(_ string, value any) bool { limit, ok := value.(uint32); return ok && limit == 0 })
 	if f.stream {
 		request["stream"] = true
 	}
@@ -103,16 +109,27 @@ func (f probeForm) request(model, text string, tokens uint32) map[string]any {
 	return request
 }
 
-// addOption asks for several choices or for log-probabilities, if the API and the model have them. Those answers have
-// other shapes, which a router might otherwise be told to fetch elsewhere.
-func (api probeAPI) addOption(request map[string]any, m *wire.Model) {
-	switch feature := []wire.Feature{wire.SeveralChoices, wire.Logprobs}[rand.N(2)]; {
-	case api != chatAPI && api != completionsAPI, !slices.Contains(m.Accepts, feature):
-	case feature == wire.SeveralChoices:
-		request["n"] = 2
-	case api == chatAPI:
-		request["logprobs"] = true
-	default:
-		request["logprobs"] = rand.N(2)
+// conversation returns messages that end with a user's text.
+func (api probeAPI) conversation(text string) []any {
+	type part struct {
+		Type string `json:"type"`
+		Text string `json:"text"`
 	}
+	type message struct {
+		Role    string `json:"role"`
+		Content any    `json:"content"`
+	}
+	var messages []any
+	if !api.isAnthropics() && rand.N(3) == 0 {
+		messages = append(messages, message{"system", randomWords(6)})
+	}
+	for rand.N(4) == 0 {
+		messages = append(messages, message{"user", randomWords(4)}, message{"assistant", randomWords(4)})
+	}
+	if rand.N(4) > 0 {
+		return append(messages, message{"user", text})
+	} else if api == responsesAPI {
+		return append(messages, message{"user", []part{{"input_text", text}}})
+	}
+	return append(messages, message{"user", []part{{"text", text}}})
 }

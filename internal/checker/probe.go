@@ -62,6 +62,7 @@ type prober struct {
 	heard     atomic.Bool                // whether the ledger answered when last asked
 
 	certificates *tapCertificates
+	customers    idleCustomers
 
 	lookUps sharedLookUps
 	missing sync.Map     // from a tap's name to its first missingReceipt
@@ -88,8 +89,6 @@ func (n *linkStatus) inGap(tap string) bool {
 func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *prober {
 	p := &prober{
 		self: self, ledger: l, templates: templates, counters: newProbeCounters(), certificates: loadTapCertificates(self),
-		// Use a new connection for each probe. An old one would still reach the tap after something
-		// else had taken over its address.
 		sender: sender{accord: self.Accord, transport: &http.Transport{
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
 			MaxResponseHeaderBytes: probeCost,
@@ -235,13 +234,13 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 	}
 	// Customers' libraries try again after most failures, and say so. A bypass could otherwise serve only those tries.
 	// No number of tries is the last, and only the first is counted.
-	for n := 0; p.try(ctx, link, template.retried(n), counts && n == 0) && rand.N(3) > 0; n++ {
+	for n := 0; p.try(ctx, link, template, n, counts && n == 0) && rand.N(3) > 0; n++ {
 		sleep.For(ctx, time.Second) // a tap's Retry-After
 	}
 }
 
-// try sends a probe's request once, and reports whether a customer's library would send it again.
-func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, counts bool) (again bool) {
+// try sends a probe's request once, after so many tries that failed. It reports whether a customer's library would send it again.
+func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, failed int, counts bool) (again bool) {
 	a, policy := p.self.Accord(), p.self.Policy()
 	tap, ok := a.LastListed(link.Tap)
 	if !ok {
@@ -257,7 +256,10 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	timeout := max(a.Limits().MaxAge.Duration, clientTimeout) + probeTimeout // A tap ends every exchange sooner.
 	var outwaited atomic.Bool                                                // The tap was still running when the probe had taken probeTimeout.
 	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
-	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template, timeout)
+	customer, giveBack := p.customers.take(p.sender.transport.(*http.Transport), tap.Public, template)
+	template.customer, template.Headers = customer, customer.headers
+	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template.retried(failed), timeout)
+	giveBack()
 	slow.Stop()
 	refused := x.status == http.StatusTooManyRequests
 	if refused {

@@ -164,7 +164,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 					io.WriteString(w, completion)
 					return
 				}
-				statement := api.ConnectionOf(r.TLS)
+				statement := api.ConnectionOf(r.TLS.Version, r.TLS.ExportKeyingMaterial)
 				nodes.Sign(statement, "tap-0")
 				w.Header().Set(openai.ConnectionHeader, base64.RawURLEncoding.EncodeToString(wire.Marshal(statement)))
 				w.WriteHeader(http.StatusBadRequest)

@@ -3,6 +3,7 @@ package checker
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -142,8 +143,13 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var connected, begun atomic.Bool
+	var conn atomic.Pointer[libraryConn]
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(httptrace.GotConnInfo) { connected.Store(true) },
+		GotConn: func(got httptrace.GotConnInfo) {
+			connected.Store(true)
+			own, _ := got.Conn.(*libraryConn)
+			conn.Store(own)
+		},
 		GotFirstResponseByte: func() { begun.Store(true) },
 	})
 	slow := time.AfterFunc(probeTimeout, func() {
@@ -173,14 +179,19 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	for name, value := range d.Headers {
 		r.Header.Set(name, value)
 	}
-	response, err := s.transport.RoundTrip(r)
+	transport := s.transport
+	if d.customer != nil {
+		transport = d.customer
+		d.customer.library.addHeaders(r.Header)
+	}
+	response, err := transport.RoundTrip(r)
 	if err != nil {
 		x.err = err
 		return x
 	}
 	defer response.Body.Close()
 	x.status, x.receipt = response.StatusCode, response.Header.Get(openai.ReceiptHeader)
-	x.signed, x.toldToRetry = signedConnection(response), response.Header.Get("X-Should-Retry") == "true"
+	x.signed, x.toldToRetry = cmp.Or(d.customer, new(customer)).statementOn(response, conn.Load()), response.Header.Get("X-Should-Retry") == "true"
 	x.certificateKey = certificateKey(response.TLS)
 	if x.signed == nil && response.TLS != nil {
 		s.noteProxy(link, response)
@@ -225,13 +236,20 @@ func (s *sender) noteProxy(link string, response *http.Response) {
 	}
 }
 
-// signedConnection returns the statement in a response's header, if it is about the connection that brought it.
-func signedConnection(response *http.Response) *wire.Connection {
-	own, stated := api.ConnectionOf(response.TLS), statedConnection(response)
-	if own == nil || stated == nil || stated.Binding != own.Binding {
+// statementOn returns the statement about the connection that brought a response, if it or an earlier one had it.
+// conn is that connection, or nil if it is package http's own.
+func (c *customer) statementOn(response *http.Response, conn *libraryConn) *wire.Connection {
+	var own *wire.Connection
+	if conn != nil {
+		own = conn.binding
+	} else if response.TLS != nil {
+		own = api.ConnectionOf(response.TLS.Version, response.TLS.ExportKeyingMaterial)
+	}
+	c.signed = cmp.Or(statedConnection(response), c.signed)
+	if own == nil || c.signed == nil || c.signed.Binding != own.Binding {
 		return nil
 	}
-	return stated
+	return c.signed
 }
 
 // statedConnection returns the statement in a response's header, or nil.

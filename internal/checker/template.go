@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -27,6 +28,9 @@ type probeTemplate struct {
 
 	form probeForm // as which it is counted
 	api  probeAPI  // to which it is sent; it differs from the form's only if no model serves that
+
+	madeUp   bool      // it is from no file
+	customer *customer // that sends it, or nil for the sender's own transport
 }
 
 // retried returns the template as OpenAI's and Anthropic's libraries would send it, after n tries that failed.
@@ -80,8 +84,21 @@ const probeTokens = 16
 var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
 	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
 
-// probeAgents are the User-Agent headers of common clients. Go's default would give a probe away.
-var probeAgents = []string{"OpenAI/Python 2.8.1", "AsyncOpenAI/Python 2.8.1", "OpenAI/JS 6.9.1", "OpenAI/Go 3.8.1", "python-requests/2.32.5", "curl/8.5.0"}
+func randomWords(n int) string {
+	words := make([]string, n)
+	for i := range words {
+		words[i] = probeWords[rand.N(len(probeWords))]
+	}
+	return strings.Join(words, " ")
+}
+
+// fullLimits are the limits on tokens that customers set, with 0 for none.
+var fullLimits = []uint32{0, 0, 0, 100, 256, 500, 1000, 1024, 2048, 4096}
+
+// affordsFullProbes reports whether probes are so few, beside a link's traffic, that they can be as large as its requests.
+func affordsFullProbes(p *wire.Policy) bool {
+	return p.Probe.Duration >= 10*time.Second && p.Epoch.Duration >= 10*time.Minute && (p.VolumeBytes == 0 || p.VolumeBytes >= 1<<30)
+}
 
 // pickTemplate returns one of the templates at random, of the given form if any has it. If there are no templates, it
 // makes up a small request for one of the models, which differs every time so that no old receipt can match it.
@@ -92,17 +109,19 @@ func pickTemplate(templates []probeTemplate, form probeForm, a *wire.Accord, mod
 	if len(templates) > 0 {
 		return templates[rand.N(len(templates))]
 	}
-	words := make([]string, 16+rand.N(16))
-	for i := range words {
-		words[i] = probeWords[rand.N(len(probeWords))]
-	}
 	sent, model := form.nearest(a, models)
-	tokens := 1 + rand.N(min(probeTokens, a.Limits().MaxTokens))
-	request := sent.request(model, strings.Join(words, " "), tokens)
-	if m, _ := a.Model(model); m != nil && tokens > 1 && tokens <= probeTokens/4 { // longer ones would strain a quota
-		sent.api.addOption(request, m)
+	m, _ := a.Model(model)
+	text, tokens := randomWords(16+rand.N(16)), 1+rand.N(min(probeTokens, a.Limits().MaxTokens))
+	if m != nil && affordsFullProbes(&a.LatestRules().Policy) && rand.N(2) == 0 {
+		text = "In one word, what is this about? " + randomWords(min(16<<rand.N(8), 1+int(m.Context/32)))
+		if tokens = fullLimits[rand.N(len(fullLimits))]; sent.api == messagesAPI {
+			tokens = cmp.Or(tokens, 1024)
+		}
 	}
-	body, _ := json.Marshal(request) // cannot fail
-	headers := map[string]string{"Authorization": "Bearer " + cryptorand.Text(), "User-Agent": probeAgents[rand.N(len(probeAgents))]}
-	return probeTemplate{Headers: headers, Body: body, form: form, api: sent.api}
+	request := sent.request(model, text, tokens)
+	if m != nil {
+		sent.api.addOptions(request, m, tokens > 1 && tokens <= probeTokens/4)
+	}
+	headers := map[string]string{"Authorization": "Bearer " + cryptorand.Text(), "User-Agent": randomLibrary(sent.api).agent}
+	return probeTemplate{Headers: headers, Body: inAnyOrder(request), form: form, api: sent.api, madeUp: true}
 }

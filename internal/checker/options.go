@@ -1,0 +1,77 @@
+package checker
+
+import (
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file gives made-up probes the fields that customers use. A front could otherwise send every request with a
+// temperature, or with tools, around the tap.
+//
+// Each option is some members of a request, in the spelling of one API or more. WORD stands for a random word.
+
+// settings go with each other, and with anything else.
+var settings = []string{
+	`"temperature":0.7`, `"temperature":1`, `"temperature":0.2,"top_p":0.9`, `"top_k":40`, `"min_p":0.05`,
+	`"frequency_penalty":0.5`, `"presence_penalty":0.3`, `"repetition_penalty":1.1`,
+	`"user":"WORD"`, `"metadata":{"user_id":"WORD"}`, `"store":false`,
+	`"system":"You know about the WORD."`, `"instructions":"You know about the WORD."`, `"top_n":1`, `"return_documents":true`,
+}
+
+const (
+	probeSchema = `{"type":"object","properties":{"WORD":{"type":"string"}},"required":["WORD"],"additionalProperties":false}`
+	chatTools   = `"tools":[{"type":"function","function":{"name":"get_WORD","parameters":` + probeSchema + `}}]`
+)
+
+// tasks each shape an answer. Engines refuse some pairs of them, so a probe has at most one.
+var tasks = []string{
+	`"temperature":0`, `"seed":42`, `"stop":["\n\n"]`, `"stop_sequences":["END"]`, `"logit_bias":{"13":-5}`, `"min_tokens":1`,
+	`"ignore_eos":true`, `"reasoning_effort":"low"`, `"reasoning":{"effort":"low"}`, `"chat_template_kwargs":{"enable_thinking":false}`,
+	chatTools, chatTools + `,"tool_choice":"auto"`,
+	`"tools":[{"type":"function","name":"get_WORD","parameters":` + probeSchema + `}]`,
+	`"tools":[{"name":"get_WORD","input_schema":` + probeSchema + `}]`,
+	`"response_format":{"type":"json_object"}`,
+	`"response_format":{"type":"json_schema","json_schema":{"name":"WORD","schema":` + probeSchema + `}}`,
+	`"text":{"format":{"type":"json_schema","name":"WORD","schema":` + probeSchema + `}}`,
+}
+
+// bulkyTasks multiply an answer's size, so they are only for the shortest. Others would strain a quota.
+var bulkyTasks = []string{`"n":2`, `"logprobs":true`, `"logprobs":0`, `"logprobs":1`}
+
+// addOptions adds some options to a request, of those that a tap takes for the API and the model.
+func (api probeAPI) addOptions(request map[string]any, m *wire.Model, short bool) {
+	add := func(option string) {
+		var members map[string]json.RawMessage
+		json.Unmarshal([]byte("{"+strings.ReplaceAll(option, "WORD", randomWords(1))+"}"), &members)
+		tried := maps.Clone(request)
+		for name, value := range members {
+			tried[name] = value
+		}
+		if q, err := api.parse(inAnyOrder(tried)); err == nil && q.CheckFeatures(m) == nil {
+			maps.Copy(request, tried)
+		}
+	}
+	for range rand.N(4) {
+		add(settings[rand.N(len(settings))])
+	}
+	if short {
+		add(bulkyTasks[rand.N(len(bulkyTasks))])
+	} else if rand.N(2) == 0 {
+		add(tasks[rand.N(len(tasks))])
+	}
+}
+
+// inAnyOrder returns a request as JSON. Few clients but Go's sort the members.
+func inAnyOrder(request map[string]any) []byte {
+	var members []string
+	for name, value := range request {
+		encoded, _ := json.Marshal(value) // cannot fail
+		members = slices.Insert(members, rand.N(len(members)+1), `"`+name+`":`+string(encoded))
+	}
+	return []byte("{" + strings.Join(members, ",") + "}")
+}
