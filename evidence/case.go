@@ -294,10 +294,13 @@ func (cl *Closure) Body(c *canon.Coder) {
 // replicas, and then read from a majority, at least one sees what the other saved. So:
 //
 //   - A closure is saved first, and filed only if no other is then seen. At most one is ever filed, and it is final.
-//   - A reply is filed first, and saved only if the case then has room for all that are filed.
+//   - A reply is filed first, and saved only if the case then has room for all that are filed. Of replies that meet,
+//     those with the lowest hashes wait, and the others' filings are withdrawn.
 type Filing struct {
 	Case      CaseID
 	Statement wire.Hash
+	Attempt   uint64 // random for a reply, which two offices may file at once
+	Withdrawn bool   // it undoes the filing that is otherwise the same
 	wire.Signed
 }
 
@@ -310,4 +313,6 @@ func (f *Filing) Verify(a *wire.Accord) error { return a.CheckSigned(f, f.Case.E
 func (f *Filing) Body(c *canon.Coder) {
 	f.Case.code(c)
 	f.Statement.Code(c)
+	c.U64(&f.Attempt)
+	c.Bool(&f.Withdrawn)
 }

@@ -16,4 +16,6 @@ A closure that has seen no rival gets a second statement, its filing, and only t
 
 ## What it costs
 
-Two closures can see each other. Both inspectors are then told, and the case is explained only if both say so. Two replies can both lose the last place, and one that fails after its filing keeps its place.
+Two closures can see each other. Both inspectors are then told, and the case is explained only if both say so. A reply whose office fails just after its filing keeps its place.
+
+At first two replies could both lose the last place. Now the one with the higher hash withdraws its filing, and the other waits for that.

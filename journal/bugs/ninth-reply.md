@@ -8,8 +8,8 @@
 
 **Fix.** A reply takes a place by a [filing](../filings.md) before it is saved.
 
-**Cost.** Replies that race for the last place may both be refused. The check that found this asked for exactly eight, and was repeated allowing seven after a race.
+At first, replies that raced for the last place could both be refused. Now the losers withdraw their filings, and one wins.
+
+**Cost.** The winner waits for that, for up to five seconds.
 
 **Test.** `TestRepliesThatComeTogetherCannotPassTheLimit`.
-
-The case that first showed it was changed to accept seven replies after a race, since both racers may be refused. It still wants every confirmed reply kept.

@@ -1,11 +1,15 @@
 package cases
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -51,15 +55,20 @@ func (s *saving) saveAndRead(ctx context.Context, f evidence.CaseFact) (*evidenc
 	if err := s.save(ctx, f); err != nil {
 		return nil, err
 	}
-	read, err := recount.CasesSince(ctx, s.self, s.reading)
-	s.news = append(s.news, read...)
-	return s.reading.Cases.With(s.news...).Named(f.CaseID().String()), err
+	return s.read(ctx, f.CaseID())
 }
 
-func (s *saving) filingOf(f evidence.CaseFact) *evidence.Filing {
-	filing := &evidence.Filing{Case: f.CaseID(), Statement: evidence.HashOf(f)}
-	s.self.Sign(filing)
-	return filing
+func (s *saving) read(ctx context.Context, id evidence.CaseID) (*evidence.Case, error) {
+	read, err := recount.CasesSince(ctx, s.self, s.reading)
+	s.news = append(s.news, read...)
+	return s.reading.Cases.With(s.news...).Named(id.String()), err
+}
+
+// signed completes a filing of a statement.
+func (s *saving) signed(filing evidence.Filing, f evidence.CaseFact) *evidence.Filing {
+	filing.Case, filing.Statement = f.CaseID(), evidence.HashOf(f)
+	s.self.Sign(&filing)
+	return &filing
 }
 
 func (s *saving) close(ctx context.Context, closure *evidence.Closure) error {
@@ -72,27 +81,44 @@ func (s *saving) close(ctx context.Context, closure *evidence.Closure) error {
 		return InvalidError(fmt.Sprintf("%s closed the case at the same moment, so your closure may not count. "+
 			"Look at the case. The office can open another about the same findings.", c.Closures[rival].Author))
 	}
-	return s.save(ctx, s.filingOf(closure))
+	return s.save(ctx, s.signed(evidence.Filing{}, closure))
 }
 
+// rivalWait is how long a reply waits for the filings of its rivals to be withdrawn.
+const rivalWait = 5 * time.Second
+
 func (s *saving) reply(ctx context.Context, reply *evidence.Reply) error {
-	c, err := s.saveAndRead(ctx, s.filingOf(reply))
-	if err != nil {
-		return err
+	filing := evidence.Filing{Attempt: rand.Uint64()}
+	c, err := s.saveAndRead(ctx, s.signed(filing, reply))
+	for began := time.Now(); err == nil; c, err = s.read(ctx, reply.Case) {
+		waiting, room := waitingReplies(c), maxReplies-len(c.Replies)
+		var refusal error
+		switch {
+		case c.Reply(evidence.HashOf(reply)) != nil, len(c.Closures) == 0 && len(waiting) <= room:
+			return s.save(ctx, reply)
+		case len(c.Closures) > 0:
+			return errClosed
+		case slices.Index(waiting, evidence.HashOf(reply).String()) >= room:
+			refusal = errFull
+		case time.Since(began) > rivalWait || !sleep.For(ctx, rivalWait/50):
+			refusal = InvalidError("Another reply, which did not arrive, holds the case's last place.")
+		default:
+			continue
+		}
+		filing.Withdrawn = true
+		return cmp.Or(s.save(ctx, s.signed(filing, reply)), refusal)
 	}
-	places := map[wire.Hash]bool{}
-	for _, r := range c.Replies {
-		places[evidence.HashOf(r)] = true
-	}
+	return err
+}
+
+// waitingReplies returns the sorted hashes of the replies that are filed, and may yet be saved.
+func waitingReplies(c *evidence.Case) (hashes []string) {
 	for _, f := range c.Filings {
-		places[f.Statement] = true
+		undoes := func(w *evidence.Filing) bool { return w.Withdrawn && w.Attempt == f.Attempt }
+		if c.Reply(f.Statement) == nil && !slices.ContainsFunc(c.Filings, undoes) {
+			hashes = append(hashes, f.Statement.String())
+		}
 	}
-	switch {
-	case c.Reply(evidence.HashOf(reply)) != nil:
-	case len(c.Closures) > 0:
-		return errClosed
-	case len(places) > maxReplies:
-		return errFull
-	}
-	return s.save(ctx, reply)
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }

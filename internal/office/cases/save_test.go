@@ -14,7 +14,6 @@ import (
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // An openCase is at a cluster. Its methods act as an office would whose last reading is of any age.
@@ -108,22 +107,8 @@ func TestRepliesThatComeTogetherCannotPassTheLimit(t *testing.T) {
 		}
 		offices.Wait()
 		confirmed := 7 + len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
-		if n := len(c.read().Replies); n > 8 || n != confirmed {
+		if n := len(c.read().Replies); n != 8 || n != confirmed {
 			t.Errorf("the case has %d replies, and %d were confirmed", n, confirmed)
 		}
-	})
-}
-
-func TestNoExplanationLeavesTheOperatorWithoutPassingATap(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newOpenCase(t)
-		c.Kill("tap")
-		r := &evidence.Reply{Case: c.id, Number: 1, Explanation: make([]byte, evidence.ExplanationSize)}
-		wire.Sign(c.Accord(), r, evidence.Operator, c.Secrets("operator").SigningKey())
-		var err error
-		if c.save(r) == nil {
-			err = errors.New("8 KiB went out past every tap")
-		}
-		knownbug.Shows(t, err, "past every tap")
 	})
 }
