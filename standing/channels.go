@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file makes the channels claim, from the choices that taps count under a release schedule ([wire.Schedule]).
@@ -20,6 +21,8 @@ type ChannelsClaim struct {
 	SteeringBits uint64 `json:"steering_bits"`
 	// OwnBits is the part of ChoiceBits that no client could have caused. The schedule's budget is on these.
 	OwnBits uint64 `json:"own_bits"`
+	// ReplyBits is what the operator could choose in its replies to cases, on the period's days. Those pass no tap.
+	ReplyBits uint64 `json:"reply_bits"`
 	// Through is the last epoch that was counted, or 0. Seconds is the total length of the epochs that were.
 	Through uint64  `json:"through_epoch"`
 	Seconds float64 `json:"seconds"`
@@ -70,7 +73,21 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 		c.Claim = Claim{Holds, fmt.Sprintf("Taps released answers every %v by their own clocks, and the operator's counted stalls and cuts stayed within their budget. %s",
 			a.Limits().Schedule.Tick, uncountedChannels)}
 	}
+	if c.ReplyBits = replyBits(e); c.ReplyBits > 0 {
+		c.Because += fmt.Sprintf(" The operator's replies to the office's questions could carry another %d bits.", c.ReplyBits)
+	}
 	return c
+}
+
+func replyBits(e Evidence) (bits uint64) {
+	for _, c := range e.Cases.All() {
+		for _, r := range c.Replies {
+			if evidence.DayOf(e.Coverage.From) <= r.Day && r.Day <= evidence.DayOf(e.Coverage.Through) {
+				bits += 8 * uint64(1+len(r.Explanation)+len(r.Signature)) // with a byte for its cause
+			}
+		}
+	}
+	return bits
 }
 
 // unusualStallBits returns the price of the stalls beyond twice as many as that price takes to be usual, whoever caused them.

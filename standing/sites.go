@@ -335,6 +335,7 @@ func channelsAtAllSites(sites []Site) (c ChannelsClaim) {
 		add(&c.ChoiceBits, own.ChoiceBits)
 		add(&c.SteeringBits, own.SteeringBits)
 		add(&c.OwnBits, own.OwnBits)
+		add(&c.ReplyBits, own.ReplyBits)
 		c.Through, c.Seconds = max(c.Through, own.Through), max(c.Seconds, own.Seconds)
 	}
 	return c
