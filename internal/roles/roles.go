@@ -29,15 +29,16 @@ type Flags struct {
 	EngineFlags
 	AcceleratorFlags
 
-	MaxRate  float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
-	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
-	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
-	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
-	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
-	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
-	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
-	Roster   string   `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
-	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
+	MaxRate    float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
+	Capacity   int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
+	Token      string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
+	ProxyToken string   `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
+	Webhook    string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
+	Witness    []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
+	Archive    string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
+	Probes     string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
+	Roster     string   `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
+	Replayer   bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 }
 
 // Hooks let the lab give a node its stand-in model, and make the node cheat on purpose to test that the audit catches
@@ -118,6 +119,9 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 			if options.Token, err = console.Token(self, f.Token); err != nil {
 				return err
 			}
+		}
+		if options.ProxyToken, err = console.ProxyToken(f.ProxyToken, options.Token); err != nil {
+			return err
 		}
 		return office.Run(ctx, self, options, f.Archive)
 	default:

@@ -142,13 +142,13 @@ func TestAnInspectorBehindAProxyWritesAPrivateNote(t *testing.T) {
 	chromium := findChromium(t)
 	c, bad, id := startWithAFinding(t)
 	startOffice := func() {
-		c.RestartWith("office-0", "--token="+token)
+		c.RestartWith("office-0", "--token="+token, "--proxy-token=proxy-"+token)
 		waitListening(t, c)
 	}
 	startOffice()
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(must(url.Parse(c.Console)))
-		r.Out.Header.Set("Authorization", "Bearer "+token)
+		r.Out.Header.Set("Authorization", "Bearer proxy-"+token)
 		r.Out.Header.Set("X-Forwarded-User", "Ada Okafor")
 	}})
 	t.Cleanup(proxy.Close)

@@ -53,6 +53,8 @@ type Options struct {
 	Webhook   string      // a URL to which each finding and each change of standing is posted
 	Witnesses []string    // outside witnesses of the epoch log, each as KEY@URL
 	TLS       *tls.Config // without it, plain HTTP
+
+	ProxyToken string // the bearer token of an authenticating proxy, if there is one
 }
 
 //go:embed pages static

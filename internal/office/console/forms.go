@@ -66,7 +66,8 @@ func (d draft) Has(item string) bool { return slices.Contains(d.Items, item) }
 // remark returns what a draft says, and who says it.
 func (q *query) remark(d draft) evidence.Remark {
 	user := q.console.user(q.Request)
-	return evidence.Remark{Time: q.now, Author: cmp.Or(user, d.Author), Verified: user != "", Text: d.Text}
+	verified := user != "" && q.console.isFromProxy(q.Request)
+	return evidence.Remark{Time: q.now, Author: cmp.Or(user, d.Author), Verified: verified, Text: d.Text}
 }
 
 // A form is what the template "form" is given. Problem says why the draft in it was not saved.

@@ -16,8 +16,8 @@ import (
 
 // This file decides who may use the console. The token is a secret that the office is given, or makes, when it
 // starts. Programs send it as a bearer token. A browser posts it once to the login page, and gets a
-// session cookie. To give people accounts of their own, put an authenticating proxy in front, which sends the token
-// and says who the user is.
+// session cookie. To give people accounts of their own, put an authenticating proxy in front, which sends a token
+// of its own and says who the user is.
 //
 // No form needs a secret against cross-site request forgery. Only a POST changes anything, and the
 // handler in console.go refuses one that a browser sends from another origin.
@@ -31,8 +31,8 @@ const (
 	longestEcho = 16 << 10
 )
 
-// user returns the name that an authenticating proxy gives for the visitor, or "". Only a request with the bearer token
-// is believed, since a browser can send any header.
+// user returns the name that an authenticating proxy gives for the visitor, or "". Only a request with a bearer token
+// is heeded, since a browser can send any header. Only the proxy's own token verifies the name.
 func (c *console) user(r *http.Request) string {
 	if !c.bearsToken(r) {
 		return ""
@@ -55,9 +55,15 @@ func (c *console) slowGuesses(next http.Handler) http.HandlerFunc {
 	}
 }
 
-func (c *console) bearsToken(r *http.Request) bool {
-	return c.isToken(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+func bearer(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 }
+
+func (c *console) bearsToken(r *http.Request) bool {
+	return isToken(bearer(r), c.Token) || c.isFromProxy(r)
+}
+
+func (c *console) isFromProxy(r *http.Request) bool { return isToken(bearer(r), c.ProxyToken) }
 
 // guard wraps the private routes. It admits a request that has the token or a session cookie. If the
 // console has no token, it admits only requests from this machine.
@@ -99,10 +105,10 @@ func local(r *http.Request) bool {
 
 var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
-// isToken compares a guess with the token in constant time.
-func (c *console) isToken(guess string) bool {
-	a, b := sha256.Sum256([]byte(guess)), sha256.Sum256([]byte(c.Token))
-	return c.Token != "" && hmac.Equal(a[:], b[:])
+// isToken compares a guess with a token in constant time.
+func isToken(guess, token string) bool {
+	a, b := sha256.Sum256([]byte(guess)), sha256.Sum256([]byte(token))
+	return token != "" && hmac.Equal(a[:], b[:])
 }
 
 func (c *console) inSession(r *http.Request) bool {
@@ -133,7 +139,7 @@ func ownPageOrHome(path string) string {
 
 func (c *console) login(w http.ResponseWriter, r *http.Request) {
 	next := ownPageOrHome(r.PostFormValue("next"))
-	if !c.isToken(strings.TrimSpace(r.PostFormValue("token"))) {
+	if !isToken(strings.TrimSpace(r.PostFormValue("token")), c.Token) {
 		if c.public.guesses(r.RemoteAddr).Allow() { // so that a guesser cannot fill the log
 			c.self.Log.Warn("a login to the console failed", "from", r.RemoteAddr)
 		}

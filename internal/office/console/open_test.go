@@ -3,7 +3,6 @@ package console
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/tapseal/tapseal/test/support/knownbug"
@@ -16,15 +15,4 @@ func TestANoteCanBeDeleted(t *testing.T) {
 		err = fmt.Errorf("there is no such call: status %d", w.Code)
 	}
 	knownbug.Shows(t, err, "no such call")
-}
-
-func TestTheSharedTokenCannotVouchForAnyName(t *testing.T) {
-	r := httptest.NewRequest("POST", apiPrefix+"/cases", nil)
-	r.Header.Set("Authorization", "Bearer "+testToken)
-	r.Header.Set("X-Forwarded-User", "somebody else")
-	var err error
-	if remark := newWorld(1).console(t, Options{Token: testToken}).query(r).remark(draft{}); remark.Verified {
-		err = fmt.Errorf("the token alone verified %q", remark.Author)
-	}
-	knownbug.Shows(t, err, "the token alone")
 }

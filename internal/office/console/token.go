@@ -42,6 +42,18 @@ func Token(self *node.Self, given string) (string, error) {
 	return token, nil
 }
 
+// ProxyToken checks the token of an authenticating proxy, which may be empty, against the console's own.
+func ProxyToken(given, token string) (string, error) {
+	if given == "" {
+		return "", nil
+	}
+	given, err := tidyToken(given)
+	if err == nil && given == token {
+		err = errors.New("the proxy's token must differ from the console's, or anybody who has that could pass for the proxy")
+	}
+	return given, err
+}
+
 // tidyToken drops what an editor or a pipe leaves around a token, and checks the rest.
 func tidyToken(token string) (string, error) {
 	token = strings.TrimFunc(token, func(r rune) bool { return unicode.IsSpace(r) || r == '\uFEFF' })
