@@ -150,7 +150,7 @@ func nextFile(keys, name string) string { return filepath.Join(keys, name+".next
 // learns from it of a file that it cannot change.
 func NoteNext(made, keys, name string) error {
 	role, _, _ := strings.Cut(name, "-")
-	if !slices.Contains([]wire.Role{OperatorName, wire.Office, wire.Gateway, wire.Vault}, wire.Role(role)) {
+	if !slices.Contains([]wire.Role{OperatorName, RegisterName, wire.Office, wire.Gateway, wire.Vault}, wire.Role(role)) {
 		return nil
 	}
 	public, err := os.ReadFile(filepath.Join(made, name+".pub"))
@@ -158,6 +158,15 @@ func NoteNext(made, keys, name string) error {
 		return err
 	}
 	return config.ReplaceFile(nextFile(keys, name), public, 0o644)
+}
+
+// NextKey returns the key that [NoteNext] last noted for a name, or zero.
+func NextKey(keys, name string) wire.Key {
+	var next Public
+	if config.Read(nextFile(keys, name), &next) != nil {
+		return wire.Key{}
+	}
+	return next.Key
 }
 
 // CheckHeld returns an error if the terms t give the office, or the operator, new keys that it is not known to hold. Without them

@@ -114,7 +114,8 @@ func pickTemplate(templates []probeTemplate, form probeForm, a *wire.Accord, mod
 	text, tokens := randomWords(16+rand.N(16)), 1+rand.N(min(probeTokens, a.Limits().MaxTokens))
 	if m != nil && affordsFullProbes(&a.LatestRules().Policy) && rand.N(2) == 0 {
 		text = "In one word, what is this about? " + randomWords(min(16<<rand.N(8), 1+int(m.Context/32)))
-		if tokens = fullLimits[rand.N(len(fullLimits))]; sent.api == messagesAPI {
+		tokens = fullLimits[rand.N(len(fullLimits))]
+		if sent.api == messagesAPI {
 			tokens = cmp.Or(tokens, 1024)
 		}
 	}

@@ -88,11 +88,26 @@ func (c rosterProposeCmd) Run() error {
 	if err := c.edit(&e); err != nil {
 		return err
 	}
+	if err := c.checkHoldsNewKey(roster, &e); err != nil {
+		return err
+	}
 	if err := c.review(roster, &e); err != nil {
 		return err
 	}
 	e.OperatorSignature = e.Sign(key)
 	return accord.SaveEditions(c.Out, []evidence.Edition{e})
+}
+
+// checkHoldsNewKey refuses a key for the operator that it is not known to hold. No later edition could mend that.
+func (c rosterProposeCmd) checkHoldsNewKey(roster evidence.Roster, e *evidence.Edition) error {
+	keys := filepath.Dir(site.Dir(c.Dir).Key(accord.OperatorName))
+	if c.Operator == "" || e.Operator == roster.Draft().Operator || e.Operator == accord.NextKey(keys, accord.OperatorName) {
+		return nil
+	}
+	if s, err := config.LoadSecrets(strings.TrimSuffix(c.Operator, ".pub") + ".key"); err == nil && s.Public() == e.Operator {
+		return nil
+	}
+	return fmt.Errorf(`nothing shows that you hold the key of %s: make it with "tapseal keys new --replacing %s"`, c.Operator, keys)
 }
 
 // edit makes the changes that the flags ask for. It also follows any console that an amendment has moved.
@@ -161,6 +176,12 @@ func (f rosterDirFlag) review(roster evidence.Roster, e *evidence.Edition) error
 		return err
 	}
 	was := roster.Draft()
+	for _, old := range roster {
+		listed := []wire.Key{old.Operator, old.Office}
+		if e.Operator != was.Operator && slices.Contains(listed, e.Operator) || e.Office != was.Office && slices.Contains(listed, e.Office) {
+			return fmt.Errorf("a key that this edition brings in was already in edition %d: make a new one", old.Number)
+		}
+	}
 	var density *wire.Policy // of the first site that stays
 	for i, s := range e.Sites {
 		if soon := time.Now().Add(standing.ClockSpread); s.Joined.After(soon) || s.Left.After(soon) {
@@ -273,6 +294,10 @@ func (c rosterEnactCmd) Run(ctx context.Context) error {
 	key, err := c.key(accord.RegisterName, roster.Signers(&e).Office)
 	if err != nil {
 		return err
+	}
+	keys, present := filepath.Dir(site.Dir(c.Dir).Key(accord.RegisterName)), roster.Signers(&e).Office
+	if made := cmp.Or(accord.NextKey(keys, accord.RegisterName), e.Office); e.Office != present && e.Office != made {
+		return fmt.Errorf(`the office's key in %s is not the one that "tapseal keys new --replacing %s" last made`, c.Proposal, keys)
 	}
 	e.OfficeSignature = e.Sign(key) // Without --sign, this never leaves the process.
 	next, err := roster.With(e)

@@ -154,6 +154,16 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 		}
 		return ""
 	})
+	var unshown []string
+	for name, v := range j.Others {
+		if v.Accord == nil {
+			unshown = append(unshown, name)
+		}
+	}
+	if len(unshown) > 0 {
+		j.Cautions = append(j.Cautions, "It has no evidence of "+evidence.ListNames(unshown)+", which had left before this period "+
+			"by the roster. Only both parties' signatures say that nothing was served there since.")
+	}
 	if key := d.Roster.Latest().Office; key != roster.Latest().Office {
 		j.Cautions = append(j.Cautions, fmt.Sprintf("It is signed with the office's key of edition %d, which has been "+
 			"replaced. Whoever holds that old key may have chosen the period and the moment.", len(d.Roster)))
