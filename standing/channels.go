@@ -73,7 +73,8 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 		c.Claim = Claim{Holds, fmt.Sprintf("Taps released answers every %v by their own clocks, and the operator's counted stalls and cuts stayed within their budget. %s",
 			a.Limits().Schedule.Tick, uncountedChannels)}
 	}
-	if c.ReplyBits = replyBits(e); c.ReplyBits > 0 {
+	c.ReplyBits = replyBits(e)
+	if c.ReplyBits > 0 {
 		c.Because += fmt.Sprintf(" The operator's replies to the office's questions could carry another %d bits.", c.ReplyBits)
 	}
 	return c
