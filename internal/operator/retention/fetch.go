@@ -94,10 +94,10 @@ func either[T any](ctx context.Context, usual, rare func(context.Context) (T, er
 	return none, failure
 }
 
-// everHedged reports whether any version of the accord had racks, or enough vaults, for a gateway to write a twin.
+// everHedged reports whether a gateway may have written a twin under any version of the accord.
 func everHedged(a *wire.Accord) bool {
 	for terms := range a.Since(0) {
-		if len(terms.Names(wire.Vault)) > shard.Widest || terms.HasRacks() {
+		if vaults := len(terms.Names(wire.Vault)); hasTwins(vaults, shard.CodesFor(vaults, terms.HasRacks())) {
 			return true
 		}
 	}

@@ -59,6 +59,9 @@ func (c *Client) timeOf(large bool) *confirmationTime {
 // wide reports whether the ring has more vaults than a stripe uses.
 func (r *ring) wide() bool { return len(r.vaults) > shard.Widest }
 
+// hasTwins reports whether a ring has other vaults or a sturdier code for a twin. Writers and readers must agree on it.
+func hasTwins(vaults int, c shard.Codes) bool { return vaults > shard.Widest || c.Sturdiest != c.Usual }
+
 // prompt reports whether the vault has space and is not late.
 func (v *vaultQueue) prompt() bool {
 	v.mu.Lock()

@@ -111,7 +111,7 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	}
 	s.encoder = s.pool.Get().(compressor)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
-	if r := c.ring.Load(); (r.wide() || r.codes.Sturdiest != r.codes.Usual) && !apart {
+	if r := c.ring.Load(); hasTwins(len(r.vaults), r.codes) && !apart {
 		s.hedge = c.newHedge(s.header, p)
 	}
 	s.encoder.Reset(&s.block)

@@ -1,0 +1,31 @@
+package vault_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/sim"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
+)
+
+func TestAWriteBesideTwoFrozenVaultsBearsTwoLostDisks(t *testing.T) {
+	for vaults := 6; vaults <= 10; vaults++ {
+		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				ring := vaulttest.Start(t, vaults)
+				ctx, stopGateway := context.WithCancel(t.Context())
+				l := ring.Link(ring.ClientUntil(ctx), 1)
+				resume := ring.Pause(0, 1)
+				l.Ask(noise(600_000))
+				number, _ := l.Ask([]byte("hello"))
+				confirm(t, l.Send(l.Piece(number-1, "done", wire.Stop), l.Piece(number, "done", wire.Stop)))
+				stopGateway()
+				resume()
+				ring.Wipe(0, 1, 2, 3) // The first two had nothing of it.
+				mustOpen(t, ring, l.Draws)
+			})
+		})
+	}
+}
