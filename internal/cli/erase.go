@@ -28,6 +28,10 @@ func (c eraseCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return c.erase(ctx, self)
+}
+
+func (c eraseCmd) erase(ctx context.Context, self *node.Self) error {
 	asking, cancel := context.WithTimeout(ctx, quorum.GiveUpAfter)
 	unlearnt := retention.LearnNodes(asking, self)
 	cancel()
@@ -43,6 +47,11 @@ func (c eraseCmd) Run(ctx context.Context) error {
 	}
 	if unlearnt != nil {
 		errs = append(errs, fmt.Errorf("a new or retiring vault may still have a copy, since no tap says which there are: %w", unlearnt))
+	}
+	slices.Sort(reply.Suspects)
+	if len(reply.Suspects) > 0 {
+		errs = append(errs, fmt.Errorf("an earlier release erased such a sample without noting its exchange, "+
+			"of which the failed samples of epochs %v may be copies: erase those too", slices.Compact(reply.Suspects)))
 	}
 	for _, challenges := range challengesByEpoch(reply.Waiting) {
 		errs = append(errs, fmt.Errorf("%s stay until their exchanges have every verdict", challenges))

@@ -8,8 +8,10 @@
 
 **Fix.** The vault keeps a second set of watermarks, of the settled seal, and withholds only for what is above those. It still reports the loss.
 
-That alone caused a new loss, which an independent test found: four old disks came back together, and hid what their stand-ins had confirmed. So such a vault now asks gateways for the sturdiest code, and a write is confirmed only once the other vaults could rebuild it. If they are too many for that, five of nine without racks, it withholds for the hold as before, unless `provisional` is removed. So it still does if the tap restarts too. Excusing that tap's audited last frame was not enough, and the cause is not traced.
+That alone caused a new loss, which an independent test found: four old disks came back together, and hid what their stand-ins had confirmed. So such a vault now asks gateways for the sturdiest code, and a write is confirmed only once the other vaults could rebuild it. If they are too many for that, five of nine without racks, it withholds for the hold as before, unless `provisional` is removed.
+
+Service still stopped if the tap restarted too. We first looked at the empty vaults, but it was the sound ones that withheld: they missed the tap's last frame, and lacked no shard by which to tell that the loss was bearable. They now take their peers' word for that.
 
 **Cost.** A follow-up of the lost epochs is missed, as it would have been, and new text takes half as much space again during the hold. That gains a cheat nothing.
 
-**Test.** `TestLostDataStopsWritesOnlyUntilItIsAudited`.
+**Test.** `TestLostDataStopsWritesOnlyUntilItIsAudited`, `TestALossOfAuditedTextStopsNoServiceThoughTheTapRestarts`.

@@ -10,4 +10,4 @@
 
 **Cost.** An erased case has 16 more bytes. The command asks each vault twice.
 
-**Test.** `TestAnErasureCoversEveryCaseOfItsExchange`.
+**Test.** `TestAnErasureCoversEveryCaseOfItsExchange`, `TestErasureAsksARetiringVaultToo`.

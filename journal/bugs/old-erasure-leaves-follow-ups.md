@@ -1,4 +1,4 @@
-# An earlier release's erasure leaves its follow-ups (open)
+# An earlier release's erasure left its follow-ups, unsaid
 
 **Found by** an independent test of the fixes to the vaults.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An old tombstone does not name its exchange.
 
-**Fix.** None has been tried. The name cannot be recovered, so `erase` should say so and fail.
+**Fix.** `erase` fails, and names the epochs near enough to have drawn the same exchange, until their failed samples are erased too.
 
-**Test.** `TestAnErasureByAnEarlierReleaseCoversItsFollowUps` is expected to fail.
+**Cost.** Some of those may be of other exchanges.
+
+**Test.** `TestAnErasureByAnEarlierReleaseNamesWhatMayBeItsFollowUps`.

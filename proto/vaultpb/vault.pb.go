@@ -729,9 +729,10 @@ func (x *EraseRequest) GetExchanges() [][]byte {
 
 type EraseReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Erased        []*DrawnRequest        `protobuf:"bytes,1,rep,name=erased,proto3" json:"erased,omitempty"`       // the challenges whose text is gone, by this call or an earlier one
-	Waiting       []*DrawnRequest        `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`     // those whose text stays, because its exchange still awaits a verdict
-	Exchanges     [][]byte               `protobuf:"bytes,3,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // each drawn.ExchangeID that is erased
+	Erased        []*DrawnRequest        `protobuf:"bytes,1,rep,name=erased,proto3" json:"erased,omitempty"`             // the challenges whose text is gone, by this call or an earlier one
+	Waiting       []*DrawnRequest        `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`           // those whose text stays, because its exchange still awaits a verdict
+	Exchanges     [][]byte               `protobuf:"bytes,3,rep,name=exchanges,proto3" json:"exchanges,omitempty"`       // each drawn.ExchangeID that is erased
+	Suspects      []uint64               `protobuf:"varint,4,rep,packed,name=suspects,proto3" json:"suspects,omitempty"` // the epochs whose failed samples may be of an exchange that has no ID
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +784,13 @@ func (x *EraseReply) GetWaiting() []*DrawnRequest {
 func (x *EraseReply) GetExchanges() [][]byte {
 	if x != nil {
 		return x.Exchanges
+	}
+	return nil
+}
+
+func (x *EraseReply) GetSuspects() []uint64 {
+	if x != nil {
+		return x.Suspects
 	}
 	return nil
 }
@@ -1369,7 +1377,13 @@ type InventoryPage struct {
 	// On the last page: each shard.Extent that the vault remembers of lanes that no tap speaks for any more.
 	Extents []byte `protobuf:"bytes,9,opt,name=extents,proto3" json:"extents,omitempty"`
 	// The vault has pruned no shared segment that was born in this epoch or later. It holds only with "informed".
-	Swept         uint64 `protobuf:"varint,10,opt,name=swept,proto3" json:"swept,omitempty"`
+	Swept uint64 `protobuf:"varint,10,opt,name=swept,proto3" json:"swept,omitempty"`
+	// The last epoch whose text the vault may have pruned. It too holds only with "informed".
+	Released uint64 `protobuf:"varint,12,opt,name=released,proto3" json:"released,omitempty"`
+	// The vault is caught up, and has read all its recipes since its start and since it last lost shards.
+	RecipesRead bool `protobuf:"varint,13,opt,name=recipes_read,json=recipesRead,proto3" json:"recipes_read,omitempty"`
+	// See repair.State.HeldShort.
+	HeldShort     bool `protobuf:"varint,14,opt,name=held_short,json=heldShort,proto3" json:"held_short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1486,27 @@ func (x *InventoryPage) GetSwept() uint64 {
 		return x.Swept
 	}
 	return 0
+}
+
+func (x *InventoryPage) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *InventoryPage) GetRecipesRead() bool {
+	if x != nil {
+		return x.RecipesRead
+	}
+	return false
+}
+
+func (x *InventoryPage) GetHeldShort() bool {
+	if x != nil {
+		return x.HeldShort
+	}
+	return false
 }
 
 // IndexHead begins the index that is stored beside each finished file.
@@ -1841,12 +1876,13 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x88\x01\x01\x12\x1c\n" +
 	"\texchanges\x18\x03 \x03(\fR\texchangesB\b\n" +
-	"\x06_index\"\x86\x01\n" +
+	"\x06_index\"\xa2\x01\n" +
 	"\n" +
 	"EraseReply\x12+\n" +
 	"\x06erased\x18\x01 \x03(\v2\x13.vault.DrawnRequestR\x06erased\x12-\n" +
 	"\awaiting\x18\x02 \x03(\v2\x13.vault.DrawnRequestR\awaiting\x12\x1c\n" +
-	"\texchanges\x18\x03 \x03(\fR\texchanges\" \n" +
+	"\texchanges\x18\x03 \x03(\fR\texchanges\x12\x1a\n" +
+	"\bsuspects\x18\x04 \x03(\x04R\bsuspects\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"\xa0\x02\n" +
@@ -1900,7 +1936,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\tWatermark\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\xb3\x02\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x91\x03\n" +
 	"\rInventoryPage\x12\x18\n" +
 	"\alisting\x18\v \x01(\fR\alisting\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
@@ -1914,7 +1950,11 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\trefilling\x18\b \x01(\bR\trefilling\x12\x18\n" +
 	"\aextents\x18\t \x01(\fR\aextents\x12\x14\n" +
 	"\x05swept\x18\n" +
-	" \x01(\x04R\x05sweptJ\x04\b\x01\x10\x02\"\xc9\x01\n" +
+	" \x01(\x04R\x05swept\x12\x1a\n" +
+	"\breleased\x18\f \x01(\x04R\breleased\x12!\n" +
+	"\frecipes_read\x18\r \x01(\bR\vrecipesRead\x12\x1d\n" +
+	"\n" +
+	"held_short\x18\x0e \x01(\bR\theldShortJ\x04\b\x01\x10\x02\"\xc9\x01\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +

@@ -10,7 +10,6 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestANewFailureIsCopiedThoughOldOnesFillTheirHalf(t *testing.T) {
@@ -62,7 +61,7 @@ func TestAnErasureCoversEveryCaseOfItsExchange(t *testing.T) {
 	}
 }
 
-func TestAnErasureByAnEarlierReleaseCoversItsFollowUps(t *testing.T) {
+func TestAnErasureByAnEarlierReleaseNamesWhatMayBeItsFollowUps(t *testing.T) {
 	s := NewStore(disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}, 1<<20)
 	failure := []Challenge{{Verdict: evidence.TextDiffers}}
 	err := errors.Join(s.Keep(&Case{Epoch: 1, Challenges: failure, Erased: true}),
@@ -70,9 +69,13 @@ func TestAnErasureByAnEarlierReleaseCoversItsFollowUps(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, refusal := s.Erase(func(n Name) bool { return n.Epoch == 1 }, nil)
-	if failures, _, _ := s.Groups(); refusal == nil && len(failures) > 0 {
-		err = errors.New("the follow-up stays, unsaid")
+	for _, step := range []struct {
+		epoch     uint64
+		remaining int
+	}{{1, 1}, {2, 0}, {1, 0}} {
+		done, err := s.Erase(func(n Name) bool { return n.Epoch == step.epoch }, nil)
+		if err != nil || len(done.Remaining) != step.remaining {
+			t.Errorf("erasing epoch %d names the epochs %v: %v", step.epoch, done.Remaining, err)
+		}
 	}
-	knownbug.Shows(t, err, "stays, unsaid")
 }

@@ -11,6 +11,9 @@ type Erasure struct {
 	Erased    []Name              // the challenges whose text is gone
 	Waiting   []Name              // those whose text stays, because their case still awaits a verdict
 	Exchanges map[ExchangeID]bool // those of which no failed case may keep any text
+	// Data format 4 erased a case without noting its exchange, for which Exchanges then has the zero ID. In that event
+	// Remaining has the epochs of the failed cases that are left.
+	Remaining []uint64
 }
 
 // Erase erases the text of the failed cases that have a chosen challenge or one of some exchanges, and of all other
@@ -26,13 +29,16 @@ func (s *Store) Erase(chosen func(Name) bool, exchanges []ExchangeID) (result Er
 		result.Exchanges[id] = true
 	}
 	for file, e := range s.files {
-		if !e.waits() && slices.ContainsFunc(e.names(file), chosen) {
+		if !e.waits() && (e.erased || e.exchange != ExchangeID{}) && slices.ContainsFunc(e.names(file), chosen) {
 			result.Exchanges[e.exchange] = true
 		}
 	}
-	delete(result.Exchanges, ExchangeID{})
 	for file, e := range s.files {
-		if !result.Exchanges[e.exchange] && !slices.ContainsFunc(e.names(file), chosen) {
+		named := result.Exchanges[e.exchange] && e.exchange != ExchangeID{}
+		if !named && !slices.ContainsFunc(e.names(file), chosen) {
+			if result.Exchanges[ExchangeID{}] && !e.erased && !e.waits() {
+				result.Remaining = append(result.Remaining, nameOf(file).Epoch)
+			}
 			continue
 		}
 		list := &result.Erased

@@ -17,8 +17,8 @@ import (
 // the last frame if it lacks anything, so a vault reads each such frame once.
 
 const (
-	// goneFor is how long a frame must stay gone to be called lost. Other vaults may have pruned it, if they heard sooner
-	// that its epoch is settled.
+	// goneFor is how long a frame must stay gone to be called lost. Its tap may not have heard yet that
+	// its epoch is settled.
 	goneFor = 5 * time.Second
 )
 
@@ -80,8 +80,9 @@ func (e *earlierFrames) due(w *watermarks) (frames []lastFrame) {
 	return frames
 }
 
-// note takes the outcome of reading a frame, and reports whether that has only now shown it to be lost.
-func (e *earlierFrames) note(f lastFrame, err error) (newlyLost bool) {
+// note takes the outcome of reading a frame, and reports whether that has only now shown it to be lost. At the time
+// needed, no vault can have pruned it.
+func (e *earlierFrames) note(f lastFrame, err error, needed time.Time) (newlyLost bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	state := e.frames[f]
@@ -91,7 +92,7 @@ func (e *earlierFrames) note(f lastFrame, err error) (newlyLost bool) {
 	case !retention.Gone(err): // Peers may still be starting.
 	case state.goneSince.IsZero():
 		state.goneSince = time.Now()
-	case !state.lost && state.named.Sub(state.goneSince) >= goneFor:
+	case !state.lost && state.named.Sub(state.goneSince) >= goneFor && needed.After(state.goneSince):
 		state.lost, newlyLost = true, true
 	}
 	state.checked = true
@@ -138,12 +139,23 @@ func (e *earlierFrames) goneWereAudited(audited *watermarks) bool {
 	return true
 }
 
+// lastNeeded returns a time at which neither this vault nor a peer that answers had pruned a frame, or zero.
+func (v *Vault) lastNeeded(f lastFrame) time.Time {
+	state := v.repairState.Load()
+	knowsAllPruned := !v.uninformed.Load() && v.watermarks.epoch.Load() >= state.PeersReleased
+	if !knowsAllPruned || v.watermarks.covers(f.lane, f.record.Totals.Bytes) {
+		return time.Time{}
+	}
+	return state.Began
+}
+
 // checkEarlier reads the frames, until ctx ends.
 func (v *Vault) checkEarlier(ctx context.Context) {
 	for sleep.Beat(ctx, sleep.Tick) {
 		for _, f := range v.earlier.due(&v.watermarks) {
 			opener := retention.Opener{Timeout: peerTimeout}
-			if v.earlier.note(f, opener.ReadFrame(ctx, v.self, f.lane, &f.record)) {
+			err := opener.ReadFrame(ctx, v.self, f.lane, &f.record)
+			if v.earlier.note(f, err, v.lastNeeded(f)) {
 				v.self.Log.Error("confirmed data is lost: no vault has a frame that the replicas have recorded", "lane", f.lane)
 			}
 		}

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -32,7 +33,21 @@ func (s server) Erase(_ context.Context, request *vaultpb.EraseRequest) (*vaultp
 	for id := range done.Exchanges {
 		reply.Exchanges = append(reply.Exchanges, id[:])
 	}
+	for _, epoch := range done.Remaining {
+		if max(epoch, request.Epoch)-min(epoch, request.Epoch) <= drawableFor(s.self.Accord()) {
+			reply.Suspects = append(reply.Suspects, epoch)
+		}
+	}
 	return reply, err
+}
+
+// drawableFor returns how many epochs apart two challenges of one exchange can be.
+func drawableFor(a *wire.Accord) (epochs uint64) {
+	for terms := range a.Since(0) {
+		p := &terms.LatestRules().Policy
+		epochs = max(epochs, uint64(p.Hold)+uint64((p.MaxAge.Duration+wire.CancelTime)/p.Epoch.Duration)+2)
+	}
+	return epochs
 }
 
 func exchangeID(encoded []byte) (id drawn.ExchangeID) {

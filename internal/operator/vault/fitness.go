@@ -15,6 +15,7 @@ var (
 	errUnverified = errors.New("catching up: it is reading back its files, which may have been damaged while it was down")
 	errNoTapsWord = errors.New("catching up: it has yet to learn from a tap, or from a vault that has, what it should hold")
 	errLacksCases = errors.New("catching up: it is copying the failed samples that it should keep")
+	errUnchecked  = errors.New("catching up: it is checking that the shared text of its prompts is still stored")
 	errFrameGone  = errors.New("catching up: it cannot find the last frame that a tap recorded before it restarted")
 )
 
@@ -72,7 +73,7 @@ func (v *Vault) withholding() bool {
 	}
 	state := v.repairState.Load()
 	gone, _ := v.earlier.count()
-	if state.HeldShort && v.earlier.goneWereAudited(&v.audited) {
+	if (state.HeldShort || state.PeerHeldShort) && v.earlier.goneWereAudited(&v.audited) {
 		gone = 0
 	}
 	return !v.vetted.Load() || gone > 0 || state.Missing || v.Refilling() && (!state.Tried || state.Stuck)

@@ -9,7 +9,6 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // The hold grows, so the settled epochs move on while none is released.
@@ -30,23 +29,6 @@ func TestEachSettledEpochGetsNewFilesAndANewBirth(t *testing.T) {
 	if files, born := l.store.Stats().Files, l.watermarks.oldestEpoch(); files != 3 || born != 3 {
 		t.Errorf("three epochs' text is in %d files, and a pack would be born in epoch %d", files, born)
 	}
-}
-
-func TestAVaultIsCaughtUpOnlyOnceItHasCheckedItsRecipes(t *testing.T) {
-	var l localStore
-	if err := l.open(disk.Folder(t.TempDir()), 1); err != nil {
-		t.Fatal(err)
-	}
-	defer l.store.Close()
-	p, c, now := repair.New("a", &l), repair.Conditions{Rings: new(shard.Rings).Next([]string{"a"}, nil)}, time.Now()
-	p.Begin(now, c)
-	p.Plan(now)
-	p.End()
-	var broken error
-	if p.RecipesUnread() && p.State().Report(now, c).Behind == nil {
-		broken = errors.New("it is caught up first")
-	}
-	knownbug.Shows(t, broken, "caught up first")
 }
 
 func TestARestartedTapsLostFrameStopsWritesOnlyUntilItIsAudited(t *testing.T) {

@@ -176,6 +176,7 @@ func (l *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Condi
 		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !l.uninformed.Load(), Refilling: l.Refilling(),
 	}
 	_, page.Swept = l.Floor()
+	page.Released, page.RecipesRead = l.watermarks.epoch.Load(), report.RecipesRead
 	for _, lane := range request.Lanes {
 		oldest := l.watermarks.oldest(wire.LaneID{Tap: lane.Tap, Number: lane.Lane})
 		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Lane, Oldest: oldest})

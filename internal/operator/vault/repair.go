@@ -67,6 +67,7 @@ type repairer struct {
 
 func newRepairer(v *Vault) *repairer {
 	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.localStore), limiter: rate.NewLimiter(repairRate(0), repairBurst)}
+	r.search.concurrent = true
 	v.self.Counter("vault_repair_shards_total", "Shards rebuilt since the start.", func() float64 { return float64(r.rebuilt.Load()) })
 	v.self.Gauge("vault_repair_backlog", "Segments known to lack shards here.", func() float64 { return float64(v.repairState.Load().Backlog) })
 	v.self.Gauge("vault_repair_unconfirmed", "Segments in the backlog that lack only blocks that were never confirmed. They stay there until they are pruned.",
@@ -189,7 +190,7 @@ func (r *repairer) readInventories(ctx context.Context, peers []string) {
 
 // fitnessIn returns the part of a peer's page on which this vault's margin depends.
 func fitnessIn(page *vaultpb.InventoryPage) *vaultpb.InventoryPage {
-	return &vaultpb.InventoryPage{Ring: page.Ring, CaughtUp: page.CaughtUp}
+	return &vaultpb.InventoryPage{Ring: page.Ring, CaughtUp: page.CaughtUp, RecipesRead: page.RecipesRead}
 }
 
 // rebuildAll rebuilds a round's batches. It works on only a few at a time, each of which is one small append, so
@@ -292,6 +293,8 @@ func (v *Vault) conditions() repair.Conditions {
 	}
 	if v.lacksCases() {
 		c.Unfinished = errLacksCases
+	} else if v.repairState.Load().SourcesUnchecked {
+		c.Unfinished = errUnchecked
 	}
 	return c
 }

@@ -212,8 +212,8 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 // a while, or as soon as this vault's own fitness changes.
 func (s server) Inventory(ctx context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	known := func() bool {
-		fitness := &vaultpb.InventoryPage{Ring: s.conditions().Rings.Current(), CaughtUp: s.report().Behind == nil}
-		return rpc.Knows(ctx, fitness)
+		ring, r := s.conditions().Rings.Current(), s.report()
+		return rpc.Knows(ctx, &vaultpb.InventoryPage{Ring: ring, CaughtUp: r.Behind == nil, RecipesRead: r.RecipesRead})
 	}
 	held, cancel := context.WithTimeout(ctx, peerTimeout/2)
 	defer cancel()
@@ -224,7 +224,7 @@ func (s server) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 		return nil, errUnreadable
 	}
 	if !page.More {
-		page.Extents = s.committed.encode(false)
+		page.Extents, page.HeldShort = s.committed.encode(false), s.repairState.Load().HeldShort
 	}
 	return page, nil
 }

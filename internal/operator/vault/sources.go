@@ -3,6 +3,8 @@ package vault
 import (
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -11,6 +13,9 @@ import (
 // These bound the entries that are looked through, and the recipes that are read, after one round of repair.
 const roundEntries, roundRecipes = 4096, 64
 
+// While readiness waits for the search, a round reads up to roundEntries recipes, and so many at once.
+const urgentReaders = 16
+
 // A sourceSearch goes through a vault's recipes, oldest first, for those that name a segment which repair doubts (see
 // repair/sources.go). The zero value is ready to use.
 type sourceSearch struct {
@@ -18,6 +23,8 @@ type sourceSearch struct {
 	end    uint64 // the files below this one were there then
 	next   store.Position
 	unread []*shard.Entry
+
+	concurrent bool // read may be called on several goroutines
 }
 
 // advance takes the search some way further. read returns a recipe's sources.
@@ -30,8 +37,11 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 	}
 	unwanted := func(e *shard.Entry) bool { return !p.WantsSources(e) }
 	s.unread = slices.DeleteFunc(s.unread, unwanted)
-	more := true
-	for taken := 0; more && taken < roundEntries && len(s.unread) < roundRecipes; {
+	more, most, readers := true, roundRecipes, 1
+	if s.concurrent && p.State().SourcesUnchecked {
+		most, readers = roundEntries, urgentReaders
+	}
+	for taken := 0; more && taken < roundEntries && len(s.unread) < most; {
 		if s.next.File >= s.end && len(s.unread) > 0 && p.RecipesUnread() {
 			break // Newer recipes must not keep that search from ending.
 		}
@@ -43,11 +53,18 @@ func (s *sourceSearch) advance(own *store.Store, p *repair.Planner, read func(sh
 		taken, more, s.next = taken+len(entries), unfinished, next
 		s.unread = append(s.unread, slices.DeleteFunc(entries, unwanted)...)
 	}
-	for range min(len(s.unread), roundRecipes) {
-		e := s.unread[0]
-		s.unread = s.unread[1:]
-		if sources, err := read(e.Header.Segment); err == nil {
-			p.AddSources(e, sources)
+	batch := s.unread[:min(len(s.unread), most)]
+	s.unread = s.unread[len(batch):]
+	sources, errs := make([][]shard.Segment, len(batch)), make([]error, len(batch))
+	var reading errgroup.Group
+	reading.SetLimit(readers)
+	for i, e := range batch {
+		reading.Go(func() error { sources[i], errs[i] = read(e.Header.Segment); return nil })
+	}
+	_ = reading.Wait() // The errors are in errs.
+	for i, e := range batch {
+		if errs[i] == nil {
+			p.AddSources(e, sources[i])
 		} else {
 			s.unread = append(s.unread, e)
 		}

@@ -22,6 +22,7 @@ package repair
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -388,9 +389,15 @@ func (p *Planner) End() (thorough bool) {
 
 	s := &p.state
 	s.conditions, s.layouts, s.peerCaughtUp = p.conditions, p.layouts(), map[string]bool{}
+	s.PeersReleased, s.PeerHeldShort = 0, false
 	for peer, page := range p.pages {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
+		s.PeersReleased, s.PeerHeldShort = max(s.PeersReleased, page.Released), s.PeerHeldShort || page.HeldShort
+		if !page.Informed {
+			s.PeersReleased = math.MaxUint64
+		}
 	}
+	s.recipesRead, s.SourcesUnchecked = !p.recipesUnread, p.recipesUnread && slices.ContainsFunc(s.layouts, p.noPeerHasRead)
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[wire.LaneID]bool{}
 	s.Unconfirmed, s.Tried, s.Stuck, s.Missing, s.Began = 0, true, false, false, p.began
 	s.HeldShort = false

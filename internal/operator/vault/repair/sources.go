@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -13,7 +14,8 @@ import (
 // confirmed, and that a draw may need, proves that its sources were confirmed and are needed too.
 //
 // A segment that is gone from every vault is listed by none, and so is never doubted. The vault therefore also reads all
-// its recipes once, after its start and after each loss on its disk.
+// its recipes once, after its start and after each loss on its disk. It is not caught up meanwhile, unless a peer has
+// read them already.
 
 // highestBorn has the highest Born of some doubted segments, for each placement.
 type highestBorn map[shard.Placement]uint64
@@ -70,7 +72,7 @@ func (p *Planner) AddSources(e *shard.Entry, sources []shard.Segment) {
 				Segment: source, Limit: math.MaxUint64, Born: recipe.Needs,
 				Placement: recipe.Placement, Shape: recipe.Shape, Index: index,
 			}}
-			p.incomplete[source] = item
+			p.incomplete[source], p.retried = item, time.Time{} // The next round must try it.
 		}
 		if item.users == nil {
 			item.users = map[shard.Segment]uint64{}
@@ -101,3 +103,9 @@ func (p *Planner) expireUsers() {
 
 // RecipesUnread reports whether [Planner.RecipesRead] is still awaited.
 func (p *Planner) RecipesUnread() bool { return p.recipesUnread }
+
+// noPeerHasRead reports whether none of a layout's other homes has said in this round that it has read its recipes.
+func (p *Planner) noPeerHasRead(l layout) bool {
+	hasRead := func(home string) bool { return p.pages[home].GetRecipesRead() }
+	return !slices.ContainsFunc(l.homes(p.conditions.Rings), hasRead)
+}

@@ -48,9 +48,13 @@ type State struct {
 	// confirmed for certain has too few, whatever the others hold.
 	Tried, Stuck, Missing bool
 	// HeldShort stands in for those two if the block has been audited, and a write of the sturdiest code could spare all
-	// the vaults that lack it.
-	HeldShort bool
-	Began     time.Time // of the last round that ended
+	// the vaults that lack it. PeerHeldShort means that a peer says so.
+	HeldShort, PeerHeldShort bool
+	// SourcesUnchecked means that the vault has yet to read its recipes, and that no peer has read them either.
+	SourcesUnchecked bool
+	// PeersReleased is the last epoch whose text an answering peer may have pruned.
+	PeersReleased uint64
+	Began         time.Time // of the last round that ended
 
 	self         string
 	conditions   Conditions // of the last round that ended
@@ -59,6 +63,7 @@ type State struct {
 	peerCaughtUp map[string]bool
 	layouts      []layout // see Planner.layouts
 	lost         int      // see Report.Lost
+	recipesRead  bool
 }
 
 // A Report is what a vault may say about itself and the stored data at one moment.
@@ -76,6 +81,8 @@ type Report struct {
 	Lost int
 	// Guessed means that none of those blocks is known for certain to have been confirmed: see [Committed].
 	Guessed bool
+	// RecipesRead means that the vault is caught up, and has itself checked the sources of its recipes.
+	RecipesRead bool
 
 	redundant bool // the current ring has more than one vault, so it can survive a loss at all
 }
@@ -88,6 +95,7 @@ func (s State) Report(now time.Time, c Conditions) Report {
 		r.Behind = errComparing
 	}
 	r.Behind = cmp.Or(c.Unfit, r.Behind, c.Unfinished)
+	r.RecipesRead = s.recipesRead && r.Behind == nil
 	holds := func(name string) bool { return s.peerCaughtUp[name] || name == s.self && r.Behind == nil }
 	for i, l := range s.layouts {
 		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {

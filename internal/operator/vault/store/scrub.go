@@ -82,8 +82,9 @@ func (s *Store) scrub(ctx context.Context, f *file, limiter *rate.Limiter) (err 
 // Reread retries the files that were missing or unreadable, or that have a gap. It reads a few bytes where each failed, and
 // scans the file again if the result is new. Call it often: until then the file's shards are not
 // served, and Scrub may take many minutes to reach it.
-// It also scans the files in which a read has missed a shard.
+// It also scans the files in which a read has missed a shard, and those that the folder no longer lists.
 func (s *Store) Reread() (err error) {
+	s.suspectUnlisted()
 	for _, f := range s.selectFiles(func(f *file) bool { return f.suspect }) {
 		scanErr := s.rescan(f)
 		err = errors.Join(err, scanErr)
@@ -110,6 +111,18 @@ func (s *Store) Reread() (err error) {
 		}
 	}
 	return err
+}
+
+func (s *Store) suspectUnlisted() {
+	held := s.selectFiles(func(f *file) bool { return !f.absent }) // first, so that the list is newer than each
+	names, err := s.disk.List()
+	for _, f := range held {
+		if _, listed := slices.BinarySearch(names, f.name(shardsSuffix)); !listed && err == nil {
+			s.mu.Lock()
+			f.suspect = true
+			s.mu.Unlock()
+		}
+	}
 }
 
 type rateLimitedReader struct {
