@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"errors"
+
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -28,6 +30,7 @@ type Testimony struct {
 	// Sealed and Archived are the last such epochs as the replica began the list.
 	Sealed, Archived uint64
 	Amendments       uint64
+	Succeeds         bool        // the accord follows a loss
 	Facts            []wire.Hash // the SHA-256 of each one's encoding
 	wire.Signed
 }
@@ -35,8 +38,16 @@ type Testimony struct {
 func (*Testimony) Kind() string { return "testimony" }
 
 func (t *Testimony) Body(c *canon.Coder) {
-	for _, n := range []*uint64{&t.Skip, &t.Through, &t.Unobserved, &t.Sealed, &t.Archived, &t.Amendments} {
+	const succeeds = 1 << 63
+	amendments := t.Amendments
+	if t.Succeeds {
+		amendments |= succeeds
+	}
+	for _, n := range []*uint64{&t.Skip, &t.Through, &t.Unobserved, &t.Sealed, &t.Archived, &amendments} {
 		c.U64(n)
+	}
+	if c.Reading() {
+		t.Amendments, t.Succeeds = amendments&^succeeds, amendments&succeeds != 0
 	}
 	c.U64(&t.Omitted.First)
 	c.U64(&t.Omitted.Last)
@@ -44,7 +55,12 @@ func (t *Testimony) Body(c *canon.Coder) {
 	canon.List(c, &t.Facts, (*wire.Hash).Code)
 }
 
-func (t *Testimony) Verify(a *wire.Accord) error { return a.CheckSigned(t, t.Sealed+1, wire.Replica) }
+func (t *Testimony) Verify(a *wire.Accord) error {
+	if t.Succeeds && a.Loss() == nil {
+		return errors.New("the accord succeeds one whose record was lost, but that loss is left out")
+	}
+	return a.CheckSigned(t, t.Sealed+1, wire.Replica)
+}
 
 // LastSummary returns the last epoch whose summary the testimony should list.
 func (t *Testimony) LastSummary() uint64 {

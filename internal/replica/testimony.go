@@ -22,7 +22,7 @@ func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Fact
 	}
 	t := &evidence.Testimony{
 		Scope:  evidence.Scope{Skip: req.After, Through: req.Through, Unobserved: req.Skip},
-		Sealed: state.LastSealed(), Archived: state.LastArchived(),
+		Sealed: state.LastSealed(), Archived: state.LastArchived(), Succeeds: state.Accord.Loss() != nil,
 	}
 	observed := []ledger.EpochRange{{Skip: t.Unobserved}}
 	if len(req.Omitted) == 2 && req.Omitted[0] > 0 {

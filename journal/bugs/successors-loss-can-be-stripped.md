@@ -8,6 +8,8 @@
 
 **Fix.** A successor's nonce begins with a mark, which the identity covers. Without its loss, such an accord supports no claim, and a dossier of all sites is unsound. To put the predecessor in the roster would have changed a format that three clients parse, and left single sites open.
 
-**Cost.** Successors that an earlier release made have no mark, and stay open to this.
+Successors that an earlier release made have no mark. So each replica's testimony now says whether its accord has a loss, and is invalid without it.
 
-**Test.** `TestADossierCannotLeaveASuccessorsLossOut`.
+**Cost.** One bit in a testimony. Nothing can be added to a dossier that was exported before the upgrade.
+
+**Test.** `TestADossierCannotLeaveASuccessorsLossOut`, `TestASuccessorsTestimonyIsInvalidWithoutItsLoss`.
