@@ -53,3 +53,12 @@ func TestALossSignsItsViolations(t *testing.T) {
 		t.Errorf("they can be taken out, or the signature is unsound: %v", whole)
 	}
 }
+
+func TestOnePartyCannotPassForTwoInAnotherAlphabet(t *testing.T) {
+	for _, name := range []string{"ᎪᏟᎷᎬ ᏞᎪᏴ", "ꓮꓚꓟꓰ ꓡꓮꓐ", "Acme Iab", "Acme 1ab", "Acme Lɑb"} {
+		nodes := []wire.Node{{Name: "a", Role: wire.Checker, Party: "Acme Lab"}, {Name: "b", Role: wire.Checker, Party: name}}
+		if accord.CheckIndependence(nil, nodes) == nil {
+			t.Errorf("%s passes for another party", name)
+		}
+	}
+}

@@ -69,10 +69,12 @@ func unnamed(role wire.Role) string {
 	return fmt.Sprintf("not every %s has a party: name it in brackets above its host, or as party in the terms", role)
 }
 
-// Each of these Cyrillic and Greek letters looks, in one case or both, like the Latin letter below it.
+// Each of these characters looks, in one case or both, like the Latin letter below it.
 var (
-	lookAlikes = []rune("авекмнорстухѕіјԁԛԝӏ" + "αβεζηικμνορτυχ")
-	latinTwins = []rune("abekmhopctyxsijdqwl" + "abezhikmnoptyx")
+	lookAlikes = []rune("авекмнорстухѕіјԁԛԝӏ" + "αβεζηικμνορτυχ" + "01i|ıɩɑɡǀһү" +
+		cases.Fold().String("ᎪᏴᏟᎠᎬᏀᎻᎥᎫᏦᏞᎷᏢᎡᏚᎢᏙᎳᎩᏃ"+"ꓮꓐꓚꓓꓰꓝꓖꓧꓲꓙꓗꓡꓟꓠꓳꓑꓣꓢꓔꓴꓦꓪꓫꓬꓜ"+"ⲀⲂⲤⲈⲎⲒⲔⲘⲚⲞⲢⲦⲬⲨⲌ"))
+	latinTwins = []rune("abekmhopctyxsljdqwl" + "abezhlkmnoptyx" + "olllllaglhy" +
+		"abcdeghljklmprstvwyz" + "abcdefghljklmnoprstuvwxyz" + "abcehlkmnoptxyz")
 )
 
 // likeLatin matches a letter of an alphabet in which many look Latin.

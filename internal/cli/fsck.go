@@ -8,15 +8,20 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 )
 
 // fsckCmd checks a stopped node's files. A vault has two parts to check: its shards, which are erasure-coded pieces of requests
@@ -75,9 +80,7 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 	if leaves, problems := epochlog.Check(c.Data, a); leaves+len(problems) > 0 {
 		rows = append(rows, fsckRow{"log", fmt.Sprintf("%d roots", leaves), texts(problems...)})
 	}
-	if _, err := config.LoadAccord(filepath.Join(c.Data, "amended.toml")); !errors.Is(err, fs.ErrNotExist) {
-		rows = append(rows, fsckRow{"accord", "amended.toml", texts(err)})
-	}
+	rows = append(rows, c.checkOtherFiles(a)...)
 	if len(rows) == 0 && process.IsMarked(c.Data) { // A replayer stores nothing.
 		rows = append(rows, fsckRow{"state", "0 files", texts()})
 	}
@@ -85,6 +88,43 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards, and no state files", c.Data)
 	}
 	return rows, nil
+}
+
+// checkOtherFiles checks the files that have formats of their own. It leaves out the counts of verdicts, which are a cache.
+func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
+	check := func(part, pattern string, judge func(name string, data []byte) error) {
+		names, _ := fs.Glob(os.DirFS(c.Data), pattern)
+		for _, name := range names {
+			data, err := os.ReadFile(filepath.Join(c.Data, name))
+			if err == nil {
+				err = judge(name, data)
+			}
+			rows = append(rows, fsckRow{part, name, texts(err)})
+		}
+	}
+	check("accord", "amended.toml", func(name string, _ []byte) error {
+		_, err := config.LoadAccord(filepath.Join(c.Data, name))
+		return err
+	})
+	check("records", lanewriter.UnsealedFile, func(_ string, data []byte) error {
+		if n := lanewriter.Unreadable(data); n > 0 {
+			return fmt.Errorf("its last %d bytes cannot be read", n)
+		}
+		return nil
+	})
+	check("clock", "ticks", func(_ string, data []byte) error {
+		if _, sound := ledgertime.Decode(data, a.ID()); !sound {
+			return node.ErrDamaged
+		}
+		return nil
+	})
+	check("violations", console.ViolationsFile, func(_ string, data []byte) error {
+		if lines := recount.DamagedLines(a, data); len(lines) > 0 {
+			return fmt.Errorf("its lines %v are damaged: the office adds what they held, and you may then delete them", lines)
+		}
+		return nil
+	})
+	return rows
 }
 
 // checkStores checks the folder as a vault's if it holds shards, and otherwise as a replica's.

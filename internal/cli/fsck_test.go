@@ -31,4 +31,7 @@ func TestFsckJudgesTheFoldersOfOtherRoles(t *testing.T) {
 	want(0, config.UpdateAccord(amended, a), leaves.Put(1, []byte("root")))
 	want(1, os.WriteFile(amended, []byte("damaged"), 0o600))
 	want(2, leaves.Disk.Write(leaves.Name, 9, []byte{0x55}))
+	for i, name := range []string{"unsealed", "ticks", "violations.v5"} {
+		want(3+i, os.WriteFile(filepath.Join(c.Data, name), []byte("this file is damaged"), 0o600))
+	}
 }

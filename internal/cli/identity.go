@@ -30,8 +30,11 @@ type ClientFlags struct {
 // Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
 // replica's own counts. It caches its counts under cache/ in the folder given by --dir.
 func (f ClientFlags) Reader(self *node.Self) *recount.Reader {
-	return recount.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v4"))
+	return recount.NewReader(self, commandsCache(f.Dir, self.Name))
 }
+
+// commandsCache returns where in a party's folder the commands cache what they have verified with a node's key.
+func commandsCache(dir, name string) string { return filepath.Join(dir, "cache", name+".verified.v4") }
 
 // read reads the verdicts, findings and coverage of the inspection's whole life. It also returns the accord,
 // with any amendments that it learned of on the way.

@@ -92,13 +92,20 @@ func (f lossFlags) newestAccepted(a *wire.Accord) (epoch uint64, root wire.Hash,
 }
 
 // violations counts those that the offices on this host have verified, under the accord and those before it.
-func (f lossFlags) violations(a *wire.Accord) (most uint64, _ error) {
+func (f lossFlags) violations(a *wire.Accord, through uint64) (most uint64, _ error) {
 	for _, name := range officesAtHand(site.Dir(f.Dir), a) {
 		kept, err := recount.NewKeeper(a, filepath.Join(f.data(name), console.ViolationsFile)).Recall()
 		if err != nil {
 			return 0, fmt.Errorf("cannot read the violations that %s has kept, so nothing was signed: %w", name, err)
 		}
-		most = max(most, kept.Violations())
+		self, err := f.identify(a, name)
+		if err != nil {
+			return 0, err
+		}
+		for _, cache := range []string{filepath.Join(self.Dir, "verified.v4"), commandsCache(f.Dir, name)} {
+			most = max(most, recount.ViolationsKnown(self, kept, cache, through))
+		}
+		self.Close()
 	}
 	return most + cmp.Or(a.Loss(), new(wire.Loss)).Violations, nil
 }
@@ -195,7 +202,8 @@ type lossDeclareCmd struct {
 	Out     string   `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
 	Replace []string `sep:"none" placeholder:"NAME=FILE.pub[@HOST:PORT]" help:"Give a replica whose host is lost a new key, and perhaps a new address. May be repeated."`
 
-	NothingAccepted bool `help:"Sign although the office's folder has no accepted root, as when its disk is lost too."`
+	NothingAccepted bool   `help:"Sign although the office's folder has no accepted root, as when its disk is lost too."`
+	Violations      uint64 `placeholder:"N" help:"Carry at least so many violations, if more are proved than this host has."`
 }
 
 func (c lossDeclareCmd) Run(ctx context.Context) error {
@@ -218,9 +226,10 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if loss.Epoch == 0 && !c.NothingAccepted {
 		return fmt.Errorf("%s has no root that the office accepted, so nothing was signed: check --data; if the office has really accepted none, or its disk is lost too, add --nothing-accepted", self.Dir)
 	}
-	if loss.Violations, err = c.violations(a); err != nil {
+	if loss.Violations, err = c.violations(a, loss.Epoch); err != nil {
 		return err
 	}
+	loss.Violations = max(loss.Violations, c.Violations)
 	terms := *a.Latest()
 	terms.Nonce = accord.NewSuccessorNonce()
 	if err := replaceReplicas(&terms, c.Replace); err != nil {
@@ -256,6 +265,8 @@ func (c lossDeclareCmd) checkOtherOffices(ctx context.Context, self *node.Self, 
 				"stop this office, and declare the loss on the host of %s", epoch+1, n.Name)
 		} else if err != nil {
 			fmt.Printf("%s may have a later root (%v). Unless its disk is lost, run \"loss resume\" there first.\n", n.Name, err)
+		} else {
+			fmt.Printf("%s may have verified more violations, so run \"loss resume\" there first.\n", n.Name)
 		}
 	}
 	return nil
@@ -349,6 +360,13 @@ func (c lossResumeCmd) checkCurrent(a *wire.Accord, loss *wire.Loss) error {
 	if epoch > loss.Epoch {
 		return fmt.Errorf("it was signed at epoch %d, and the office has since accepted epoch %d: "+
 			"declare the loss again, on this host", loss.Epoch, epoch)
+	} else if err != nil {
+		return err
+	}
+	known, err := c.violations(a, loss.Epoch)
+	if known > loss.Violations {
+		return fmt.Errorf("it carries %d violations, and this office has verified %d: "+
+			"declare the loss again, with --violations %[2]d", loss.Violations, known)
 	}
 	return err
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -66,7 +68,7 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		return nil, err
 	}
 	h, seen := &history{proofs: map[int][]byte{}}, map[wire.Release]int{}
-	lines := newLineScanner(file)
+	lines, used := newLineScanner(file), usedReceipts{}
 	var unfinished bool
 	lines.Split(func(data []byte, atEOF bool) (n int, line []byte, err error) {
 		n, line, err = scanAnyLines(data, atEOF)
@@ -98,6 +100,9 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			}
 		}
 		row.proved = err != nil && len(e.Proof) > 0 && holdsUnderAnotherAccord(verifier, &e)
+		if err == nil {
+			err = used.add(&e)
+		}
 		row.site = h.siteOf(verifier, &e)
 		if keepLines {
 			h.lines = append(h.lines, bytes.Clone(line))
@@ -138,6 +143,30 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		check(number+i, line, false)
 	}
 	return h, lines.Err()
+}
+
+// usedReceipts has, for the leaf of each valid receipt, when its request was sent.
+type usedReceipts map[receiptLeaf]time.Time
+
+// A receiptLeaf is what the tap signed for. Anybody can change a receipt's other parts.
+type receiptLeaf struct {
+	root wire.Hash
+	leaf uint32
+}
+
+// add fails if an exchange's receipt has answered another request.
+func (u usedReceipts) add(e *receipt.Exchange) error {
+	r, err := evidence.ParseReceipt(e.Receipt)
+	if err != nil || e.Sent.IsZero() {
+		return nil
+	}
+	leaf := receiptLeaf{r.Release.Root, r.Leaf}
+	if sent, used := u[leaf]; used && !sent.Equal(e.Sent) {
+		return fmt.Errorf("the request sent at %s got this very answer too, so the tap saw only one of the two",
+			sent.Format(time.RFC3339))
+	}
+	u[leaf] = e.Sent
+	return nil
 }
 
 // errNoAccord is for a line that cannot be judged either way, since only the accord's identity is known and not its keys.

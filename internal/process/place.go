@@ -119,12 +119,11 @@ func checkPlace(self *node.Self, store string, table mountTable, note string) er
 func checkFstab(folder, fstab string, table mountTable) error {
 	for line := range strings.Lines(fstab) {
 		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) || fields[0] == fields[1] {
 			continue
 		}
 		point := resolve(unescape(fields[1]))
-		mounted := func(m mount) bool { return inside(m.point, point) && inside(folder, m.point) }
-		if point != "/" && inside(folder, point) && !slices.ContainsFunc(table, mounted) {
+		if inside(folder, point) && !inside(table.diskOf(folder).point, point) {
 			return fmt.Errorf("no disk is mounted at %s, where /etc/fstab has one for this node's data: mount it", point)
 		}
 	}

@@ -172,6 +172,10 @@ func TestAFirstStartWaitsForTheDiskThatTheHostDeclares(t *testing.T) {
 	if checkFstab("/srv/my disk/vault", fstab, parseMounts(root)) == nil {
 		t.Error("it ran on the bare mount point")
 	}
+	const sandbox = "2 1 8:0 /srv/my\\040disk/vault /srv/my\\040disk/vault rw\n"
+	if checkFstab("/srv/my disk/vault", fstab, parseMounts(root+sandbox)) == nil {
+		t.Error("it took a folder that is bound onto itself for the disk")
+	}
 	mounted := checkFstab("/srv/my disk/vault", fstab, parseMounts(root+disk))
 	if err := errors.Join(mounted, checkFstab("/srv/vault", fstab, parseMounts(root))); err != nil {
 		t.Error(err)

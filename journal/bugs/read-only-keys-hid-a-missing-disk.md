@@ -6,7 +6,9 @@
 
 **Cause.** A node that could not write its note of mounts only warned. Nothing guarded a first start.
 
-**Fix.** A node that has a disk of its own refuses to start unless the note says so. Any start is refused while `/etc/fstab` has an unmounted disk for the folder. A first start on a host that declares the disk nowhere cannot be told from one that has none.
+**Fix.** A node that has a disk of its own refuses to start unless the note says so. Any start is refused while `/etc/fstab` has an unmounted disk for the folder. A folder that a sandbox binds onto itself passed for that disk at first.
+
+A first start on a host that declares the disk nowhere cannot be told from one that has none. Nor can the disk's late coming be told from a replacement, on which a node must start. If that happens to more vaults than the code spares, their text stays hidden under the mount until somebody copies it.
 
 **Cost.** Read-only keys need `CACHE_DIRECTORY`, which the unit and the chart set.
 

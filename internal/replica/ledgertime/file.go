@@ -41,13 +41,20 @@ func (f *file) load() (uint64, error) {
 	if err != nil && disk.Classify(err) != disk.Absent {
 		return 0, err
 	}
-	for at := 0; at+slotBytes <= len(data); at += slotGap {
-		if count := binary.BigEndian.Uint64(data[at:]); string(f.encode(count)) == string(data[at:][:slotBytes]) {
-			f.count = max(f.count, count)
-		}
-	}
+	f.count, _ = Decode(data, f.accord)
 	f.loaded = true
 	return f.count, nil
+}
+
+// Decode returns the count in the file's content, if either slot is sound.
+func Decode(data []byte, accord wire.Hash) (highest uint64, sound bool) {
+	f := file{accord: accord}
+	for at := 0; at+slotBytes <= len(data); at += slotGap {
+		if count := binary.BigEndian.Uint64(data[at:]); string(f.encode(count)) == string(data[at:][:slotBytes]) {
+			highest, sound = max(highest, count), true
+		}
+	}
+	return highest, sound
 }
 
 // store makes a count durable.
