@@ -75,7 +75,7 @@ func (g *Gaps) code(c *canon.Coder, most uint32) {
 }
 
 // A Watch is one replica's signed account of an epoch, by its own monotonic clock. In Down is the time for which it was
-// not running, or saw ledger time stand still. Only while it was not running does it go by its wall clock.
+// not running, or saw ledger time stand still. Only across a restart of its machine does it go by its wall clock.
 //
 // A replica keeps replacing its watch with a longer version, until the epoch is sealed. A majority's final watches then
 // give the epoch's [Timesheet].
@@ -105,6 +105,10 @@ type Watch struct {
 	// From and To are the ledger times at which the replica saw the epoch open, and last looked. Only replicas use them,
 	// to catch up with each other. A final watch has neither.
 	From, To time.Duration
+	// Boot names one start of the replica's machine, or is 0. Booted is the machine's age at the watch's end. With these a
+	// replica times its own stop. A final watch has neither.
+	Boot   uint64
+	Booted time.Duration
 	wire.Signed
 }
 
@@ -118,7 +122,20 @@ func (w *Watch) Replaces(other *Watch) bool { return !other.Final && (w.Final ||
 
 func (w *Watch) Body(c *canon.Coder) {
 	codeCount(c, &w.Epoch)
-	c.Bool(&w.Final)
+	const final, withBoot = 1, 2
+	form := uint8(withBoot * min(w.Boot, 1))
+	if w.Final {
+		form = final
+	}
+	canon.Enum(c, &form, withBoot)
+	if c.Reading() {
+		w.Final, w.Boot, w.Booted = form == final, 0, 0
+	}
+	if form == withBoot {
+		c.U64(&w.Boot)
+		c.Require(w.Boot > 0, "an empty boot is not left out")
+		codeShort(c, &w.Booted)
+	}
 	w.Gaps.code(c, MostStretches)
 	codeShort(c, &w.Slept)
 	c.Require(w.Slept <= LongestEpoch, "the epoch is too long")

@@ -53,7 +53,7 @@ That is 1 to 2% of the tap's time, which is within the noise, and includes the v
 ## What is left
 
 - Records arrive in real time. A replica sees when an unstreamed answer began and ended, and a client can watch the lane grow through its receipts.
-- Above eight open answers, or eight endings a second, only [a frame that is mostly one answer](bugs/lone-frames-not-padded.md) is padded. An office that makes that traffic itself can subtract it.
+- Above eight endings a second, only [a frame that is mostly one answer](bugs/lone-frames-not-padded.md) is padded. An office that makes that traffic itself meets [noise](bugs/office-subtracts-its-own-traffic.md).
 - The office sees which samples share an opening. Where answers overlap and samples are dense, that shows roughly where one ended.
 - A stream's stalls under a schedule depend on its text, and an answer displaces idle work. Neither was measured.
 - The seals show in which epochs an unstreamed answer began and ended.

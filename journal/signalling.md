@@ -175,3 +175,17 @@ One more channel is not measured: the gateways' connections and refusals show in
 
 In the other direction, into the cluster, Tapseal limits very little: prompts carry about 1.5 billion bits a second, and each request may also carry an
 `Authorization` header of up to about 16 KiB that is never retained.
+
+## Why the lanes' channel stays
+
+We looked again for a way to close it. None of these was built.
+
+| Option | What is left, or goes wrong |
+|---|---|
+| Send records only on ticks | It removes 13 of a frame's 50 bits. How many frames a tick has remains |
+| A sixth of the frames | At 37 bits each, 50 a second still carry about what the trial did |
+| Frames of one size, at one rate | Each must be as large as the link's peak. Samples by byte would fall in the padding, which is the dilution that the volume is there to stop |
+| All three | Each answer needs a record, and the operator chooses in which tick it ends. Holding every record for `max_age` would hide that, but puts each verdict off by an hour, and a tap's crash would leave an hour of answers unended |
+| Count the frames' bits against a limit | An honest gateway's frames are as irregular as a cheat's, so any limit that passes one passes the other |
+
+Even with no records at all, the seals must count refusals and cut answers, which the operator chooses. So a reader of the evidence can always be signalled to. The channel reaches only the replicas' keepers and whoever watches their wires.

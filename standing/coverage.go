@@ -133,7 +133,8 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 		seen, overspent,
 		c.earlierBypassDoubts(p, e.Findings), p.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, p, e.Findings))
 	if len(sheets) > 0 {
-		doubts = slices.Concat(doubts, c.probeDoubts(a, reports, p.First), unprobedStretches(a, own, sheets))
+		doubts = slices.Concat(doubts, c.probeDoubts(a, reports, p.First), unprobedStretches(a, own, sheets),
+			lostTime(a, e, own, sheets))
 	}
 	switch doubt := strings.TrimSpace(strings.Join(doubts, " ")); {
 	case len(concealed) > 0:

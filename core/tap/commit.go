@@ -44,6 +44,7 @@ type commit struct {
 	frame      link.Frame  // with no pieces, for a connection's end
 	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
 	pieces     []hashedPiece
+	others     bool // more than one answer was open on the connection
 	quiet      bool // few answers were open on the connection; see padding.go
 
 	slots  []link.Slot // these two are in the order of the tree's leaves
@@ -208,7 +209,7 @@ func (c *conn) check(m *commit) error {
 	for i := range f.Pieces {
 		m.exchanges = append(m.exchanges, c.open[f.Pieces[i].Exchange])
 	}
-	m.quiet = c.quiet()
+	m.quiet, m.others, m.admitted = c.quiet(), len(c.open)-len(c.seeds) > 1, c.session.counters.Admitted
 	c.session.mu.Unlock()
 
 	for _, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
@@ -319,7 +320,8 @@ func (s *session) append(records []wire.Record) (first, end uint64) {
 			s.counters.IdleCredit += records[i].Credit
 		}
 	}
-	s.counters.Delivered = s.delivered.Load() / wire.DeliveredUnit * wire.DeliveredUnit
+	delivered := uint64(max(int64(s.delivered.Load()-s.undelivered.Load()), 0))
+	s.counters.Delivered = max(s.counters.Delivered, delivered/wire.DeliveredUnit*wire.DeliveredUnit)
 	s.counters.Oldest = min(s.oldestOpen(), s.oldestHeld())
 	s.appended = true
 	s.counters.Draining = s.draining.Load()

@@ -6,6 +6,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,8 +28,8 @@ import (
 // The client waits for none of this. journal/padding.md has the measurements, and the designs that lost.
 
 const (
-	// padRate is the most answers a second that one connection pads. Beyond that, or beyond [wire.FewPieces] open answers,
-	// they hide each other, unless one fills a frame.
+	// padRate is the most answers a second that one connection pads. Beyond that they hide each other, unless
+	// one fills a frame.
 	padRate = 8
 	// The records that pad an answer which took less than this are appended at once.
 	quickAnswer = 100 * time.Millisecond
@@ -37,10 +38,11 @@ const (
 // A tally counts a connection's frame records with output.
 type tally struct{ records, bytes uint64 }
 
-// padding is a connection's state for this file. It is guarded by session.mu, apart from the first two fields.
+// padding is a connection's state for this file. It is guarded by session.mu, apart from the first three fields.
 type padding struct {
 	key     *link.RecordKey // nil if the gateway gave none; nothing is then masked or padded
 	limiter *rate.Limiter
+	noised  [2][65]uint64 // for the bytes delivered, and those recorded: the last epoch with noise of each size
 
 	recorded tally
 	latest   time.Time  // when recorded last grew
@@ -56,6 +58,7 @@ type length struct {
 	before tally     // the connection's, at its first piece
 	began  time.Time // when that came
 	padded bool      // set with its last piece
+	noise  uint32    // likewise; see [conn.noise]
 
 	// Once the answer has ended, these are guarded by session.mu.
 	hold      bool   // it is being padded by repeats
@@ -107,18 +110,19 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			extra += uint32(more)
 		}
 	}
-	var size, filled, largestUnpadded uint32
+	var size, filled, largestUnpadded, noise uint32
 	for i, x := range m.exchanges {
 		p, l := &m.frame.Pieces[i], &x.length
 		even := x.evenSize(p)
 		last := uint64(wire.Padded(even))
 		l.alone, size, filled = l.alone+last, size+p.Size(), filled+even
+		allowed := c.padding.key != nil && p.Finish.Complete() && c.padding.limiter.Allow()
 		switch {
 		case c.padding.key == nil:
 		case !p.Finish.Complete() && (p.Size() < 1<<10 || x.isSeed() || x.call.Streamed()):
 		case !p.Finish.Complete(): // some of many embeddings
 			largestUnpadded = max(largestUnpadded, p.Size())
-		case !m.quiet || !c.padding.limiter.Allow():
+		case !allowed:
 			largestUnpadded = max(largestUnpadded, p.Size())
 		case last < l.alone && !x.call.Streamed(): // the rest of them
 			l.padded, largestUnpadded = true, max(largestUnpadded, p.Size())
@@ -128,6 +132,17 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			l.padded = true
 			roundUp(l.alone)
 		}
+		if c.padding.key == nil || !p.Finish.Complete() {
+			continue
+		}
+		if !allowed || !x.beganQuiet {
+			c.session.undelivered.Add(c.noise(&c.padding.noised[0], uint64(x.size+p.Size())))
+		}
+		if l.hold && (m.others || m.admitted > x.number) {
+			l.noise = c.noiseBytes(l)
+		} else if !allowed && (len(m.exchanges) > 1 || last < l.alone) {
+			noise += c.noiseBytes(l)
+		}
 	}
 	more := wire.Padded(filled) - wire.Padded(size)
 	if more > 0 && m.quiet && c.session.quota.takePadding(uint64(more)) {
@@ -136,7 +151,27 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 	if 2*largestUnpadded > size { // However busy the link is, the frame's size would be close to that answer's.
 		roundUp(uint64(wire.Padded(size) + extra))
 	}
-	return extra
+	return extra + noise
+}
+
+// noise returns a random amount by which to miscount an answer that ends beside others. Whoever made those could
+// otherwise subtract them from a seal's totals. It hides every answer of its size in its epoch, so the rest get 0.
+func (c *conn) noise(noised *[65]uint64, size uint64) uint64 {
+	published, _ := c.session.relay.Published()
+	class := bits.Len64(size)
+	if noised[class] > published {
+		return 0
+	}
+	noised[class] = published + 1
+	return rand.Uint64N(1 << class)
+}
+
+func (c *conn) noiseBytes(l *length) uint32 {
+	n := c.noise(&c.padding.noised[1], max(l.alone, 1)-1) &^ 31
+	if !c.session.quota.takePadding(n) {
+		return 0
+	}
+	return uint32(n)
 }
 
 // evenSize returns the size that a piece is recorded with. Log-probabilities hold their tokens' own bytes, so the sizes
@@ -193,6 +228,9 @@ func (c *conn) record(records []wire.Record, all bool) (first, end uint64) {
 				p.count(size, due)
 				continue
 			}
+		}
+		if noise := h.x.length.noise; noise > 0 {
+			records = append(records, h.repeat(noise))
 		}
 		records, h.x.length.hold = append(records, h.record), false
 		c.session.settle(h.x)

@@ -56,6 +56,7 @@ type session struct {
 	halted      atomic.Bool   // the lane could not commit when maintain last looked, so it hands out no seeds
 	offered     atomic.Bool   // some gateway has said that it is serving
 	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
+	undelivered atomic.Uint64 // the noise that is taken from it
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.

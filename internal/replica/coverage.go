@@ -29,6 +29,7 @@ type timekeeper struct {
 }
 
 func (t *timekeeper) start(tasks *tasks) {
+	t.watcher.Boot = bootID()
 	tasks.repeat("keeping watch", rules.LookEvery, t.keepWatch())
 	tasks.repeat("certifying time", rules.TickEvery, t.certifyTime())
 }

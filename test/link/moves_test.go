@@ -1,7 +1,6 @@
 package link
 
 import (
-	"errors"
 	"io"
 	"regexp"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestAnOrderlyStopAfterACrashCutsNothing(t *testing.T) {
@@ -206,11 +204,9 @@ func TestOthersTrafficDoesNotEndThePadding(t *testing.T) {
 		}
 		x.answer("a", wire.Stop)
 		client.rest()
-		var broken error
 		if size := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 1 }).Counters.Bytes; size < 16*32 {
-			broken = errors.New("the answer was not padded")
+			t.Error("the answer was not padded")
 		}
-		knownbug.Shows(t, broken, "not padded")
 	})
 }
 

@@ -1,12 +1,10 @@
 package rules_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestOnlyASuspensionCountsAsTimeWhereTheMachineCanTell(t *testing.T) {
@@ -29,15 +27,21 @@ func TestOnlyASuspensionCountsAsTimeWhereTheMachineCanTell(t *testing.T) {
 }
 
 func TestAnOutageShowsThoughClocksWentBackDuringIt(t *testing.T) {
-	v, all := newVigil(t, vigilNodes(t, 4)), []int{0, 1, 2, 3}
-	v.restart(time.Minute, all...)
-	for i := range all {
-		v.clocks[i] -= time.Minute
+	for _, change := range []time.Duration{-time.Minute, -time.Hour, time.Hour} {
+		v, all := newVigil(t, vigilNodes(t, 4)), []int{0, 1, 2, 3}
+		v.boot = 1
+		v.run(time.Second)
+		v.restart(time.Minute, all...)
+		for i := range all {
+			v.clocks[i] += change
+		}
+		v.run(5 * time.Second)
+		for i := range all { // The machines are young, but their clocks have no stop to make up for.
+			v.clocks[i] += time.Hour
+		}
+		v.run(5 * time.Second)
+		if down := v.seal().Down.Total(); down < time.Minute || down > time.Minute+time.Second {
+			t.Errorf("if the clocks change by %v, a minute's outage shows as %v", change, down)
+		}
 	}
-	v.run(10 * time.Second)
-	var broken error
-	if down := v.seal().Down.Total(); down < time.Minute {
-		broken = fmt.Errorf("a minute's outage shows as %v", down)
-	}
-	knownbug.Shows(t, broken, "outage shows as")
 }

@@ -30,9 +30,10 @@ type Sight struct {
 }
 
 // A Watcher turns what a replica sees into watches. Its moments are in uptime, which is the monotonic clock since the
-// process started. Set Name before the first call. It is safe for concurrent use.
+// process started. Set Name and Boot before the first call. It is safe for concurrent use.
 type Watcher struct {
 	Name string // of the replica
+	Boot uint64 // see [evidence.Watch.Boot]
 
 	mu     sync.Mutex
 	open   evidence.Watch // up to the last look; its Epoch is 0 before the first
@@ -45,6 +46,7 @@ type Watcher struct {
 
 	missed  uint64 // the last epoch that was sealed before its first look
 	blank   bool   // it had no saved watch then
+	byWall  bool   // only the wall clock could time its last stop
 	untimed bool   // its clock went back while it was stopped, and it has closed no epoch since
 
 	reported  uint64        // the last epoch for whose seal this replica made a report
@@ -124,7 +126,7 @@ func (w *Watcher) unseen(s State, now time.Duration) time.Duration {
 	if s.Boot != nil {
 		w.booted = s.Boot()
 	}
-	if min(before, w.booted) < clockSettles {
+	if age := min(before, w.booted); age == 0 || w.byWall && age < clockSettles {
 		return s.Wall.Round(0).Sub(w.open.Date) - (now - w.looked)
 	}
 	return max(w.booted-before-(now-w.looked), 0)
@@ -164,7 +166,8 @@ func (s State) noteBegan(unixMilli uint64) []kv.Entry {
 	return []kv.Entry{beganKey.entry(unixMilli)}
 }
 
-// resume begins with the replica's last saved watch, or else at the last timesheet. The wall clock times the rest.
+// resume begins with the replica's last saved watch, or else at the last timesheet. The machine's age times the rest,
+// or the wall clock if the machine has restarted too.
 func (w *Watcher) resume(s State, now time.Duration) {
 	w.open, w.missed = evidence.Watch{Epoch: s.LastTimed() + 1, Date: s.Wall}, s.LastSealed()
 	w.blank = s.lastWatch(w.Name) == nil
@@ -182,6 +185,10 @@ func (w *Watcher) resume(s State, now time.Duration) {
 		w.open.Date = slices.MinFunc([]time.Time{w.open.Date, time.UnixMilli(int64(began))}, time.Time.Compare)
 	}
 	pause := s.Wall.Sub(w.open.Date)
+	w.byWall = s.Boot == nil || s.Now() > 0
+	if s.Boot != nil && w.Boot != 0 && w.Boot == w.open.Boot {
+		pause, w.byWall = s.Boot()-w.open.Booted, false
+	}
 	w.untimed = pause < -time.Second
 	if w.untimed {
 		w.open.Slept = evidence.LongestEpoch
@@ -218,6 +225,10 @@ func (w *Watcher) offset(moment time.Duration) time.Duration {
 func (w *Watcher) until(s State, now time.Duration) (open evidence.Watch, down bool) {
 	open, down = w.open, w.down || now-w.ticked > evidence.LongestStall
 	open.Length, open.Date = min(w.offset(now), evidence.LongestEpoch), s.Wall.Round(0)
+	open.Boot, open.Booted = 0, 0
+	if w.booted > 0 && w.Boot != 0 {
+		open.Boot, open.Booted = w.Boot, w.booted+now-w.looked
+	}
 	if down {
 		open.Down = widened(open.Down.With(w.offset(w.ticked), open.Length))
 	}
@@ -308,6 +319,7 @@ func (w *Watcher) placeCut(s State) (ready bool) {
 // splitWatch returns the final watch that has the first part of an open one, which it turns into the next epoch's.
 func splitWatch(open *evidence.Watch, length time.Duration) *evidence.Watch {
 	closed := *open
+	closed.Boot, closed.Booted = 0, 0
 	closed.Later = open.Within(length, open.Length)
 	closed.Final, closed.Gaps, closed.Date = true, open.Within(0, length), open.Date.Add(length-open.Length)
 	open.Epoch, open.Gaps, open.Slept, open.From = open.Epoch+1, closed.Later, 0, open.To

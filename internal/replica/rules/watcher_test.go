@@ -23,6 +23,7 @@ type vigil struct {
 	*rulestest.World
 	watchers []*rules.Watcher
 	clocks   []time.Duration // how wrong each one's is
+	boot     uint64          // of every machine, or 0 if they do not know their age
 
 	sight   rules.Sight
 	dark    bool          // the tap is away
@@ -66,6 +67,9 @@ func (v *vigil) step(d time.Duration, paused ...int) {
 func (v *vigil) seenBy(i int) rules.State {
 	state := v.As(v.watchers[i].Name)
 	state.Wall = state.Wall.Add(v.clocks[i])
+	if v.boot > 0 {
+		v.watchers[i].Boot, state.Boot = v.boot, func() time.Duration { return v.Clock }
+	}
 	return state
 }
 

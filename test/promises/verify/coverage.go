@@ -7,7 +7,13 @@ func (a *Accord) Watch(data []byte) (silent []string, _ error) {
 	r := &reader{data: data}
 	r.require(r.name() == "epoch-watch", "not a watch")
 	body := r.at
-	epoch, final := r.count(), r.bool()
+	epoch, form := r.count(), r.u8()
+	final := form == 1
+	r.require(form <= 2, "the watch has an unknown form")
+	if form == 2 {
+		r.require(r.u64() > 0, "the watch names no boot")
+		r.count()
+	}
 	r.require(epoch > 0, "the watch has no epoch")
 	_, silent = r.gaps()
 	_, _, _ = r.count(), r.count(), r.count() // slept, the date and the odometer
