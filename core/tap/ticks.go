@@ -184,9 +184,8 @@ func (s *session) runTicks(ctx context.Context) {
 // releaseCommitted hands over the ticks whose records are committed, and returns the others, which must wait for the next
 // tick. The operator might have made them late, by keeping the replicas busy, so each counts as a stall.
 func (s *session) releaseCommitted(committing []*commit) []*commit {
-	_, committed := s.writer.Sizes()
 	for err := s.writer.Err(); len(committing) > 0; committing = committing[1:] {
-		if m := committing[0]; m.end <= committed {
+		if m := committing[0]; s.writer.IsSafe(m.end) {
 			s.handOver(m, nil)
 		} else if err != nil && !s.writer.WorthWaiting() {
 			s.handOver(m, err)

@@ -1,8 +1,10 @@
 package lanewriter
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -15,12 +17,14 @@ const (
 	runBytes     = 256 << 10 // the size at which a run takes no more batches
 	resendBytes  = 2 << 20   // about the most records in one message
 	maxUnwritten = 64 << 20  // while the disk fails, the oldest runs in memory are given up beyond this
+
+	diskPatience = 500 * time.Millisecond // once a record has waited so long for the disk, none does until it has caught up
 )
 
 // Unsealed keeps a tap's signed records until a published seal has them, so that the tap can give them back to replicas
 // whose disks have gone back in time. It is safe for concurrent use.
 //
-// No request waits for it. A batch is written to the file as it leaves for the replicas, and synced within a second.
+// The tap syncs a batch while the replicas do, and its text waits for both. A tap whose disk fails or hangs works on.
 type Unsealed struct {
 	self    *node.Self
 	changed chan struct{}
@@ -33,6 +37,23 @@ type Unsealed struct {
 	next      runStart // what a new run would begin with
 	unwritten int      // the bytes of all the runs' tails
 	stale     bool     // the file must be replaced, and not appended to
+
+	synced   runStart     // next, as it was when the last sync's data was taken
+	unsynced time.Time    // since when anything has been waiting for a sync, or zero
+	progress sleep.Signal // given after each sync
+}
+
+// patience returns how much longer a lane's records up to a size should wait for the disk, and what may end that sooner.
+func (u *Unsealed) patience(lane wire.LaneID, size uint64) (time.Duration, <-chan struct{}) {
+	if u == nil {
+		return 0, nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.unsynced.IsZero() || u.synced.claim.Lane == lane && u.synced.from >= size {
+		return 0, nil
+	}
+	return diskPatience - time.Since(u.unsynced), u.progress.Next()
 }
 
 // A run is some consecutive batches of one lane. In the file it is a runStart, and then the batches.
@@ -70,7 +91,7 @@ func (u *Unsealed) extend(e *entry) {
 	u.unwritten -= len(r.tail)
 	r.tail, r.size = appendEntry(r.tail, e), r.size+e.count()
 	u.unwritten += len(r.tail)
-	u.next.from = r.size
+	u.next.from, u.unsynced = r.size, cmp.Or(u.unsynced, time.Now())
 	sleep.Wake(u.changed)
 }
 

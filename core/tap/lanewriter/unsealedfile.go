@@ -22,8 +22,6 @@ import (
 // length and checksum.
 const UnsealedFile = "unsealed"
 
-const syncEvery = time.Second
-
 // An entry is the start of a run, or else a batch.
 type entry struct {
 	start         *runStart
@@ -112,16 +110,14 @@ func (u *Unsealed) content(r runCopy) ([]byte, error) {
 // Run keeps the file up to date until ctx ends.
 func (u *Unsealed) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
-	var latest atomic.Pointer[node.File]
+	var latest atomic.Pointer[written]
 	unsynced := make(chan struct{}, 1)
 	syncing.Go(func() { // A slow sync must not hold up the writes, which outlive a crash of the process without it.
+		var spoiled node.File // Once a sync has failed, a later one proves nothing.
 		for range unsynced {
-			if file := latest.Load(); (*file).Sync() != nil && *latest.Load() == *file {
-				u.mu.Lock()
-				u.stale = true
-				u.mu.Unlock()
+			if w := latest.Load(); w.file != spoiled && !u.sync(w) {
+				spoiled = w.file
 			}
-			sleep.For(ctx, syncEvery)
 		}
 	})
 	for failing, running := false, true; running; {
@@ -130,16 +126,16 @@ func (u *Unsealed) Run(ctx context.Context) {
 		case <-ctx.Done():
 			running = false
 		}
-		err := u.write()
+		w, err := u.write()
 		if err != nil && !failing {
 			u.self.Log.Warn("cannot save the unsealed records, so only memory has them", "err", err)
 		}
 		failing = err != nil
 		if failing {
-			sleep.For(ctx, syncEvery)
+			sleep.For(ctx, time.Second)
 			sleep.Wake(u.changed)
 		} else {
-			latest.Store(new(u.file))
+			latest.Store(w)
 			sleep.Wake(unsynced)
 		}
 	}
@@ -150,8 +146,35 @@ func (u *Unsealed) Run(ctx context.Context) {
 	}
 }
 
+// written says how far a file had all that was kept at some moment.
+type written struct {
+	file node.File
+	upTo runStart
+}
+
+func (u *Unsealed) sync(w *written) bool {
+	began := time.Now()
+	err := w.file.Sync()
+	if err != nil {
+		u.using.Lock()
+		defer u.using.Unlock()
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err != nil {
+		u.stale = u.stale || u.file == w.file // Otherwise it has just been replaced, and closed.
+		return false
+	}
+	u.synced, u.unsynced = w.upTo, began
+	if u.synced == u.next {
+		u.unsynced = time.Time{}
+	}
+	u.progress.Broadcast()
+	return true
+}
+
 // write moves the runs' tails to the file.
-func (u *Unsealed) write() error {
+func (u *Unsealed) write() (*written, error) {
 	u.mu.Lock()
 	stale, first := u.stale, len(u.runs)
 	for first > 0 && (stale || len(u.runs[first-1].tail) > 0) {
@@ -161,7 +184,7 @@ func (u *Unsealed) write() error {
 	if first > 0 {
 		end = u.runs[first-1].offset + u.runs[first-1].written
 	}
-	runs := copiesOf(u.runs[first:])
+	runs, w := copiesOf(u.runs[first:]), &written{upTo: u.next}
 	u.stale = false
 	u.mu.Unlock()
 
@@ -182,7 +205,7 @@ func (u *Unsealed) write() error {
 	defer u.mu.Unlock()
 	if err != nil {
 		u.stale = u.stale || stale
-		return err
+		return nil, err
 	}
 	for _, r := range runs {
 		if n := len(r.tail); n <= len(r.live.tail) { // or it has been dropped
@@ -190,7 +213,8 @@ func (u *Unsealed) write() error {
 			r.live.tail, u.unwritten = append([]byte(nil), r.live.tail[n:]...), u.unwritten-n
 		}
 	}
-	return nil
+	w.file = u.file
+	return w, nil
 }
 
 // replace writes a new file with those of some runs that can be read, and returns them. The caller holds u.using.

@@ -114,26 +114,39 @@ func (w *Writer) Flush() {
 	w.send(time.Since(w.start))
 }
 
-// Wait returns nil once a majority of replicas has synced the lane up to the given size. If Err is or
+// Wait returns nil once a majority of replicas, and any [Unsealed], has synced the lane up to a size. If Err is or
 // becomes non-nil before that, Wait returns that error. After ErrNoMajority the records may still commit.
 func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	w.Flush()
 	for {
 		w.mu.Lock()
-		committed, err, changed := w.sender.committed, w.Err(), w.changed.Next()
+		committed, err, changed, keep := w.sender.committed, w.Err(), w.changed.Next(), w.keep
 		w.mu.Unlock()
+		var impatient <-chan time.Time
 		if committed >= size {
-			return nil
-		}
-		if err != nil {
+			left, synced := keep.patience(w.sender.lane, size)
+			if left <= 0 {
+				return nil
+			}
+			changed, impatient = synced, time.After(left)
+		} else if err != nil {
 			return err
 		}
 		select {
 		case <-changed:
+		case <-impatient:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// IsSafe reports whether Wait would return nil at once.
+func (w *Writer) IsSafe(size uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	left, _ := w.keep.patience(w.sender.lane, size)
+	return w.sender.committed >= size && left <= 0
 }
 
 // Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited for a
