@@ -150,7 +150,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	remind := func(ctx context.Context) { quorum.LoadMemory(c.self).Run(ctx, (*quorum.Client).Remind) }
 	for _, stage := range []func(context.Context){
 		c.draw, remind, c.take, c.retryAside, c.saveTermStarts, c.endSplits, c.submit, c.watchArchive,
-		c.followAttestations, c.attest, probes.run,
+		c.restoreOpenings, c.followAttestations, c.attest, probes.run,
 	} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
@@ -369,6 +369,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge, retry bool) (ruli
 	if err != nil && errors.Is(context.Cause(replaying), quorum.ErrFrozen) {
 		return nil, quorum.ErrFrozen
 	}
+	c.keepUnlessMatched(&ch.reveal, blob, rs)
 	if errors.Is(err, inference.ErrWrongKey) { // Only a restart can mend that, so it must not keep the other epochs' challenges waiting.
 		err = &replayError{error: err}
 	}
