@@ -201,6 +201,7 @@ func (c *Client) Remind(ctx context.Context, r wire.Reminder, req *pb.Reminder) 
 	send := func() (*pb.Reminded, error) {
 		req := &pb.Reminder{
 			Data: canon.Encode(r.Code), Nonce: req.GetNonce(), Tap: req.GetTap(), KeptRunning: req.GetKeptRunning(),
+			Witnessed: req.GetWitnessed(),
 		}
 		return Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.Reminded, error) {
 			return replica.Remind(ctx, req)

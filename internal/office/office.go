@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/followup"
 )
 
@@ -49,7 +51,8 @@ type office struct {
 	ledger *ledger.Client
 	last   atomic.Pointer[wire.Published] // the last accepted seal, or nil
 
-	memory *quorum.Memory
+	memory    *quorum.Memory
+	witnessed atomic.Uint64 // by [epochlog.MostWitnessed] at the start, or the highest number until then
 
 	accepted, published, drawn atomic.Uint64             // the last epoch known to have reached each stage
 	lastErr                    atomic.Pointer[error]     // why the last step failed; it points to a nil error if all is well
@@ -82,6 +85,10 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 	g, ctx := errgroup.WithContext(ctx)
 	if archiveAt != "" {
 		g.Go(func() error { archive.Run(ctx, self, archiveAt, o.accepted.Load); return nil })
+	}
+	if len(options.Witnesses) > 0 {
+		o.witnessed.Store(math.MaxUint64)
+		g.Go(func() error { o.witnessed.Store(epochlog.MostWitnessed(ctx, self, options.Witnesses)); return nil })
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
 	g.Go(func() error { followup.Run(ctx, self, o.accepted.Load); return nil })

@@ -16,6 +16,9 @@ import (
 // before it draws, and raises the alarm if the replicas have stopped.
 func (o *office) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, q *pb.Reminder) (*pb.Reminded, error) {
 	r.Seal = o.last.Load()
+	if !q.KeptRunning { // Otherwise the replicas have since been found to lack nothing.
+		q.Witnessed = o.witnessed.Load()
+	}
 	if err := o.memory.Lost(); err != nil && r.Seal != nil && o.alarm() == nil {
 		o.self.Log.Error("the replicas have stopped", "accepted", r.Seal.Seal.Epoch, "error", err)
 		o.setErr(fmt.Errorf("%w: %w", errRewritten, quorum.ErrHistoryLost))

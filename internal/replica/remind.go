@@ -34,6 +34,9 @@ type reminders struct {
 
 	notice     atomic.Pointer[notice]
 	remindedAt sync.Map // from a node's name to the time of its last reminder that had the latest nonce
+
+	recollections sync.Map      // from a node's name to its last recollection
+	triedVouching time.Duration // in uptime; only vouched uses it
 }
 
 func newReminders(b *base, g *guard, c *copier) *reminders {
@@ -98,6 +101,9 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 		return nil, toStatus(rejected(errors.New("not a reminder that the caller may send")))
 	}
 	err := cmp.Or(s.guard.lost(), s.lanes.Err())
+	if err != nil && len(req.Data) > 0 {
+		s.reminders.recollections.Store(caller.Name, recollection{req, reminder, came})
+	}
 	if err == nil {
 		err = s.reminders.checkReminder(ctx, reminder)
 	}
@@ -122,6 +128,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	s.guard.noteHeard(wait, caller.Name, rules.Memory{
 		Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
+		Witnessed: req.Witnessed,
 	})
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, came)

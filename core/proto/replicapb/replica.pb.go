@@ -543,6 +543,7 @@ type Reminder struct {
 	Tap           *TapsWord              `protobuf:"bytes,5,opt,name=tap,proto3" json:"tap,omitempty"`
 	Inclusion     []byte                 `protobuf:"bytes,6,opt,name=inclusion,proto3" json:"inclusion,omitempty"`                         // an evidence.Inclusion that a user has kept
 	KeptRunning   bool                   `protobuf:"varint,7,opt,name=kept_running,json=keptRunning,proto3" json:"kept_running,omitempty"` // since a majority that was in no doubt answered it, so that it rests on no disk
+	Witnessed     uint64                 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                        // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +611,13 @@ func (x *Reminder) GetKeptRunning() bool {
 		return x.KeptRunning
 	}
 	return false
+}
+
+func (x *Reminder) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
 }
 
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
@@ -2067,13 +2075,14 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xa2\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xc0\x01\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03tap\x18\x05 \x01(\v2\x19.tapseal.replica.TapsWordR\x03tap\x12\x1c\n" +
 	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
-	"\fkept_running\x18\a \x01(\bR\vkeptRunning\"y\n" +
+	"\fkept_running\x18\a \x01(\bR\vkeptRunning\x12\x1c\n" +
+	"\twitnessed\x18\b \x01(\x04R\twitnessed\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

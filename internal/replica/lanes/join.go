@@ -56,11 +56,16 @@ const sourceTries = 3
 // even cluster will do for a disk that shows no loss: see "How a replica comes back" in doc.go.
 func (inc *incarnation) join(ctx context.Context) error {
 	sources, err := inc.findSources(ctx)
-	tooFew := err
+	tooFew, needsVouching := err, false
 	if err != nil {
+		answering := sources
+		sources = slices.DeleteFunc(slices.Clone(answering), func(r reply) bool { return !r.CaughtUp })
 		resuming := inc.resume(ctx)
 		if resuming == nil || handover.Pairs(inc.replicas) && len(sources) == 1 && inc.resumeInPair(ctx, sources[0].from) {
 			return nil
+		}
+		if !inc.meetEveryQuorum(len(sources)) && inc.Vouched != nil && inc.Vouched(nil) {
+			sources, needsVouching = answering, true
 		}
 		if !inc.meetEveryQuorum(len(sources)) || !inc.isWhole() || len(inc.damagedTiles()) > 0 {
 			clear(inc.failedJoins)
@@ -83,7 +88,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 	if inc.isMajority(inc.lostDisks(sources)) {
 		return ErrDisksLost
 	}
-	if tooFew != nil && inc.isLost(inc.ownDisk(), sources) {
+	if tooFew != nil && inc.isLost(inc.ownDisk(), sources) || needsVouching && inc.lostDisks(sources) > 0 {
 		clear(inc.failedJoins)
 		return tooFew
 	}
@@ -93,6 +98,9 @@ func (inc *incarnation) join(ctx context.Context) error {
 	}
 	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
+	}
+	if needsVouching && !inc.Vouched(inc.sizes()) {
+		return handover.Explain(tooFew, errors.New("the other nodes do not vouch for these disks"))
 	}
 	if cold || inc.cold.Load() {
 		if err := inc.noteColdStart(); err != nil {
@@ -127,12 +135,16 @@ func (inc *incarnation) noteColdStart() error {
 	if inc.ColdStart == nil {
 		return nil
 	}
+	return inc.ColdStart(inc.sizes())
+}
+
+func (inc *incarnation) sizes() map[wire.LaneID]uint64 {
 	sizes := map[wire.LaneID]uint64{}
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
 		sizes[id] = state.Head.Size
 	}
-	return inc.ColdStart(sizes)
+	return sizes
 }
 
 // copyFacts makes the companion store catch up. It fails if a source restarts meanwhile.
@@ -182,7 +194,7 @@ var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Invento
 // A majority that includes replicas which are starting would not do. One of those may have lost a write, and the
 // only replica that still has it may be the one left out. Among all the others, at least one has kept each write.
 //
-// With errTooFew it returns the replies of those that have caught up.
+// With errTooFew it returns the replies that it has.
 func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 	var all, caughtUp []reply
 	for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
@@ -198,7 +210,7 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 		}
 	}
 	if len(all) < inc.replicas-1 {
-		return caughtUp, errTooFew
+		return all, errTooFew
 	}
 	return all, nil
 }

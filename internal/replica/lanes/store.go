@@ -80,6 +80,9 @@ type Hooks struct {
 	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
 	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
 	ColdStart func(sizes map[wire.LaneID]uint64) error
+	// Vouched reports whether nodes that kept running know of nothing that the facts, and lanes of these sizes, lack. With
+	// nil it reports whether to make an attempt that rests on that. The hook may be nil.
+	Vouched func(sizes map[wire.LaneID]uint64) bool
 	// Halted reports whether the doubt from a cold start still stands. This replica then does not count as having kept running.
 	Halted func() bool
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxProbeReports is how many reports one checker may make on one epoch. A checker begins a new report whenever it
-	// restarts.
+	// restarts. As many again may follow if they have a doubt, so that a crash loop hides no bypass that comes after it.
 	maxProbeReports = 16
 
 	// Only a seal closes a lane, and a seal lists every open lane. Too many would stop all sealing
@@ -64,7 +64,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		signer = f.Signer
 		if f.Epoch > s.LastSealed()+1 {
 			err = fmt.Errorf("%w: epoch %d has not begun", ErrNotYet, f.Epoch)
-		} else if !s.HasSaved(f.Key()) && s.rivalReports(f) >= maxProbeReports {
+		} else if !s.HasSaved(f.Key()) && s.rivalReports(f) >= maxProbeReports*(1+min(len(f.Doubts), 1)) {
 			err = fmt.Errorf("%s already has %d probe reports for epoch %d", signer, maxProbeReports, f.Epoch)
 		}
 	case *evidence.Note:

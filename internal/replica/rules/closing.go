@@ -36,43 +36,23 @@ func (s State) endedEarlier(id wire.LaneID) bool {
 
 // LanesToKeep returns the fenced lanes of a cut that its seal should not yet close.
 //
-// A lane waits for at most [evidence.LongestPutOff], and not once ended lanes begin to crowd the seal. Closing a
-// tap's last counts as a restart, and waiting must neither hide nor cause a finding of too many. So the lanes that
-// ended in this epoch are closed at once if they are over the budget, and older ones only as far as it has room.
+// Without every replica's report, a lane waits until its tap is back, and has had an epoch in which to send the records
+// again. The tap may have lost them too, so the lane also waits for [evidence.LongestPutOff], unless ended lanes begin
+// to crowd the seal.
 func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
-	var recent, older []int // the indexes of the fenced lanes
-	restarts := map[string]uint32{}
-	for i, edge := range cut.Edges {
-		switch id := edge.Previous.Lane; {
-		case !edge.Fence:
-		case s.endedEarlier(id) && s.OpenPolicy().RestartBudget > 0: // With none, even a lane fenced at a seal is over it.
-			older = append(older, i)
-		default:
-			recent = append(recent, i)
-			if cut.Heads[i].Size > 0 {
-				restarts[id.Tap]++
-			}
-		}
-	}
-	ended, budget := len(recent)+len(older), s.OpenPolicy().RestartBudget
-	if ended >= wire.CrowdedLanes {
+	ended := slices.DeleteFunc(slices.Clone(cut.Edges), func(e Edge) bool { return !e.Fence })
+	if len(ended) >= wire.CrowdedLanes {
 		return nil
 	}
-	final := len(cut.Reports) == len(s.Accord.Names(wire.Replica)) || ended >= wire.CrowdedLanes/2
-	kept, closed := map[wire.LaneID]bool{}, map[string]uint32{}
-	for n, i := range slices.Concat(recent, older) {
-		id, counts := cut.Edges[i].Previous.Lane, cut.Heads[i].Size > 0
-		due := final || s.Now()-s.timeOf(gaps.at(id)) >= evidence.LongestPutOff
-		if n < len(recent) {
-			due = due || restarts[id.Tap] > budget
-		} else if counts && closed[id.Tap] >= max(1, budget) {
-			due = false
-		}
-		due = due && (!s.AwaitsRecords(id.Tap) || ended >= wire.CrowdedLanes/2)
-		kept[id] = !due && !cut.Edges[i].Forked
-		if counts && !kept[id] {
-			closed[id.Tap]++
-		}
+	reported, crowded := len(cut.Reports) == len(s.Accord.Names(wire.Replica)), len(ended) >= wire.CrowdedLanes/2
+	kept := map[wire.LaneID]bool{}
+	for _, edge := range ended {
+		id := edge.Previous.Lane
+		resent := id.Number < s.LatestLane(id.Tap) && s.endedEarlier(id) || !slices.Contains(s.tapsInService(), id.Tap)
+		waited := crowded || s.Now()-s.timeOf(gaps.at(id)) >= evidence.LongestPutOff
+		forbidden := s.OpenPolicy().RestartBudget == 0 && id.Number == s.LatestLane(id.Tap) // Only closing it gives the finding.
+		due := (reported || forbidden || resent && waited) && (crowded || !s.AwaitsRecords(id.Tap))
+		kept[id] = !due && !edge.Forked
 	}
 	return kept
 }

@@ -47,35 +47,6 @@ func closes(t *testing.T, w *rulestest.World, ended, absent int, edits ...func(*
 	return seal.Closes()
 }
 
-func TestLanesThatWaitForAReplicaNeitherHideNorCauseTooManyRestarts(t *testing.T) {
-	w := rulestest.New(t, 1, func(terms *wire.Terms) { terms.Policy.RestartBudget = 3 })
-	var got []int
-	for _, epoch := range []struct{ ended, absent int }{{3, 1}, {3, 1}, {4, 1}, {1, 0}, {0, 0}, {0, 0}, {1, 1}} {
-		got = append(got, closes(t, w, epoch.ended, epoch.absent))
-	}
-	w.Skip(evidence.LongestPutOff)
-	if got := append(got, closes(t, w, 0, 1)); !slices.Equal(got, []int{0, 0, 4, 3, 3, 1, 0, 1}) {
-		t.Errorf("the seals close %v lanes", got)
-	}
-}
-
-func TestASealByAReplicaThatMissedTheFencesMakesNoBurstOfOldRestarts(t *testing.T) {
-	w := rulestest.New(t, 1, func(terms *wire.Terms) { terms.Policy.RestartBudget = 3 })
-	closes(t, w, 3, 1)
-	closes(t, w, 3, 1)
-	closes(t, w, 0, 0, func(cut *rules.Cut) {
-		own := &cut.Reports[0]
-		own.Lanes = slices.Clone(own.Lanes)
-		for i := range cut.Edges {
-			cut.Edges[i].Fence, own.Lanes[i].Fenced = false, false
-		}
-		w.SignAs(own, own.Signer)
-	})
-	if got := closes(t, w, 0, 0); got != 3 {
-		t.Errorf("the next seal closes %d lanes", got)
-	}
-}
-
 func TestVaultsThatStayAwayPutASealOffForADayInAll(t *testing.T) {
 	w, nobody := rulestest.New(t, 1), func(string) bool { return false }
 	w.Commit(w.State().NoteReminder("vault-0"))

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -9,8 +11,8 @@ import (
 )
 
 // If every disk of the inspection goes back to an old copy, only the vaults know better. So after a cold start a
-// replica publishes no seal until the taps have heard the vaults. Nothing is served without those anyway. The operator
-// can thereby put off a seal for [evidence.LongestPutOff], as it can any reveal.
+// replica publishes no seal until the taps have heard the vaults. The operator can thereby put off that seal, but
+// then serves nothing either.
 
 // AwaitsVaults reports whether this replica may not yet publish a seal for that reason.
 func (s State) AwaitsVaults() bool { return coldAt.exists(s) }
@@ -54,23 +56,30 @@ func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []str
 
 // AwaitedForSeal returns the nodes that this replica must hear before it publishes a seal, or none if it may go on.
 //
-// Two parties' processes that have kept running know of every seal. Without those, any node may have the only disk that
-// was not restored, and that looks just like a power cut after which the node stays dead. So all are awaited: the
-// operator's for [evidence.LongestPutOff], and the others for ever. One that has lost its disk is heard once it starts
-// on an empty folder.
-func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) []string {
-	var running, silent []string
+// Any node may be the only one that remembers a seal, since even those that kept running may have been cut off from it.
+// So all are awaited, for ever. One that has lost its disk is heard once it starts on an empty folder.
+//
+// Vaults hear only through taps, so if every tap has kept running, [State.AwaitedVaults] will do for them. If every
+// office and checker has, it will do for the taps too: a seal that none of those saw was never drawn.
+func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) (awaited []string) {
+	tapsRan := !slices.ContainsFunc(s.tapsInService(), func(tap string) bool { return !said(tap).KeptRunning })
+	inspectors := append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...)
+	inspectorsRan := !slices.ContainsFunc(inspectors, func(name string) bool {
+		return !said(name).KeptRunning || said(name).Epoch+1 < s.LastSealed()
+	})
+	spared := map[wire.Role]bool{wire.Tap: inspectorsRan, wire.Vault: inspectorsRan || tapsRan}
 	for _, n := range s.Accord.Nodes {
-		m, inspects := said(n.Name), n.Role == wire.Office || n.Role == wire.Checker
-		operates := (n.Role == wire.Tap || n.Role == wire.Vault) && s.Now()-s.timeOf(coldAt) < evidence.LongestPutOff
-		if inspects && m.KeptRunning && m.Epoch+1 >= s.LastSealed() {
-			running = append(running, n.Name)
-		} else if (inspects || operates) && !m.Heard && s.HasReminded(n.Name) {
-			silent = append(silent, n.Name)
+		switch m := said(n.Name); {
+		case m.Witnessed == math.MaxUint64:
+			awaited = append(awaited, "the witnesses of "+n.Name)
+		case m.Witnessed > s.LastSealed():
+			awaited = append(awaited, fmt.Sprintf("%s (whose witness holds epoch %d, which the replicas lack)", n.Name, m.Witnessed))
+		case !m.Heard && s.HasReminded(n.Name) && !spared[n.Role]:
+			awaited = append(awaited, n.Name)
 		}
 	}
-	if s.Parties(running) < 2 {
-		return silent
+	if spared[wire.Vault] {
+		awaited = append(awaited, s.AwaitedVaults(timedOut, func(vault string) bool { return said(vault).Heard })...)
 	}
-	return s.AwaitedVaults(timedOut, func(vault string) bool { return said(vault).Heard })
+	return awaited
 }

@@ -192,6 +192,8 @@ type Memory struct {
 	Remembers bool   // it has not lost its disk
 	Epoch     uint64 // of the last seal that it knows
 
+	Witnessed uint64 // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
+
 	KeptRunning bool // its process has heard from replicas that were in no doubt, so this comes from no old disk
 }
 

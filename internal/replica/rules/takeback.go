@@ -11,7 +11,7 @@ import (
 
 // A tap keeps its records until they are sealed, and sends them again to a replica that lacks them. After a cold start
 // only the tap can tell whether any are missing, so no seal closes one of its lanes until it has been heard. A tap that
-// stays away is given up after [evidence.LongestPutOff].
+// stays away is given up after [evidence.LongestPutOff], but not while no epoch is sealed.
 
 // coldTap returns the key of a tap's wait. It ends in a slash, so that it is no prefix of another tap's.
 func coldTap(tap string) key[time.Duration] { return coldTaps.under(tap).named("") }
@@ -35,7 +35,8 @@ func (s State) AwaitRecordsOf(tap string) kv.Txn { return put(s.stamp(coldTap(ta
 // AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
 func (s State) AwaitsRecords(tap string) bool {
 	since := coldTap(tap)
-	return since.exists(s) && s.Now()-s.timeOf(since) < evidence.LongestPutOff && slices.Contains(s.tapsInService(), tap)
+	patient := s.AwaitsVaults() || s.Now()-s.timeOf(since) < evidence.LongestPutOff
+	return since.exists(s) && patient && slices.Contains(s.tapsInService(), tap)
 }
 
 // NoteTakenBack returns the change that ends the wait for a tap. Records that it has sent again are no sign that a
@@ -62,9 +63,9 @@ func (s State) SizeToTakeBack(claim *wire.LaneClaim, committed, signed uint64) u
 	switch id := claim.Lane; {
 	case !s.IsOpen(id) || !s.HasClaim(claim) || s.HasExhibit(id, evidence.LaneForked):
 		return 0
-	case s.AwaitsRecords(id.Tap):
+	case s.AwaitsRecords(id.Tap) || s.endedEarlier(id): // A tap that has crashed does not know of its last commits.
 		return signed
-	case (s.HasGap(id) || complaints.at(id).exists(s)) && !s.endedEarlier(id):
+	case s.HasGap(id) || complaints.at(id).exists(s):
 		return 0
 	}
 	return min(committed, signed)

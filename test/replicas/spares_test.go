@@ -1,0 +1,63 @@
+package replicas
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/proto/ballotpb"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+func TestACheckerRestoresALostOpeningThatACheatHasDeleted(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := awaitingVerdicts(t, "--vaults=3", "--policy=give_up=20s", "--cheat=other-model=1")
+		c.loseCases(c.Names("vault")...)
+		c.loseOpenings()
+		bubble.Eventually(t, "the verdicts", func() bool { return c.Progress().Frozen >= 1 })
+		if v := c.Epochs()[0].Verdicts(); v.Mismatch == 0 || v.Mismatch != v.Challenges {
+			t.Errorf("the verdicts are %+v", v)
+		}
+		bubble.Eventually(t, "the checker to delete its copies", func() bool {
+			kept := func(name string) bool { return strings.HasPrefix(name, "openings/") }
+			return !slices.ContainsFunc(slices.Collect(maps.Keys(c.Files("checker-0"))), kept)
+		})
+	})
+}
+
+// Such a source would leave open the rounds in which the replica may have signed before it lost its disk.
+func TestAReplicaDoesNotCatchUpFromASourceWhoseTimeLags(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1m")
+		var level atomic.Bool
+		source := c.Node("replica-1")
+		lag := func(
+			ctx context.Context, method string, in, out any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
+		) error {
+			err := call(ctx, method, in, out, conn, o...)
+			isSource := strings.HasSuffix(conn.Target(), source.Name) || strings.HasSuffix(conn.Target(), source.Addr)
+			if round, ok := out.(*ballotpb.Round); ok && isSource && !level.Load() {
+				round.Number = 1
+			}
+			return err
+		}
+		time.Sleep(6 * time.Second)
+		c.SetHooks("replica-0", rpc.Hooks{Dial: []grpc.DialOption{grpc.WithChainUnaryInterceptor(lag)}})
+		c.Wipe("replica-0")
+		c.Restart("replica-0")
+		if bubble.Within(12*time.Second, func() bool { return c.Ready("replica-0") == nil }) {
+			t.Fatal("it is ready")
+		}
+		level.Store(true)
+		c.WaitReady("replica-0")
+	})
+}
