@@ -34,7 +34,7 @@ func TestAfterAColdStartASealWaitsForWhoeverMayRemember(t *testing.T) {
 			if name == odd {
 				return its
 			}
-			return rules.Memory{Heard: true, KeptRunning: name != "tap-0"}
+			return rules.Memory{Heard: true, KeptRunning: name != "tap-0" && name != "office-0"}
 		})
 	}
 	for _, name := range names {
