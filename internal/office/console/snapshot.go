@@ -70,7 +70,8 @@ func (c *console) publish(reading *recount.Reading, filed ...wire.Fact) *snapsho
 func (c *console) watch(ctx context.Context) {
 	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v4"))
 	violations := recount.NewKeeper(c.self.Accord(), filepath.Join(c.self.Dir, ViolationsFile))
-	if kept, err := violations.Recall(); err != nil {
+	kept, err := violations.Recall()
+	if err != nil {
 		c.self.Log.Error("cannot read the violations that the console has kept", "error", err)
 	} else {
 		reader.Remember(kept)
@@ -79,6 +80,9 @@ func (c *console) watch(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
 		err := c.readNews(ctx, reader)
+		if err != nil && c.snapshot.Load().Read.IsZero() && kept != nil && kept.Violations() > 0 {
+			c.publish(kept)
+		}
 		pause := pauseAfter(time.Since(started))
 		if err == nil && c.snapshot.Load().Range.Skip > 0 {
 			pause = 0
