@@ -84,7 +84,8 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 		}
 		period = v.Period(q.Span, q.today)
 	}
-	if v.unknown == nil && v.hadNotJoined(s, q, period) && !v.hadReplacedIn(q) {
+	early := v.unknown == nil && v.hadNotJoined(s, q) && !v.hadReplacedIn(q)
+	if early && period.Ended && period.Last == 0 {
 		return nil
 	}
 	var present time.Time
@@ -118,6 +119,9 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 	}
 	site := v.assess(s, v.Reading, period, stale, v.uninspected(s, q, period))
 	site.Present = present
+	if early && site.Overall != standing.NotCompliant {
+		return nil
+	}
 	for _, r := range v.Replaced {
 		if earlier := v.assess(s, r, r.Period(q.Span, q.today), stale, ""); earlier.Overall == standing.NotCompliant {
 			return earlier
@@ -139,10 +143,10 @@ func (v *View) assess(s evidence.Site, r *recount.Reading, p standing.Period, st
 	return site
 }
 
-// hadNotJoined reports whether both the roster and the site's record begin after a period. A successor stands
+// hadNotJoined reports whether a site that has been read joined the roster after a period. A successor stands
 // for its predecessor's lost time, unless that is in the roster itself.
-func (v *View) hadNotJoined(s evidence.Site, q question, p standing.Period) bool {
-	if !p.Ended || p.Last > 0 || q.To.After(s.Joined) {
+func (v *View) hadNotJoined(s evidence.Site, q question) bool {
+	if len(v.Observed.Timeline) == 0 || q.To.IsZero() || q.To.After(s.Joined) {
 		return false
 	}
 	return !slices.ContainsFunc(v.Accord.Loss().Ended(), func(lost wire.Hash) bool {
@@ -180,8 +184,8 @@ type departure struct {
 	known standing.Period // the epochs by which to tell whether it really has
 }
 
-// lastEpoch returns the last epoch that counts at a site which has left. That is the roster's, unless a later one was
-// over its budget for compute while the site was still in the roster.
+// lastEpoch returns the last epoch that counts at a site which has left. That is the roster's, unless the compute of a
+// later one is in doubt, from while the site was still in the roster.
 func (d departure) lastEpoch() uint64 {
 	last := d.site.LastEpoch
 	if d.Last() <= last {
@@ -189,28 +193,41 @@ func (d departure) lastEpoch() uint64 {
 	}
 	_, first := d.Observed.Timeline.Needs(d.Accord, standing.Period{First: last + 1})
 	epochs := standing.Period{First: first}.Of(d.known.Of(d.Epochs))
-	later := func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(d.site.Left) }
-	if i := slices.IndexFunc(epochs, later); i >= 0 {
-		epochs = epochs[:i]
+	later := slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return !e.Unverified && e.Time.After(d.site.Left) })
+	if later >= 0 {
+		epochs = epochs[:later]
 	}
-	for _, over := range standing.ComputeFindings(d.Accord, epochs) {
-		last = max(last, over.LastEpoch)
+	for _, doubt := range standing.ComputeDoubts(d.Accord, epochs) {
+		if doubt.Closed || d.wasLongBefore(doubt.LastEpoch) {
+			last = max(last, doubt.LastEpoch)
+		}
+	}
+	if n := len(epochs); n > 0 && (later >= 0 || !d.known.Ended) && d.wasLongBefore(epochs[n-1].Epoch) {
+		last = max(last, epochs[n-1].Epoch+1) // Nothing was sealed meanwhile.
 	}
 	return last
+}
+
+// wasLongBefore reports whether an epoch accounts for compute, and should have had its verdicts and its successor
+// before the site left.
+func (d departure) wasLongBefore(epoch uint64) bool {
+	p, e := d.Accord.TermsAt(epoch+1).Policy, d.Epoch(epoch)
+	usual := max(p.Epoch.Duration, p.Deadline.Duration+p.Overdue.Duration) + standing.ClockSpread
+	return p.Compute.Declared() && !e.Unverified && d.site.Left.Sub(e.Time) > usual
 }
 
 // CheckMayLeave returns an error unless the site is known to have kept to any budget for compute since the date on
 // which its entry has it leave.
 func (v *View) CheckMayLeave(s evidence.Site) error {
-	counted := departure{View: v, site: s}.lastEpoch()
-	s.Left = time.Now().AddDate(1, 0, 0) // later than any seal
-	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
-		return fmt.Errorf("%s was over its budget for compute in epoch %d, after this proposal: have it proposed again",
-			s.Name, last)
-	}
 	accounted := v.Accord == nil || v.Accord.TermsAt(s.LastEpoch+1).Policy.Compute.Declared()
 	if accounted && v.Doubt(time.Now()) != "" {
 		return fmt.Errorf("%s cannot be read, so it may have been over its budget for compute since this proposal", s.Name)
+	}
+	counted := departure{View: v, site: s}.lastEpoch()
+	s.Left = v.present(time.Now())
+	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
+		return fmt.Errorf("%s was over its budget for compute in epoch %d, after this proposal: have it proposed again",
+			s.Name, last)
 	}
 	return nil
 }
