@@ -94,7 +94,11 @@ func (f lossFlags) newestAccepted(a *wire.Accord) (epoch uint64, root wire.Hash,
 // violations counts those that the offices on this host have verified, under the accord and those before it.
 func (f lossFlags) violations(a *wire.Accord, through uint64) (most uint64, _ error) {
 	for _, name := range officesAtHand(site.Dir(f.Dir), a) {
-		kept, err := recount.NewKeeper(a, filepath.Join(f.data(name), console.ViolationsFile)).Recall()
+		path := filepath.Join(f.data(name), console.ViolationsFile)
+		if file, _ := os.ReadFile(path); len(recount.DamagedLines(a, file)) > 0 {
+			fmt.Printf("%s is damaged, so more violations may have been proved than are counted.\n", path)
+		}
+		kept, err := recount.NewKeeper(a, path).Recall()
 		if err != nil {
 			return 0, fmt.Errorf("cannot read the violations that %s has kept, so nothing was signed: %w", name, err)
 		}

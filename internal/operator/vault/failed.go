@@ -138,6 +138,7 @@ func (s server) Failed(ctx context.Context, _ *vaultpb.FailedRequest) (*vaultpb.
 		return slices.Contains(keepers, caller)
 	}
 	failures, waiting, erased := s.drawn.Groups()
+	maps.Copy(failures, erased) // Their marks must outlast the disks too, or a backup would bring the text back.
 	return &vaultpb.FailedReply{
 		Cases:   list(failures, callers),
 		Waiting: list(waiting, func(n drawn.Name) bool { return callers(n) && n.Epoch <= s.watermarks.settled.Load() }),
@@ -245,12 +246,13 @@ func (v *Vault) copyFailedFrom(ctx context.Context, peer vaultpb.VaultClient) er
 	defer v.fetchingCases.Unlock()
 	err = v.eraseLike(groupOf(listed.Erased))
 	failures, waiting, erased := v.drawn.Groups()
+	maps.Copy(failures, erased)
 	offered, offeredWaiting := groupOf(listed.Cases), groupOf(listed.Waiting)
 	maps.DeleteFunc(offered, func(n drawn.Name, _ drawn.Listed) bool { return v.termIsOver(n.Epoch) })
 	wanted := slices.Concat(v.drawn.Wanted(failures, offered), v.drawn.Wanted(waiting, offeredWaiting))
 	maps.Copy(offered, offeredWaiting)
 	for _, name := range append(wanted, unreadable[:min(len(unreadable), mostUnreadable)]...) {
-		if failures[name].Size+waiting[name].Size+erased[name].Size > 0 {
+		if failures[name].Size+waiting[name].Size > 0 {
 			continue
 		}
 		fetchErr := v.fetchCase(ctx, peer, name, offered[name].Size)
