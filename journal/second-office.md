@@ -25,7 +25,7 @@ The log's key and the notes' key already derived from the draw key. Orders and c
 ## Retiring one
 
 An office retires like a tap: it works until the stated epoch, and then exits. Nobody waits for it. It cannot enact its own
-retirement, since only a survivor's signature shows that a key is left for the next amendment. Retiring does not take the draw key from it.
+retirement, since only a survivor's signature shows that a key is left for the next amendment. Retiring does not take the draw key from it, so [that is replaced too](bugs/retired-office-kept-the-draw-key.md).
 
 ## Not built
 

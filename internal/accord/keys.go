@@ -2,6 +2,7 @@ package accord
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
@@ -51,3 +52,15 @@ func NewOpeningKey() (secret, opening, draw wire.Key) {
 // OperatorName is the name under which the operator's own keys are stored, as if it were a node. The
 // operator signs amendments with them.
 const OperatorName = "operator"
+
+// CheckDrawKeyLeaves returns an error if the terms t retire an office, and keep the draw key that is in its key file.
+func CheckDrawKeyLeaves(a *wire.Accord, t *wire.Terms) error {
+	for _, name := range a.Names(wire.Office) {
+		stays := slices.ContainsFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
+		if !stays && t.DrawKey == a.LatestRules().DrawKey {
+			return fmt.Errorf(`%s would keep the draw key, which also opens the notes: give the other offices new keys `+
+				`and a new draw_key too, from "tapseal keys new --replacing"; if its key file is destroyed, use --force`, name)
+		}
+	}
+	return nil
+}

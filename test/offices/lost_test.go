@@ -105,7 +105,7 @@ func TestTheSurvivorReplacesAnOfficeThatIsGoneForGood(t *testing.T) {
 	var public accord.Public
 	must(0, config.Read(filepath.Join(c.Dir, "keys", "office-2.pub"), &public))
 	console := fmt.Sprint("http://127.0.0.1:", must(cluster.FreePorts(1))[0])
-	c.Must("accord", "enact", "--sign", propose(func(t *wire.Terms) {
+	c.Must("accord", "enact", "--sign", "--force", propose(func(t *wire.Terms) {
 		retire(t, "office-0")
 		t.Nodes = append(t.Nodes, wire.Node{Name: "office-2", Role: wire.Office, Key: public.Key, Public: console})
 	}))
@@ -119,7 +119,10 @@ func TestTheSurvivorReplacesAnOfficeThatIsGoneForGood(t *testing.T) {
 	if own := c.Run("accord", "enact", "--sign", "--as=office-1", proposal); !strings.Contains(own.Stderr, "itself") {
 		t.Fatalf("an office retired itself: %+v", own)
 	}
-	c.Must("accord", "enact", "--sign", proposal)
+	if kept := c.Run("accord", "enact", "--sign", proposal); !strings.Contains(kept.Stderr, "keep the draw key") {
+		t.Fatalf("an office retired with the draw key: %+v", kept)
+	}
+	c.Must("accord", "enact", "--sign", "--force", proposal)
 	pid := c.Node("office-1").PID
 	harness.Eventually(t, "the retired office to exit", func() bool { return !harness.Running(pid) })
 	answers = append(answers, c.Chat(8)...)
