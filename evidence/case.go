@@ -228,7 +228,7 @@ func (r *Reply) Verify(a *wire.Accord) error { return r.verifySince(a, r.Case.Ep
 
 // verifySince accepts the key that the operator had in an epoch, and any later one.
 func (r *Reply) verifySince(a *wire.Accord, epoch uint64) error {
-	for terms := a; ; terms = terms.At(terms.Amendments()[terms.AmendmentCount()-1].From - 1) {
+	for terms := a; ; terms = terms.Previous() {
 		if SignedByOperator(a, terms.LatestRules().Operator, r, r.Signed) {
 			return nil
 		}

@@ -39,6 +39,7 @@ var factConstructors = []func() wire.Fact{
 	func() wire.Fact { return new(Opinion) },
 	func() wire.Fact { return new(Closure) },
 	func() wire.Fact { return new(Filing) },
+	func() wire.Fact { return new(Withdrawal) },
 }
 
 // ParseFact decodes a fact of any kind, which it does not verify.

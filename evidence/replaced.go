@@ -38,23 +38,21 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		if f.verifySince(a, epoch) != nil {
 			parts = append(parts, HashOf(f))
 		}
+	case *Withdrawal:
+		if !f.signedSince(a, epoch) {
+			parts = append(parts, sha256.Sum256([]byte(f.Key())))
+		}
 	case *Measurement, *Incident:
 		for _, m := range IncidentOf(f).Measurements() {
 			check(&m)
 		}
 	case *Exhibit:
-		var proof []wire.Statement
+		proof := f.TapsStatements()
 		for i := range f.Probes {
 			proof = append(proof, &f.Probes[i])
 		}
 		for i := range f.Votes {
 			proof = append(proof, &f.Votes[i])
-		}
-		if f.Fork != nil {
-			proof = append(proof, &f.Fork.Short, &f.Fork.Long)
-		}
-		if f.NonInclusion != nil {
-			proof = append(proof, &f.NonInclusion.Release)
 		}
 		if slices.ContainsFunc(proof, replaced) {
 			parts = append(parts, sha256.Sum256([]byte(f.Key()))) // Honest replicas may hold different exhibits on one topic.

@@ -145,7 +145,7 @@ func ModelNumber(a *wire.Accord, name string) uint16 {
 func numberedModels(a *wire.Accord) iter.Seq2[uint16, string] {
 	return func(yield func(uint16, string) bool) {
 		number := uint16(0)
-		for terms := a; ; terms = terms.At(terms.Amendments()[terms.AmendmentCount()-1].From - 1) {
+		for terms := a; ; terms = terms.Previous() {
 			for _, m := range terms.Latest().Models {
 				number++
 				if !yield(number, m.Name) || number == math.MaxUint16 {

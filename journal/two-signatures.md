@@ -24,11 +24,12 @@ A principal that has merely lost its key must start a new accord anyway, since n
 
 ## A key is withdrawn, and not replaced
 
-An independent check agreed with the above, but found that it skips a third remedy. That one is not built either.
+An independent check agreed with the above, but found that it skips a third remedy. It is built [for the operator](bugs/stolen-taps-key.md).
 
 | Who withdraws | Result |
 |---|---|
 | A tap, with its own key | Safe, and useful. No key leaves the box, and a thief gains nothing, since it can already stop that link. Replicas would fence its lanes and open no more, which needs no number among the amendments. The link stays down until both parties sign. Clients would have to learn of it, or a forged receipt would still pass until it is looked up |
+| The operator, for a tap (chosen) | As above, but it needs no way into a sealed box, and works if the box is gone. It is the operator whom that key can convict, and it could stop the link anyway. Any checker can pass the statement on, so the office cannot keep it back |
 | A replica or a checker, with its own key | Worse. The thief could remove an honest node for good, whereas today it is one liar, which the others bear |
 | The office, for any node | Worse. One party could then stop every link |
 

@@ -22,6 +22,7 @@ type keysCmd struct {
 	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
 
 	Retention keysRetentionCmd `cmd:"" help:"As the operator, rotate the key that encrypts what the vaults store."`
+	Withdraw  keysWithdrawCmd  `cmd:"" help:"As the operator, take a tap's stolen key out of force."`
 }
 
 type keysNewCmd struct {

@@ -157,6 +157,9 @@ func (r *receipts) compare(ctx context.Context, lookup *releaseLookup) error {
 // change of key void a true receipt. It leaves coverage in doubt, if it is of a lane of that key whose receipt window is not over.
 func (r *receipts) takeComplaint(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	err := evidence.VerifyReleaseIn(&lookup.release, state.Accord, state.LastSealed()+1)
+	if state.Withdrawn(&lookup.release) {
+		err = rules.ErrWithdrawn
+	}
 	if err == nil {
 		return r.complain(ctx, state, lookup)
 	}
@@ -281,7 +284,7 @@ func (r *receipts) pursueOne(ctx context.Context, release *wire.Release) error {
 // tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. It looks up the release
 // that it is shown. If that is missing, this replica takes up the complaint too.
 func (r *receipts) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Release) bool {
-	if r.local().ProvesLie(id) {
+	if r.local().MustEnd(id) {
 		return true
 	}
 	if shown == nil || shown.Lane != id || shown.Verify(r.self.Accord()) != nil || !r.local().InForce(shown) {

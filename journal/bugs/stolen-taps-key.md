@@ -6,8 +6,10 @@
 
 **Cause.** The key is all that a replica knows of a tap.
 
-**Fix.** None is possible in software. A thief that opens a lane sends what the tap would after a restart. One that commits output sends what the tap would if the operator had served it and kept no copy, which must be a miss. Having the operator [sign each frame](../signed-frames.md) would not stop that. And the key could still end lanes and sign false receipts, which is concealment. So taps are trusted, and their keys are sealed in.
+**Fix.** The operator can [withdraw the key](../two-signatures.md#a-key-is-withdrawn-and-not-replaced) alone. Replicas then fence its lane, open no other, and treat it as a replaced key: a later complaint gives only `receipt-unproven`. Before, an office that refused a new key could let the thief go on for ever.
 
-**Cost.** What the key can use up is rationed, and other links go on serving. An amendment that replaces the key ends the attack.
+Until the theft is noticed, no fix is possible in software. A thief that opens a lane sends what the tap would after a restart. One that commits output sends what the tap would if the operator had served it and kept no copy, which must be a miss. Having the operator [sign each frame](../signed-frames.md) would not stop that. And the key could still end lanes and sign false receipts, which is concealment. So taps are trusted, and their keys are sealed in.
 
-**Test.** `TestAStolenKeyStopsOnlyItsOwnLinkAndOnlyUntilItIsReplaced`, in `test/restarts`, and `TestTheAuditGoesOnThroughAFloodFromStolenKeys`, in `test/e2e`.
+**Cost.** What the key can use up is rationed, and other links go on serving. An amendment that replaces the key restores the link. A cheat that has opened its own tap can withdraw the key before anybody complains of a forged receipt. It is then unconfirmed instead of convicted, and loses that link until the office agrees. Earlier complaints, and all that the lane committed, count as before.
+
+**Test.** `TestAWithdrawnTapKeyConvictsNobody`, `TestAWithdrawalUndoesNoComplaint` and `TestAStolenKeyStopsOnlyItsOwnLinkAndOnlyUntilItIsReplaced`, in `test/restarts`, and `TestTheAuditGoesOnThroughAFloodFromStolenKeys`, in `test/e2e`.

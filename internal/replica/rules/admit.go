@@ -79,6 +79,8 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		} else if !s.HasSaved(f.Key()) && caseFacts.count(s) >= evidence.MaxCaseFacts {
 			err = fmt.Errorf("this replica holds %d statements of cases, which is the limit", evidence.MaxCaseFacts)
 		}
+	case *evidence.Withdrawal: // Anybody may pass it on, so that no one party can keep it back.
+		signer = caller
 	case *evidence.Incident, *evidence.Exhibit: // A reader passes on what it is about to show.
 		signer = caller
 	case *evidence.Certificate: // Likewise.
@@ -144,6 +146,9 @@ func laneLimits(taps int) (share, common int) {
 // admitLane limits how fast a tap claims new lanes.
 func (s State) admitLane(claim *wire.LaneClaim) error {
 	tap := claim.Lane.Tap
+	if s.Withdrawn(claim) {
+		return ErrWithdrawn
+	}
 	if claim.Lane.Number <= s.LatestLane(tap) {
 		return nil
 	}

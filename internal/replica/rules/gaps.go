@@ -82,7 +82,7 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
 		complaint := complaints.at(id).get(s)
-		if superseded || timedOut || complaint != nil || s.ProvesLie(id) {
+		if superseded || timedOut || complaint != nil || s.MustEnd(id) {
 			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true, Lacks: complaint})
 		}
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -18,6 +19,9 @@ func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
 		return nil
 	}
 	parts := evidence.RestsOnReplacedKeys(s.Accord, s.LastSealed()+1, f)
+	if e, ok := f.(*evidence.Exhibit); ok && slices.ContainsFunc(e.TapsStatements(), s.Withdrawn) {
+		parts = []wire.Hash{sha256.Sum256([]byte(e.Key()))}
+	}
 	if len(parts) == 0 || !s.Lacks(f) {
 		return nil
 	}
@@ -34,9 +38,10 @@ func (s State) NeedsVouching(f wire.Fact) []wire.Hash {
 	return parts
 }
 
-// InForce reports whether a verified statement is signed with a key that has not been replaced before the open epoch.
+// InForce reports whether a verified statement is signed with a key that is neither withdrawn, nor replaced before
+// the open epoch.
 func (s State) InForce(st wire.Statement) bool {
-	return !s.Accord.SignedWithReplacedKey(st, s.LastSealed()+1)
+	return !s.Accord.SignedWithReplacedKey(st, s.LastSealed()+1) && !s.Withdrawn(st)
 }
 
 // ByLanesKey reports whether a verified statement about a lane is signed with a key that is in force, or that claimed the lane.

@@ -1,0 +1,37 @@
+package rules
+
+import (
+	"errors"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// A tap's key that the operator has withdrawn counts as replaced (replaced.go), by none.
+
+// withdrawal/TAP/KEY holds each [evidence.Withdrawal], for good.
+var withdrawals = prefix[*evidence.Withdrawal]{"withdrawal/", statement[evidence.Withdrawal]()}
+
+// ErrWithdrawn refuses what such a key has signed.
+var ErrWithdrawn = errors.New("the operator has withdrawn this key of the tap's, so an amendment must replace it")
+
+// Withdrawn reports whether a statement is signed with such a key.
+func (s State) Withdrawn(st wire.Statement) bool {
+	for w := range withdrawals.values(s) {
+		if w.Covers(s.Accord, st) {
+			return true
+		}
+	}
+	return false
+}
+
+// MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
+func (s State) MustEnd(id wire.LaneID) bool {
+	tap, _ := s.Accord.Node(id.Tap)
+	for w := range withdrawals.under(id.Tap).values(s) {
+		if claim := s.LaneClaim(id); w.TapKey == tap.Key || claim != nil && w.Covers(s.Accord, claim) {
+			return true
+		}
+	}
+	return s.ProvesLie(id)
+}
