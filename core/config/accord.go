@@ -85,8 +85,8 @@ func UpdateAccord(path string, a *wire.Accord) error { return Replace(path, File
 // FileOf returns the file that holds an accord.
 func FileOf(a *wire.Accord) AccordFile {
 	f := AccordFile{Terms: *a.At(0).Latest(), Loss: a.Loss()}
-	for _, m := range a.Amendments() {
-		f.Amendments = append(f.Amendments, signedAmendment{EncodeAmendment(&m)})
+	for f.Amendments = make([]signedAmendment, a.AmendmentCount()); a.Previous() != nil; a = a.Previous() {
+		f.Amendments[a.AmendmentCount()-1].Signed = base64.StdEncoding.EncodeToString(a.EncodedAmendment())
 	}
 	return f
 }
@@ -126,7 +126,9 @@ func Read(path string, v any) error {
 	if stated := versionPattern.FindStringSubmatch(text); stated != nil && stated[1] != "3" {
 		return versionError(path, stated[1])
 	}
-	text = versionPattern.ReplaceAllString(text, "")
+	last := max(strings.LastIndex(text, "version"), 0) // Searching all the amendments would cost as much as verifying them.
+	line, _, _ := strings.Cut(text[last:], "\n")
+	text = versionPattern.ReplaceAllString(text[:last]+line, "") + text[last+len(line):]
 	if err := decode(text, v); err != nil {
 		return explain(path, text, v, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 
@@ -18,7 +17,7 @@ func Text(saved io.Reader) io.Reader {
 }
 
 // lineEnd includes the byte-order mark that is left where two files were joined.
-var lineEnd = regexp.MustCompile(`\r\n?\x{FEFF}?|\n\x{FEFF}`)
+var lineEnd = strings.NewReplacer("\r\n\uFEFF", "\n", "\r\uFEFF", "\n", "\n\uFEFF", "\n", "\r\n", "\n", "\r", "\n")
 
 // ReadText returns a file's [Text], with "\n" for every kind of line ending.
 func ReadText(path string) (string, error) {
@@ -28,7 +27,7 @@ func ReadText(path string) (string, error) {
 	}
 	defer file.Close()
 	data, err := io.ReadAll(Text(file))
-	text := lineEnd.ReplaceAllString(string(data), "\n")
+	text := lineEnd.Replace(string(data))
 	if strings.Contains(text, "\x00") {
 		return "", fmt.Errorf("%s is not text, or is UTF-16 with no byte-order mark: save it as UTF-8", path)
 	}

@@ -207,7 +207,7 @@ var (
 )
 
 // check validates the terms. It reports the first twenty problems, since a forged file may have millions.
-func (a *Accord) check() error {
+func (a *Accord) check(nodesAreChecked bool) error {
 	var errs []error
 	want := func(ok bool, format string, args ...any) {
 		if !ok && len(errs) < 20 {
@@ -235,6 +235,9 @@ func (a *Accord) check() error {
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
 	errs = append(errs, p.Compute.check(p))
 	errs = append(errs, a.checkModels(), a.checkRacks())
+	if nodesAreChecked {
+		return errors.Join(errs...)
+	}
 	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
 	listeners := map[string]string{}
 	listen := func(name, addr string) {
@@ -305,7 +308,7 @@ type Accord struct {
 type memo struct {
 	amending  sync.Mutex
 	next      *Accord // the last result of Amend, so that it is verified and held once, however many peers send it
-	amendment []byte  // the encoding of the one that gave next
+	amendment []byte  // the encoding of the one that gave this version
 
 	whole atomic.Pointer[weak.Pointer[Terms]] // from Latest; weak, or each version would keep every model
 }
@@ -321,7 +324,7 @@ func NewAccord(t Terms) (*Accord, error) {
 		a.added = append(a.added, added)
 	}
 	a.models = newCatalogue(a.added)
-	if err := a.check(); err != nil {
+	if err := a.check(false); err != nil {
 		return nil, err
 	}
 	a.id = sha256.Sum256(canon.Append([]byte(TagPrefix+"accord\n"), t.Code))

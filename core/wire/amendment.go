@@ -72,7 +72,7 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) { return a.AmendEncoded(Ma
 func (a *Accord) AmendEncoded(data []byte) (*Accord, error) {
 	a.memo.amending.Lock()
 	defer a.memo.amending.Unlock()
-	if a.memo.next != nil && bytes.Equal(data, a.memo.amendment) {
+	if a.memo.next != nil && bytes.Equal(data, a.memo.next.memo.amendment) {
 		return a.memo.next, nil
 	}
 	m, data := new(Amendment), bytes.Clone(data) // It may be part of a long message.
@@ -81,7 +81,7 @@ func (a *Accord) AmendEncoded(data []byte) (*Accord, error) {
 	}
 	next, err := a.amend(m)
 	if err == nil {
-		a.memo.next, a.memo.amendment = next, data
+		a.memo.next, next.memo.amendment = next, data
 	}
 	return next, err
 }
@@ -291,6 +291,9 @@ func (a *Accord) Since(epoch uint64) iter.Seq[*Accord] {
 
 // LastAmendment returns the amendment that introduced these terms, or nil for the first terms. The caller must not change it.
 func (a *Accord) LastAmendment() *Amendment { return a.amendment }
+
+// EncodedAmendment returns that as from [Marshal]. The caller must not change it.
+func (a *Accord) EncodedAmendment() []byte { return a.memo.amendment }
 
 // Previous returns the accord as it was before its last amendment, or nil.
 func (a *Accord) Previous() *Accord { return a.previous }

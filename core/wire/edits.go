@@ -167,5 +167,5 @@ func (a *Accord) edited(t Terms, e *edits) (*Accord, error) {
 		}
 	}
 	next.indexNodes()
-	return next, next.check()
+	return next, next.check(keepsAll(e.nodes, len(a.Nodes)) && t.Operator == a.terms.Operator)
 }
