@@ -8,6 +8,6 @@
 
 **Fix.** Such a pattern goes to a backtracking matcher. Numbers are exact, and `nullable` counts.
 
-**Cost.** An answer passes unchecked if its patterns backtrack for over 250 ms, or a number has over 400 digits.
+**Cost.** [The check has limits](check-of-answers-is-unbounded.md).
 
-**Test.** `TestAnAnswerIsJudgedByWhatItsSchemaMeans` and `TestNoPatternOrNumberKeepsTheCheckOfAnAnswerBusy`.
+**Test.** `TestAnAnswerIsJudgedByWhatItsSchemaMeans`.
