@@ -28,6 +28,7 @@ type candidate struct {
 	*member
 	target *target
 	load   placement.Load
+	own    int // how many exchanges the client has there, with this one
 }
 
 // place returns the server for one of a job's choices, and counts that there until [Pool.release]. It reports false
@@ -52,6 +53,7 @@ func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*mem
 	p.fleet.placements.Begin(c.placed, fingerprints)
 	j.sent++
 	c.clients[j.client]++
+	c.own = c.clients[j.client]
 	p.crashes.at(c.member).running[j]++
 	c.used = time.Now()
 	return c, true
@@ -62,12 +64,12 @@ func (p *Pool) allowedFor(j *job, except []*member) []candidate {
 	all := p.candidates[:0]
 	for _, m := range p.members {
 		if t := m.inService.Load(); t != nil && m != j.lost.member && !slices.Contains(except, m) {
-			all = append(all, candidate{m, t, m.placed.Load()})
+			all = append(all, candidate{member: m, target: t, load: m.placed.Load()})
 		}
 	}
 	p.candidates = all
 	if j.lost.member == nil {
-		return p.crashes.allowed(j.client, all, p.members)
+		return p.sparingLast(j.client, p.crashes.allowed(j.client, all, p.members))
 	}
 	return p.crashes.heirs(j, all, p.members)
 }
@@ -96,10 +98,7 @@ func countDown[K comparable](counts map[K]int, key K) {
 // choose returns the candidate that has the request's conversation, or else a request like it, unless that one is too
 // busy. Otherwise it returns the least busy of the request's family. It may reorder the candidates.
 func choose(table *placement.Table, fingerprints *placement.Fingerprints, all []candidate) candidate {
-	var mean float64
-	for _, c := range all {
-		mean += float64(c.load.Exchanges()) / float64(len(all))
-	}
+	mean := meanLoad(all)
 	holder := func(fingerprints []placement.Fingerprint) int {
 		for _, m := range fingerprints {
 			if id := table.Find(m); id != 0 {
@@ -123,6 +122,13 @@ func choose(table *placement.Table, fingerprints *placement.Fingerprints, all []
 	family := lowest(roomy, max(familySize, n*n/8), func(c candidate) uint64 { return c.placed.Rank(fingerprints.Family) })
 	few := lowest(family, familySize, func(c candidate) uint64 { return c.placed.Rank(fingerprints.Opening) })
 	return slices.MinFunc(few, func(a, b candidate) int { return cmp.Compare(a.load, b.load) })
+}
+
+func meanLoad(all []candidate) (mean float64) {
+	for _, c := range all {
+		mean += float64(c.load.Exchanges()) / float64(len(all))
+	}
+	return mean
 }
 
 // lettingRest leaves out the candidates that a light load does not need, of those that would have to be kept in sight.

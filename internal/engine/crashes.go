@@ -250,6 +250,7 @@ func (p *Pool) noteCrash(c candidate, at *crash) {
 	}
 	least := p.crashes.leastTrust(suspects)
 	p.fleet.placements.TellCrash(c.placed, least)
+	p.barSuspect(c.member, at)
 	time.AfterFunc(placement.SameCrash, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()

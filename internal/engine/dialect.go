@@ -45,6 +45,7 @@ type dialect struct {
 	aboutPath  string // where it gives its version
 	countPath  string // where it counts a chat's tokens
 	renderPath string // where it shows what its chat template makes of a request
+	pulsePath  string // where only its model's loop can answer
 	path       string // where the request goes, if a task has changed that from chatPath
 	echoes     bool   // it can begin a completion with its input, and with that input's log-probabilities
 	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
@@ -108,7 +109,7 @@ var dialects = map[string]*dialect{
 		owner: "llamacpp", aboutPath: "/props", repetitionPenalty: "repeat_penalty",
 		rejectsWith500: true, ignoresNamedTool: true, rules: latestRules, ignoresJSONObject: true, dropsHeldText: true, byInput: llamaCppByInput,
 		replaysAsk: askForDrafts, countPath: chatPath + "/input_tokens", renderPath: "/apply-template",
-		holdsCalls: true, continuesQuietly: true, countsReasoning: true, schemaHidesTools: true,
+		holdsCalls: true, continuesQuietly: true, countsReasoning: true, schemaHidesTools: true, pulsePath: "/lora-adapters",
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
 			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -120,7 +121,7 @@ var dialects = map[string]*dialect{
 	VLLM: {
 		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
 		rules: depthRule, mustNotJoin: true, choosesGrammarLibrary: true, byInput: vllmByInput,
-		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4,
+		draftMetrics: "vllm:spec_decode_", countPath: "/tokenize", echoes: true, usualStops: 4, pulsePath: "/v1/pulse",
 		renderPath: "/tokenize", holdsCalls: true, countsLackEffort: true, stopsCalls: true, countsReasoning: true,
 		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},

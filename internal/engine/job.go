@@ -90,6 +90,7 @@ func (p *Pool) end(j *job, finish wire.FinishReason) {
 	j.setHome(candidate{})
 	if finish.Complete() {
 		p.crashes.noteAnswer(j)
+		p.noteRegular(j.client)
 	}
 }
 
@@ -184,6 +185,8 @@ func (p *Pool) attempt(
 // one.
 func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchange, s *splice) (wire.FinishReason, error) {
 	measured := measurement{began: time.Now()}
+	begin, leave, hasRoom := c.server.queue.line.join(c.server.timeout, c.own <= fewOwn, x.Admitted || j.hasBegun() || s.resumed)
+	defer leave()
 	silent := time.AfterFunc(recheckInterval, c.wake) // It may have frozen, and its next poll may be minutes away.
 	defer silent.Stop()
 	a := newAnswer(x, c.target.model, c.target.digest, func(p *link.Piece) bool {
@@ -198,6 +201,7 @@ func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchang
 	// place.
 	a.mayBegin = func() bool {
 		silent.Stop()
+		begin()
 		measured.first = time.Now()
 		err := p.confirm(ctx, c)
 		if err != nil && (!neverSent(err) || c.sight.hasUncheckedSuccessor()) {
@@ -211,7 +215,10 @@ func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchang
 	if x.Admitted || j.hasBegun() {
 		header = c.target.onceAdmitted(header)
 	}
-	err := p.run(ctx, c, x, header, a)
+	var err error = errNoRoom
+	if hasRoom {
+		err = p.run(ctx, c, x, header, a)
+	}
 	measured.cached = a.cachedTokens
 	reason := refusalIn(err)
 	switch {
@@ -257,7 +264,13 @@ func (p *Pool) run(ctx context.Context, c candidate, x *link.Exchange, header ht
 	running, promptBytes := c.running.Add(1), c.promptBytes.Add(size)
 	defer c.running.Add(-1)
 	defer c.promptBytes.Add(-size)
-	if running > maxRunning || promptBytes > link.Room(maxPromptBytes, len(x.Prompt)) {
+	room := func(limit int64) int64 { // Whoever has filled the server must not keep the others out.
+		if c.own <= fewOwn {
+			return limit + limit/4
+		}
+		return limit
+	}
+	if running > room(maxRunning) || promptBytes > room(link.Room(maxPromptBytes, len(x.Prompt))) {
 		return errNoRoom
 	} else if p.confirm(ctx, c) != nil {
 		return errUnconfirmed

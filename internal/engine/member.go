@@ -51,6 +51,7 @@ type member struct {
 	// Guarded by fleet.mu.
 	clients   map[tenant.ID]int // how many exchanges of each are placed here
 	used      time.Time         // when one last began or ended
+	entered   time.Time         // when it last entered service
 	holds     int               // how many jobs have it as their home
 	crashed   *target           // the last whose crash has been recorded
 	mostTrust float64           // in any client that was running at that crash
@@ -80,6 +81,9 @@ func (p *Pool) setService(m *member, t *target) {
 	m.served.CompareAndSwap(false, t != nil)
 	if was := m.inService.Swap(t); was == nil && t != nil {
 		p.fleet.inService.Add(1)
+		p.mu.Lock()
+		m.entered = time.Now()
+		p.mu.Unlock()
 	} else if was != nil && t == nil {
 		p.fleet.inService.Add(-1)
 	}

@@ -20,6 +20,8 @@ const (
 	// their prompts may hold together. The server queues those for which it has no slot.
 	maxRunning     = 1024
 	maxPromptBytes = 256 << 20
+	// A client with at most fewOwn exchanges on a server is refused only after the others.
+	fewOwn = 4
 	// maxStartDelay is how long [NewPool] waits for the first checks.
 	maxStartDelay = 20 * time.Second
 )
@@ -56,6 +58,7 @@ type Pool struct {
 	unlisted   map[*Server]bool // those of the members that are to leave
 	unchecked  int              // how many first checks have yet to end
 	candidates []candidate      // memory for place to use again
+	regular    regular
 	closed     bool
 }
 

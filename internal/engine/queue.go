@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ type queue struct {
 	checked time.Time     // when a check or a replay last had an event
 
 	silentFrom, silentTo time.Time // the span of the polls in a row that it has left unanswered
+	pulse                pulse
+	line                 line
 }
 
 // queues has one for each URL, since all of a server's models wait for each other.
@@ -72,6 +75,7 @@ type watchdog struct {
 
 	ofClient bool // it is not a replay or a check
 	siblings *siblings
+	feel     func(context.Context) // see [pulse]; nil if the engine has none. Guarded by the queue's lock.
 }
 
 // join adds a request that may take factor times the timeout over each event. It calls expire if the request takes
@@ -84,7 +88,7 @@ func (q *queue) join(timeout time.Duration, factor int, expire func()) *watchdog
 	}
 	w := &watchdog{queue: q, timeout: timeout, allowed: timeout * time.Duration(factor), joined: time.Now()}
 	w.due = w.joined.Add(w.allowed)
-	w.timer = time.AfterFunc(w.allowed, func() {
+	w.timer = time.AfterFunc(timeout/looksPerTimeout, func() {
 		if w.expired() {
 			expire()
 		}
@@ -128,6 +132,9 @@ func (w *watchdog) expired() bool {
 	if q.silentTo.Sub(q.silentFrom) >= w.allowed { // A server that is only reading a prompt still answers polls.
 		return true
 	}
+	if w.feel != nil && q.pulse.missedFor(w.timeout, w.feel) >= longestStep*w.allowed {
+		return true
+	}
 	left := time.Until(w.due)
 	if _, waits := q.waiting[w]; waits {
 		if w.siblings != nil && w.siblings.lastEvent.Load() != nil {
@@ -142,7 +149,7 @@ func (w *watchdog) expired() bool {
 		left = min(left+w.heldUp(), w.timeout)
 	}
 	if left > 0 {
-		w.timer.Reset(min(left, w.timeout))
+		w.timer.Reset(min(left, w.timeout/looksPerTimeout))
 	}
 	return left <= 0
 }
@@ -174,6 +181,7 @@ func (w *watchdog) progress() {
 		q.slowest = max(q.slowest, now.Sub(w.joined)/time.Duration(units))
 	}
 	q.silentFrom, q.silentTo = time.Time{}, time.Time{}
+	q.pulse.note()
 	if w.siblings != nil {
 		w.siblings.lastEvent.Store(new(now))
 	}
@@ -198,7 +206,7 @@ func (w *watchdog) leave() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w.timer.Stop()
-	w.due = time.Time{}
+	w.due, w.feel = time.Time{}, nil
 	delete(q.waiting, w)
 	delete(q.extended, w)
 }

@@ -328,6 +328,7 @@ func (t *target) post(ctx context.Context, d *dialect, body []byte, header http.
 	defer watchdog.leave()
 	watchdog.ofClient, watchdog.siblings = !t.replaying, a.siblings
 	watchdog.allowToRead(len(body), t.unread)
+	watchdog.followPulse(t.Server, d.pulsePath)
 
 	response, err := t.send(ctx, http.MethodPost, cmp.Or(d.path, chatPath), header, body)
 	if err != nil {

@@ -63,6 +63,7 @@ type News struct {
 	Placed        map[uint64]uint32      `protobuf:"bytes,1,rep,name=placed,proto3" json:"placed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`   // from a fingerprint to the server that got it
 	Running       map[uint32]int64       `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`  // from a server to the sender's placement.Load there
 	Crashed       map[uint32]float64     `protobuf:"bytes,3,rep,name=crashed,proto3" json:"crashed,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // from a server that has just crashed to the sender's least trust in a client there
+	Barred        map[uint32]uint32      `protobuf:"bytes,4,rep,name=barred,proto3" json:"barred,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`    // from such a server to the placement.Suspect that may have crashed it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *News) GetRunning() map[uint32]int64 {
 func (x *News) GetCrashed() map[uint32]float64 {
 	if x != nil {
 		return x.Crashed
+	}
+	return nil
+}
+
+func (x *News) GetBarred() map[uint32]uint32 {
+	if x != nil {
+		return x.Barred
 	}
 	return nil
 }
@@ -244,11 +252,12 @@ const file_proto_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x19proto/fleetpb/fleet.proto\x12\rtapseal.fleet\"\n" +
 	"\n" +
-	"\bQuestion\"\xea\x02\n" +
+	"\bQuestion\"\xde\x03\n" +
 	"\x04News\x127\n" +
 	"\x06placed\x18\x01 \x03(\v2\x1f.tapseal.fleet.News.PlacedEntryR\x06placed\x12:\n" +
 	"\arunning\x18\x02 \x03(\v2 .tapseal.fleet.News.RunningEntryR\arunning\x12:\n" +
-	"\acrashed\x18\x03 \x03(\v2 .tapseal.fleet.News.CrashedEntryR\acrashed\x1a9\n" +
+	"\acrashed\x18\x03 \x03(\v2 .tapseal.fleet.News.CrashedEntryR\acrashed\x127\n" +
+	"\x06barred\x18\x04 \x03(\v2\x1f.tapseal.fleet.News.BarredEntryR\x06barred\x1a9\n" +
 	"\vPlacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\x1a:\n" +
@@ -257,7 +266,10 @@ const file_proto_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
 	"\fCrashedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
+	"\vBarredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\vSlowServers\x123\n" +
 	"\aservers\x18\x01 \x03(\v2\x19.tapseal.fleet.SlowServerR\aservers\"\xa4\x01\n" +
 	"\n" +
@@ -284,7 +296,7 @@ func file_proto_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_proto_fleetpb_fleet_proto_rawDescData
 }
 
-var file_proto_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_proto_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_fleetpb_fleet_proto_goTypes = []any{
 	(*Question)(nil),    // 0: tapseal.fleet.Question
 	(*News)(nil),        // 1: tapseal.fleet.News
@@ -293,21 +305,23 @@ var file_proto_fleetpb_fleet_proto_goTypes = []any{
 	nil,                 // 4: tapseal.fleet.News.PlacedEntry
 	nil,                 // 5: tapseal.fleet.News.RunningEntry
 	nil,                 // 6: tapseal.fleet.News.CrashedEntry
+	nil,                 // 7: tapseal.fleet.News.BarredEntry
 }
 var file_proto_fleetpb_fleet_proto_depIdxs = []int32{
 	4, // 0: tapseal.fleet.News.placed:type_name -> tapseal.fleet.News.PlacedEntry
 	5, // 1: tapseal.fleet.News.running:type_name -> tapseal.fleet.News.RunningEntry
 	6, // 2: tapseal.fleet.News.crashed:type_name -> tapseal.fleet.News.CrashedEntry
-	3, // 3: tapseal.fleet.SlowServers.servers:type_name -> tapseal.fleet.SlowServer
-	0, // 4: tapseal.fleet.Fleet.Follow:input_type -> tapseal.fleet.Question
-	0, // 5: tapseal.fleet.Fleet.Slow:input_type -> tapseal.fleet.Question
-	1, // 6: tapseal.fleet.Fleet.Follow:output_type -> tapseal.fleet.News
-	2, // 7: tapseal.fleet.Fleet.Slow:output_type -> tapseal.fleet.SlowServers
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: tapseal.fleet.News.barred:type_name -> tapseal.fleet.News.BarredEntry
+	3, // 4: tapseal.fleet.SlowServers.servers:type_name -> tapseal.fleet.SlowServer
+	0, // 5: tapseal.fleet.Fleet.Follow:input_type -> tapseal.fleet.Question
+	0, // 6: tapseal.fleet.Fleet.Slow:input_type -> tapseal.fleet.Question
+	1, // 7: tapseal.fleet.Fleet.Follow:output_type -> tapseal.fleet.News
+	2, // 8: tapseal.fleet.Fleet.Slow:output_type -> tapseal.fleet.SlowServers
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_proto_fleetpb_fleet_proto_init() }
@@ -321,7 +335,7 @@ func file_proto_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_fleetpb_fleet_proto_rawDesc), len(file_proto_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

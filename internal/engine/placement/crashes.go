@@ -45,3 +45,31 @@ func (t *Table) LeastTrustElsewhere(s *Server) float64 {
 
 // Abused returns when another gateway last told of a crash there under a client that had run out of trust already.
 func (s *Server) Abused() time.Time { return *cmp.Or(s.abused.Load(), new(time.Time)) }
+
+// A Suspect stands for a client that may have crashed a server. It has too few bits to test a guess of a key with.
+type Suspect uint16
+
+type bar struct {
+	who Suspect
+	at  time.Time
+}
+
+// Bar names the suspect in a server's crash, to every gateway.
+func (t *Table) Bar(s *Server, who Suspect) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.barred.Store(&bar{who, time.Now()})
+	for f := range t.followers {
+		f.tell(s, nil)
+		if f.unsent.Barred == nil {
+			f.unsent.Barred = map[uint32]uint32{}
+		}
+		f.unsent.Barred[uint32(s.ID)] = uint32(who)
+	}
+}
+
+// Bars reports whether some gateway has named that suspect since the given time.
+func (s *Server) Bars(who Suspect, since time.Time) bool {
+	b := s.barred.Load()
+	return b != nil && b.who == who && b.at.After(since)
+}

@@ -96,6 +96,9 @@ func (t *Table) Hear(receive func() (*fleetpb.News, error)) {
 			s.running.Add(n - theirs[s])
 			theirs[s] = n
 		}
+		for id, who := range news.Barred {
+			t.server(ServerID(id)).barred.Store(&bar{Suspect(who), time.Now()})
+		}
 		for id, trust := range news.Crashed {
 			s := t.server(ServerID(id))
 			if trust <= s.suspect.recentTrust() {

@@ -23,7 +23,8 @@ type Server struct {
 	own     Load // this gateway's share; guarded by Table.mu
 	running atomic.Int64
 	abused  atomic.Pointer[time.Time] // see [Server.Abused]
-	suspect suspect                   // guarded by Table.mu
+	barred  atomic.Pointer[bar]
+	suspect suspect // guarded by Table.mu
 }
 
 // A Load is a number of exchanges times 2^40, plus the bytes of their prompts. So the bytes only break ties.

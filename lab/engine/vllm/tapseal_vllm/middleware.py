@@ -52,6 +52,12 @@ async def do_idle_work(request: Request) -> Response:
     return JSONResponse({"result": await result})
 
 
+async def take_pulse(request: Request) -> Response:
+    """Answers between two of the engine's steps, and so not at all if its model has hung."""
+    await request.app.state.engine_client.collective_rpc("identity")
+    return Response()
+
+
 class Middleware:
     """Names the run in every response, and turns away with 412, unread, a request that names another run."""
 
@@ -105,6 +111,8 @@ class Middleware:
         self.run = f"{identity['run']} loaded={','.join(loaded)}"
         if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
             self.keys = AuthenticationMiddleware(self.app, keys)
+        if server.state.engine_client.vllm_config.scheduler_config.enable_chunked_prefill:
+            server.add_route("/v1/pulse", take_pulse)
         if identity["schedules"]:
             server.state.openai_serving_chat._raise_if_error = errors.raise_if_error
             server.state.openai_serving_completion._raise_if_error = errors.raise_if_error

@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// twoServers returns two gateways, of which only the first has a regular client.
+func twoServers(t *testing.T) ([]*imitation, []*Pool) {
+	servers := imitate(2)
+	for _, s := range servers {
+		s.run.Store("one")
+	}
+	pools := gateways(t, 2, declared(VLLM), servers)
+	together(10, func(i int) { wantAnswer(t, pools[0], asking("good", fmt.Sprint(i))) })
+	return servers, pools
+}
+
+func TestOneClientCannotCrashBothOfTwoServers(t *testing.T) {
+	fatal := func(t *testing.T, pool *Pool, key string, i int) {
+		serveOn(t, pool, asking(key, fmt.Sprint("fatal ", i)), nil)
+	}
+	for name, attack := range map[string]func(*testing.T, []*Pool){
+		"at once":           func(t *testing.T, pools []*Pool) { together(8, func(i int) { fatal(t, pools[0], "bad", i) }) },
+		"with several keys": func(t *testing.T, pools []*Pool) { together(8, func(i int) { fatal(t, pools[0], fmt.Sprint(i), i) }) },
+		"through each gateway, after it has behaved": func(t *testing.T, pools []*Pool) {
+			together(10, func(i int) { wantAnswer(t, pools[i%2], asking("bad", fmt.Sprint(i))) })
+			for i := range 8 {
+				fatal(t, pools[i%2], "bad", i)
+				time.Sleep(time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, pools := twoServers(t)
+				attack(t, pools)
+				wantAnswer(t, pools[0], asking("good", "Hello"))
+				time.Sleep(loadingTime + time.Second)
+				wantAnswer(t, pools[0], asking("new", "Hello"))
+			})
+		})
+	}
+}
+
+func TestNewClientsHaveBothServersIfTheyCrashNeither(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		together(60, func(i int) { wantAnswer(t, pools[0], asking(fmt.Sprint(i), "a crowd")) })
+		if serversWith(servers, "a crowd") != 2 {
+			t.Error("a crowd of them was kept to one")
+		}
+		for _, s := range servers {
+			s.crash()
+			time.Sleep(loadingTime / 2)
+			wantAnswer(t, pools[0], asking(s.url, "Hello"))
+			time.Sleep(loadingTime)
+		}
+	})
+}

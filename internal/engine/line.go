@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"sync"
+	"time"
+)
+
+// This file has an overloaded server's clients refused at once. It tells overload from a burst, which is queued: only
+// under overload does a line go on growing while it moves. Time is counted in requests that begin, so the rule is the
+// same for a server of any speed.
+
+const (
+	// So many requests may always wait, or as many as the server begins in tolerableWait.
+	alwaysWaiting = 16
+	tolerableWait = 500 * time.Millisecond
+	// A stretch lasts while a quarter of the line begins, and at least leastStretch requests. Overload is
+	// growingStretches in a row, in each of which a quarter more came than began, and leastGrowth more in all.
+	leastStretch     = 8
+	growingStretches = 4
+	leastGrowth      = 32
+)
+
+// A line follows the clients' requests that a server has yet to begin. It is safe for concurrent use.
+type line struct {
+	mu      sync.Mutex
+	waiting int
+	trend   // since the line was last empty
+}
+
+type trend struct {
+	least   time.Duration    // that any has waited, which is the time to read a prompt
+	gaps    [2]time.Duration // between beginnings, in the last two stretches
+	growing int              // stretches in a row
+	growth  int              // of the line, in those
+
+	since         time.Time // when this stretch began
+	length, begun int       // of the line then, and how many have begun since
+	refused       bool
+}
+
+// join adds a request, unless it would wait too long. The caller calls begin at its first event, and leave at its end.
+// The line may be twice as long for a modest client, and any length for an exchange that was admitted before.
+func (l *line) join(timeout time.Duration, modest, admitted bool) (begin, leave func(), ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ahead, limit := l.waiting, timeout
+	if modest {
+		ahead /= 2
+	}
+	if l.growing >= growingStretches && l.growth >= leastGrowth {
+		limit = tolerableWait
+	}
+	if !admitted && ahead >= alwaysWaiting && time.Duration(ahead)*min(l.gaps[0], l.gaps[1]) > l.least+limit {
+		l.refused = true
+		return nil, func() {}, false
+	}
+	l.waiting++
+	var once sync.Once
+	joined := time.Now()
+	return func() { once.Do(func() { l.remove(joined, true) }) }, func() { once.Do(func() { l.remove(joined, false) }) }, true
+}
+
+func (l *line) remove(joined time.Time, begun bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting--
+	switch now := time.Now(); {
+	case l.waiting == 0:
+		l.trend = trend{}
+	case !begun:
+	case l.since.IsZero():
+		l.least, l.since, l.length = now.Sub(joined), now, l.waiting
+	default:
+		l.least, l.begun = min(l.least, now.Sub(joined)), l.begun+1
+		if l.begun >= max(leastStretch, l.length/4) {
+			l.endStretch(now)
+		}
+	}
+}
+
+func (l *line) endStretch(now time.Time) {
+	l.growing, l.growth = l.growing+1, l.growth+max(l.waiting-l.length, 0)
+	if !l.refused && 4*(l.waiting-l.length) < l.begun {
+		l.growing, l.growth = 0, 0
+	}
+	l.gaps = [2]time.Duration{now.Sub(l.since) / time.Duration(l.begun), l.gaps[0]}
+	l.since, l.length, l.begun, l.refused = now, l.waiting, 0, false
+}
