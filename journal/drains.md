@@ -42,7 +42,7 @@ A closed port is then an outage, and a balancer that never asks for `/health` ne
 
 If `/health` is polled, old connections are sent away even while the port is open, and their answers are waited for. So a balancer that has the link's own name loses nothing, if it follows `/health`. Later answers are cut when the tap exits, as at f980cadb.
 
-Two set-ups look like their opposites. A balancer with the link's own name needs health checks. Direct clients that use a second name close the link, unless it has `--drain 5s`.
+That guess let [any client close a link](bugs/one-request-closes-a-draining-link.md), so our first thought was right. The port now closes only with `--balanced`.
 
 ## What was measured
 
@@ -50,4 +50,4 @@ Two set-ups look like their opposites. A balancer with the link's own name needs
 
 ## What is left
 
-A Python client whose HTTP/2 connection is [never idle](bugs/httpx-loses-streams-in-a-drain.md) stays until the drain ends, and is then cut. A connection that the kernel has accepted in the instant before the port closes is reset.
+A connection that the kernel has accepted in the instant before the port closes is reset.

@@ -21,7 +21,7 @@ var dialects = []openai.Dialect{openai.Chat{}, openai.Responses{}, openai.Respon
 
 // newCall returns a call that no connection reads.
 func newCall(d openai.Dialect, stream bool) *Call {
-	return &Call{stream: stream, wake: func() {}, encoder: d.NewEncoder(newRequest(stream), wire.Salt{1}), server: &server{Options: Options{MaxBytes: 512 << 20}}}
+	return &Call{stream: stream, wake: func() {}, encoder: d.NewEncoder(newRequest(stream), wire.Salt{1}), server: newServer(nil, Options{})}
 }
 
 func newRequest(stream bool) *openai.Request {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 )
 
@@ -33,8 +32,9 @@ func (t *reservation) enlarge(body *[]byte, limit int) bool {
 	s, room := t.server, min(limit, max(smallBody, 4*len(*body)))
 	if more := int64(room-smallBody) - t.bytes; more > 0 {
 		t.bytes, t.open = t.bytes+more, t.open+more
-		held, open := s.bytes.Add(more), s.openBytes.Add(more)
-		if held > link.Room(s.MaxBytes, room) || open > link.Room(s.MaxOpenBytes, room) {
+		s.bytes.add(t.place, more)
+		s.openBytes.add(t.place, more)
+		if s.bytes.room(t.place, t.bytes, room) < 0 || s.openBytes.room(t.place, t.open, room) < 0 {
 			return false
 		}
 	}
@@ -61,7 +61,8 @@ func (t *reservation) fit(prompt int) bool {
 	t.prompt = prompt
 	more := max(0, int64(prompt-smallBody)-t.open)
 	t.open += more
-	return more == 0 || t.server.openBytes.Add(more) <= link.Room(t.server.MaxOpenBytes, prompt)
+	t.server.openBytes.add(t.place, more)
+	return more == 0 || t.server.openBytes.room(t.place, t.open, prompt) >= 0
 }
 
 // started lets go of the body of a call that has started. Nothing may use the body afterwards.
@@ -76,8 +77,8 @@ func (t *reservation) lower(held, open int) {
 	if t.open > 0 {
 		was := *t
 		t.bytes, t.open = min(t.bytes, int64(max(held-smallBody, 0))), min(t.open, int64(max(open-smallBody, 0)))
-		t.server.bytes.Add(t.bytes - was.bytes)
-		t.server.openBytes.Add(t.open - was.open)
+		t.server.bytes.add(t.place, t.bytes-was.bytes)
+		t.server.openBytes.add(t.place, t.open-was.open)
 	}
 }
 

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -18,8 +19,8 @@ func withPrompt(letter string, size int) string {
 }
 
 // open begins a call, and returns it once the server has let go of its body.
-func (s *stage) open(body string) *api.Call {
-	response := s.post(body)
+func (s *stage) open(body string, headers ...string) *api.Call {
+	response := s.post(body, headers...)
 	select {
 	case call := <-s.calls:
 		call.KeepAlive()
@@ -49,10 +50,10 @@ func TestOpenCallsLeaveTheirRoomToUploadsAndKeepTheirOwnText(t *testing.T) {
 func TestHugeCallsLeaveRoomForAgentsAndThoseForChats(t *testing.T) {
 	overEachProtocol(t, api.Options{MaxOpenBytes: 4 << 20}, func(s *stage) {
 		for _, size := range []int{2 << 20, 1_000_000} {
-			for range (2 << 20) / size {
-				s.open(withPrompt("x", size))
+			for i := range (2 << 20) / size {
+				s.open(withPrompt("x", size), "Authorization", fmt.Sprint(size, i))
 			}
-			s.wantError(await(s.T, s.post(withPrompt("x", size))), 429, "overloaded")
+			s.wantError(await(s.T, s.post(withPrompt("x", size), "Authorization", "another")), 429, "overloaded")
 		}
 		s.open(streamed)
 	})

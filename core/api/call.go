@@ -91,6 +91,7 @@ type Call struct {
 	ReceiptSoFar func() []byte
 
 	socket  *socket // never changes
+	place   *place
 	path    string
 	context uint32                  // the model's, in tokens
 	body    []byte                  // of the request, until the backend's Start returns
@@ -188,7 +189,13 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 	case c.stream && (len(p.Text) > 0 || complete || c.encoded && last):
 		// A stream that has begun gets an event even for an empty last release, to carry the receipt.
 		if m := c.meter; m != nil {
-			b = append(openai.AppendUsage(append(b, openai.UsageComment...), m.id, p.Usage, m.model, p.Cached), "\n\n"...)
+			if opening := openai.Opening(c.encoder, p.Usage.Prompt); opening != nil {
+				b = append(m.comment(b, wire.Usage{Prompt: p.Usage.Prompt}, p.Cached), opening...)
+				if c.bound {
+					c.sent.Add(opening)
+				}
+			}
+			b = m.comment(b, p.Usage, p.Cached)
 			afterComment = len(b)
 		}
 		b, c.encoded = c.encoder.Part(b, *p), true
@@ -211,6 +218,10 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 		}
 		part.Coverage = wire.Coverage{Finish: p.Finish, Usage: p.Usage, Closing: sha256.Sum256(closing)}
 	}
+}
+
+func (m *meter) comment(b []byte, u wire.Usage, cached uint32) []byte {
+	return append(openai.AppendUsage(append(b, openai.UsageComment...), m.id, u, m.model, cached), "\n\n"...)
 }
 
 // Send gives the client the oldest part that it lacks, which was encoded from p. If p's finish reason is not complete,

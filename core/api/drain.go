@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"io"
-	"strings"
 	"time"
 )
 
@@ -29,8 +28,7 @@ const (
 //     may bring one more request. The port closes, so that a balancer tries its next server.
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut.
 //
-// With no balancer, a closed port is an outage. So it stays open unless a request has come through one since the
-// drain began. A drain that is too short skips the second stage.
+// With no balancer, a closed port is an outage, so it stays open. A drain that is too short skips the second stage.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
 	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
@@ -43,13 +41,17 @@ func (s *server) drain(port io.Closer) {
 	}
 	s.draining.Store(true)
 	s.hurried.Store(linger == 0)
+	defer time.AfterFunc(drain/2, func() { s.halfway.Store(true) }).Stop()
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
-	if drain > open && !s.serveOn(began.Add(drain)) {
+	if drain > open && s.Balanced {
 		port.Close()
 		s.leave()
 		s.awaitIdle(began.Add(drain), lastCall)
+	} else if drain > open {
+		s.leave()
+		s.serveOn(began.Add(drain))
 	}
 	s.stopping.Store(true)
 	if s.Cut != nil {
@@ -58,14 +60,13 @@ func (s *server) drain(port io.Closer) {
 	s.awaitIdle(time.Now().Add(cutTimeout), 0)
 }
 
-// serveOn is the second stage with the port open. It returns false as soon as it knows of a balancer.
+// serveOn is the second stage with the port open.
 //
 // Such a server may never be idle. So a new call is late unless its client is being sent away, and gets at most
 // shortNotice after the others have ended.
-func (s *server) serveOn(deadline time.Time) (done bool) {
+func (s *server) serveOn(deadline time.Time) {
 	owed, busy := time.Now(), time.Now()
-	for conns := s.conns.Load(); !s.balanced.Load(); time.Sleep(10 * time.Millisecond) {
-		s.leave()
+	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
 		if s.downloads.Load() > 0 {
@@ -77,25 +78,15 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 			busy = now
 		}
 		if conns == 0 || now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice || !now.Before(deadline) {
-			return true
+			return
 		}
-	}
-	return false
-}
-
-// noteHost learns of a balancer from a request during the drain. One that only passes TCP on looks like any client,
-// except that its clients ask for it, and not for this server.
-func (s *server) noteHost(host string, from *socket) {
-	if s.draining.Load() && s.IsBalancer != nil && s.IsBalancer(host) &&
-		strings.Replace(host, "localhost", "127.0.0.1", 1) != from.LocalAddr().String() {
-		s.balanced.Store(true)
 	}
 }
 
 // sendsAway reports whether a connection's client is to be told to leave. While the port is open it would only come
 // back, unless whatever polls /health steers it away. So it is then told at most once.
 func (s *server) sendsAway(from *socket) bool {
-	return s.leaving.Err() != nil && (s.balanced.Load() || !from.late && !s.hurried.Load())
+	return s.leaving.Err() != nil && (s.Balanced || !from.late && !s.hurried.Load())
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline. While clients are connected, there must have

@@ -1,25 +1,44 @@
 package api_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/api"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
+// admitted sends a request of some size, and returns its call, or nil if it is refused.
+func (s *stage) admitted(key string, size int) *api.Call {
+	select {
+	case call := <-s.calls:
+		return call
+	case response := <-s.post(strings.Replace(unstreamed, "hi", strings.Repeat("a", size), 1), "Authorization", key):
+		s.wantError(response, 429, "overloaded")
+		return nil
+	}
+}
+
 func TestOneClientCannotTakeAllTheMemoryForLargeRequests(t *testing.T) {
-	s := newStage(t, api.Options{MaxOpenBytes: 1 << 20})
-	admit := func(key string) error {
-		select {
-		case <-s.calls:
-			return nil
-		case response := <-s.post(strings.Replace(unstreamed, "hi", strings.Repeat("a", 100_000), 1), "Authorization", key):
-			return fmt.Errorf("%s got status %d", key, response.StatusCode)
+	for size, limit := range map[int]int64{100_000: 1 << 20, 2 << 20: 64 << 20} {
+		overEachProtocol(t, api.Options{MaxOpenBytes: limit}, func(s *stage) {
+			for held := 0; s.admitted("a flood", size) != nil; held += size - 32<<10 {
+				if held > int(limit) {
+					s.Fatal("it has more than all")
+				}
+			}
+			if s.admitted("another client", size) == nil {
+				s.Errorf("another's request of %d bytes is refused", size)
+			}
+		})
+	}
+}
+
+func TestOneClientCannotTakeAllTheMemoryForLongAnswers(t *testing.T) {
+	overEachProtocol(t, api.Options{MaxBytes: 16 << 20}, func(s *stage) {
+		for s.admitted("a flood", 1).Hold(512 << 10) {
 		}
-	}
-	for admit("a flood") == nil {
-	}
-	knownbug.Shows(t, admit("another client"), "got status 429")
+		if !s.admitted("another client", 1).Hold(512 << 10) {
+			s.Error("another's answer is cut")
+		}
+	})
 }

@@ -27,6 +27,7 @@ type head struct {
 	awaitsContinue bool         // the client may not send the body until it gets "100 Continue"
 	headers        link.Headers // for the operator
 	modest         bool         // see [Call.Modest]
+	place          *place
 }
 
 // A form is the part of a head on which the form of the response depends.

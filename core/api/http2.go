@@ -379,49 +379,6 @@ func (c *http2Conn) gather(w *writer) (last bool) {
 	return c.closing
 }
 
-// dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
-// on. The caller holds c.mu.
-func (c *http2Conn) dismiss() {
-	if c.dismissed || c.closing || !c.server.sendsAway(c.socket) || c.lastID == 0 || c.python && len(c.streams) > 0 {
-		return
-	}
-	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.
-		c.finalID = c.lastID
-	}
-	c.dismissed = true
-	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.finalID)<<32))
-	c.ringAtTick()
-}
-
-// holdDrain keeps a stopping server up until large answers have reached the client, which a ping shows. If the socket
-// closed sooner, the client's next frame would reset it, and lose all that is still in a kernel or a balancer. The
-// caller holds c.mu.
-func (c *http2Conn) holdDrain() {
-	s, sent := c.server, c.sent
-	if s.leaving.Err() == nil || c.closing || len(c.streams) > 0 || sent-c.pinged < defaultWindow || c.socket.late {
-		return
-	}
-	c.pinged = sent
-	c.frame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(sent)))
-	c.ringAtTick()
-	s.downloads.Add(1)
-	go func() {
-		defer s.downloads.Add(-1)
-		// An idle client may answer no ping. One that is reading makes room now and then.
-		for window, moved := int64(0), time.Now(); time.Since(moved) < downloadPause; time.Sleep(cutTimeout) {
-			c.mu.Lock()
-			done := c.closing || c.arrived >= sent || c.pinged != sent
-			if c.window != window {
-				window, moved = c.window, time.Now()
-			}
-			c.mu.Unlock()
-			if done {
-				return
-			}
-		}
-	}()
-}
-
 // end is [http2Conn.goAway] for a caller that does not hold c.mu.
 func (c *http2Conn) end(err error) {
 	c.mu.Lock()
@@ -449,7 +406,7 @@ func (c *http2Conn) goAway(err error) {
 	if c.ticking { // A client can end its connection at any moment, and must not get a refusal before its tick that way.
 		c.out = nil
 	}
-	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.lastID)<<32|uint64(code)))
+	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(min(c.lastID, c.finalID))<<32|uint64(code)))
 	c.ring(true)
 	time.AfterFunc(cutTimeout, func() { c.socket.Close() }) // in case the client is not reading
 }

@@ -67,7 +67,9 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	if malformed {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
-	} else if len(c.streams) == maxStreams || st.id > c.finalID {
+	} else if c.putsOff(st.id) {
+		return nil
+	} else if len(c.streams) == maxStreams {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path

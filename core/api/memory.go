@@ -1,6 +1,7 @@
 package api
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -18,6 +19,33 @@ const (
 	encodedEvent = 2 << 10
 	repeats      = 5
 )
+
+// A memory counts the bytes that calls hold for one purpose, in all and by client.
+type memory struct {
+	atomic.Int64
+	limit int64
+	kind  int
+}
+
+func (m *memory) add(p *place, n int64) {
+	m.Add(n)
+	if p != nil {
+		p.shares[1].bytes[m.kind].Add(n)
+		p.shares[2].bytes[m.kind].Add(n)
+	}
+}
+
+// room returns what is left for a call that has own bytes, and a request of some size. A little is kept from an
+// address whose other calls hold much, and an eighth from such a key. So no client can take all.
+func (m *memory) room(p *place, own int64, size int) int64 {
+	limit := m.limit
+	for i, part := range [...]int64{32, 8} {
+		if p != nil && p.shares[1+i].bytes[m.kind].Load()-own > m.limit/256 {
+			limit -= m.limit / part
+		}
+	}
+	return link.Room(limit, size) - m.Load()
+}
 
 // Hold charges the call for n bytes of its answer that the backend keeps until it releases them. It returns false if there is no room for them, or
 // if the call has ended. The backend must then drop them, and end the call.
@@ -46,7 +74,7 @@ func (c *Call) fitsPiece(p *link.Piece) bool {
 
 // fits reports whether the call may hold n bytes more. The caller holds c.mu.
 func (c *Call) fits(n int) bool {
-	return c.holds()+n <= smallBody || c.server.answerBytes.Load()+int64(n) <= c.server.MaxBytes
+	return c.holds()+n <= smallBody || int64(n) <= c.server.answerBytes.room(c.place, int64(c.charged), 0)
 }
 
 // shortOfMemory reports whether half of the memory is used. Slow readers get no more, so that they cannot have other clients' answers cut.
@@ -78,7 +106,7 @@ func (c *Call) holds() int {
 func (c *Call) charge() {
 	if more := c.holds() - smallBody - c.charged; more > 0 {
 		c.charged += more
-		c.server.answerBytes.Add(int64(more))
+		c.server.answerBytes.add(c.place, int64(more))
 	}
 }
 
@@ -86,8 +114,6 @@ func (c *Call) charge() {
 func (c *Call) free() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.charged > 0 {
-		c.server.answerBytes.Add(-int64(c.charged))
-	}
+	c.server.answerBytes.add(c.place, -int64(c.charged))
 	c.charged, c.encoder, c.keeper, c.deferred, c.output = 0, nil, nil, nil, output{}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -46,8 +47,9 @@ type places struct {
 
 // A share is what is held by everybody, by an address, or by a key at an address.
 type share struct {
-	held    list.List // of *place, oldest first
-	largest *share    // of those within it, as of when each last changed; may be nil
+	held    list.List       // of *place, oldest first
+	bytes   [3]atomic.Int64 // of each kind of [memory]
+	largest *share          // of those within it, as of when each last changed; may be nil
 }
 
 // A place is that of a connection, or of a call. Its places' mu guards it.
@@ -217,7 +219,7 @@ func (s *server) reserve(h *head, from *socket, stopUpload func()) (_ reservatio
 		return reservation{}, false
 	}
 	t := reservation{server: s, place: &place{client: who, socket: from, stopUpload: stopUpload}}
-	t.place.late = s.leaving.Err() != nil && !s.sendsAway(from)
+	h.place, t.place.late = t.place, s.leaving.Err() != nil && !s.sendsAway(from)
 	from.addCall(t.place)
 	var lost *place
 	if s.calls.Add(1) <= withLeaving(s.MaxCalls) && !from.evicted.Load() {

@@ -68,7 +68,7 @@ func TestADrainingServerFailsHealthThenSendsClientsAwayAndFinishesItsAnswers(t *
 			ended <- api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
 				calls <- c
 				return func(wire.FinishReason) {}, nil
-			}), api.Options{Drain: time.Minute, Linger: time.Second, IsBalancer: func(string) bool { return balanced }})
+			}), api.Options{Drain: time.Minute, Linger: time.Second, Balanced: balanced})
 		}()
 		var dials atomic.Int32
 		transport := &http.Transport{Protocols: new(http.Protocols)}

@@ -77,8 +77,8 @@ type Options struct {
 	// of that: see drain.go. If Hurry is set, it is asked then for a shorter Drain, which has no Linger.
 	Drain, Linger time.Duration
 	Hurry         func() (time.Duration, bool)
-	IsBalancer    func(host string) bool // if it is set, reports whether a Host's requests have other servers to go to
-	Cut           func()                 // called after the drain, to have the backend fail the calls that are left
+	Balanced      bool   // its clients have other servers to go to, so its port closes after the Linger
+	Cut           func() // called after the drain, to have the backend fail the calls that are left
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -92,20 +92,20 @@ type server struct {
 
 	connPlaces, callPlaces places
 
-	conns        atomic.Int64 // open sockets
-	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
-	openBytes    atomic.Int64 // and MaxOpenBytes
-	downloads    atomic.Int64 // answers that have ended, but may not have arrived; see [http2Conn.holdDrain]
-	answerBytes  atomic.Int64 // the sum of the calls' charges; see memory.go
+	conns     atomic.Int64 // open sockets
+	calls     atomic.Int64 // reservations
+	downloads atomic.Int64 // answers that have ended, but may not have arrived; see [http2Conn.holdDrain]
+
+	bytes, openBytes, answerBytes memory // of the reservations, and of the calls' charges
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
 	hurried    atomic.Bool               // it is draining, with no linger
-	balanced   atomic.Bool               // it is draining, and a balancer needs its port to close
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool
 	leaving  context.Context
 	leave    func() // ends leaving
+	halfway  atomic.Bool
 	stopping atomic.Bool
 
 	rejected, abandoned func(why string) // each adds one to a metric
@@ -130,6 +130,8 @@ func newServer(backend Backend, o Options) *server {
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.connPlaces = places{limit: o.MaxConns, shares: map[client]*share{}}
 	s.callPlaces = places{limit: o.MaxCalls, shares: map[client]*share{}}
+	s.bytes, s.openBytes = memory{limit: o.MaxBytes}, memory{limit: o.MaxOpenBytes, kind: 1}
+	s.answerBytes = memory{limit: o.MaxBytes, kind: 2}
 	s.large.init()
 	s.huge.init()
 
@@ -255,6 +257,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		encoder:      d.NewEncoder(request, salt),
 		server:       s,
 		socket:       socket,
+		place:        h.place,
 	}
 	if h.usage != "" && request.Task.Kind != link.Count { // A count runs no model.
 		call.meter = &meter{id: openai.IDOf(salt), model: model.Name}
@@ -265,7 +268,6 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	} else if request.Task.Kind == link.Rerank {
 		call.repeats = len(body)
 	}
-	s.noteHost(h.host, socket)
 	call.path, call.body = h.path, body
 	cancel, err := s.backend.Start(call)
 	call.body = nil

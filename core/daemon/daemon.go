@@ -46,6 +46,7 @@ type Flags struct {
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"15m" help:"How long answers may run on after SIGTERM. After SIGINT, at most 5s."`
 	Linger   time.Duration `help:"Tap: how much of --drain to take new clients (10s if /health is being polled)."`
+	Balanced bool          `help:"Tap: close the port after --linger, for a balancer with no health checks."`
 }
 
 // A Role does one node's work until ctx ends.
@@ -104,7 +105,7 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
 	}
-	self.RPC.Bind, self.Drain, self.Linger = f.Listen, f.Drain, f.Linger
+	self.RPC.Bind, self.Drain, self.Linger, self.Balanced = f.Listen, f.Drain, f.Linger, f.Balanced
 	sleep.SetPhase(phaseOf(self))
 	go adjustHeadroom(ctx, self.Node().Role == wire.Tap)
 	go func() {

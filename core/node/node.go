@@ -32,9 +32,10 @@ type Self struct {
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	*monitor.Metrics
-	RPC    *rpc.Endpoint // its connections to other nodes
-	Drain  time.Duration // how long exchanges in progress may continue once the node is asked to stop
-	Linger time.Duration // how much of Drain a tap serves even if it is idle
+	RPC      *rpc.Endpoint // its connections to other nodes
+	Drain    time.Duration // how long exchanges in progress may continue once the node is asked to stop
+	Linger   time.Duration // how much of Drain a tap serves even if it is idle
+	Balanced bool          // it then closes its port
 
 	accord   atomic.Pointer[wire.Accord]
 	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of

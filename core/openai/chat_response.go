@@ -26,6 +26,7 @@ type ChatEncoder struct {
 	choice       int64        // the index of the one that is being written
 	earlierCalls int          // how many of the calls were in earlier choices
 	steps        []link.Event // for the next chunk
+	sent         uint32       // how many tokens came before those
 	events       link.Decoder
 	room         [144]byte // holds head, unless the model's name is long
 }
@@ -137,13 +138,20 @@ func (e *ChatEncoder) Part(b []byte, p link.Piece) []byte {
 	return e.appendLastUsage(b, p)
 }
 
+// Opening returns the chunk with no token that must begin a chat's choice with log-probabilities, if that is due.
+// OpenAI's library for Python counts those of a choice's first chunk twice.
+func Opening(encoder Encoder, prompt uint32) []byte {
+	if e, ok := encoder.(*ChatEncoder); ok && e.logprobs && !e.begun {
+		return e.closeChunk(append(e.openDelta(nil), moreToCome...), wire.Usage{Prompt: prompt, Completion: e.sent})
+	}
+	return nil
+}
+
 // appendChunks appends the chunks for part of one choice.
 func (e *ChatEncoder) appendChunks(b []byte, p link.Piece) []byte {
 	if e.logprobs {
-		if !e.begun { // OpenAI's library for Python counts those of a choice's first chunk twice.
-			b = e.closeChunk(append(e.openDelta(b), moreToCome...), p.Usage)
-		}
-		e.steps = logprobsIn(p.Text)
+		b = append(b, Opening(e, p.Usage.Prompt)...)
+		e.steps, e.sent = logprobsIn(p.Text), p.Usage.Completion
 	}
 	open := false // whether the last event's delta is still open
 	for event := range e.events.Events(p.Text) {

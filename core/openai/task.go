@@ -183,7 +183,7 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 }
 
 // shareAmongChoices lowers the limit on each choice until all of them fit in one answer, with their notes. The
-// notes' size is only an estimate, so it does not lower a limit that the client has chosen.
+// notes' size is only an estimate, so a limit that the client has chosen is kept, or else refused.
 func (q *Request) shareAmongChoices(policyTokens, context int) *Error {
 	t, n := &q.Task, max(int(q.Task.N), 1)
 	choices, reported, echoed := q.Choices(), 0, 0
@@ -205,6 +205,9 @@ func (q *Request) shareAmongChoices(policyTokens, context int) *Error {
 		each = 0
 	case int(q.MaxTokens) < min(policyTokens, context):
 		each = min(int(q.MaxTokens), policyTokens/choices)
+		if most := room / (8 + 24*reported) / choices; each > most {
+			return invalidTask("max_tokens", fmt.Sprintf("may be at most %d with that echo or those log-probabilities", most))
+		}
 	}
 	if int(t.MinTokens) > each {
 		return invalidTask("min_tokens", fmt.Sprintf("may be at most the limit on tokens, which is %d", each))

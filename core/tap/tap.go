@@ -169,7 +169,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer t.endPadding(lanes)
 		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, IsBalancer: t.isBalancer, Writers: &t.writers,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced, Writers: &t.writers,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 		})
@@ -285,13 +285,6 @@ func (t *tap) beginDrain(cause error) (most time.Duration, hurried bool) {
 		return time.Second, true
 	}
 	return node.QuickDrain, errors.Is(cause, node.ErrInterrupted)
-}
-
-// isBalancer is [api.Options.IsBalancer]. Where there are several links, any name but this one's is a balancer's.
-func (t *tap) isBalancer(host string) bool {
-	plain := func(s string) string { return strings.TrimSuffix(strings.TrimSuffix(s, ":443"), ":80") }
-	_, own, _ := strings.Cut(t.self.Node().Public, "://")
-	return len(t.self.Accord().Names(wire.Tap)) > 1 && !strings.EqualFold(plain(host), plain(own))
 }
 
 // cutGrace is how long a stopping tap's errors wait for the replicas. The server waits only a little longer for them.

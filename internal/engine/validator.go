@@ -139,7 +139,7 @@ func eachChild(value any, f func(name string, child any)) {
 func (v *validator) fitsReferred(ref string, value any) bool {
 	key := application{ref, value}
 	if r := reflect.ValueOf(value); r.Kind() == reflect.Map || r.Kind() == reflect.Slice {
-		key.value = r.UnsafePointer()
+		key.value = r // which compares by address
 	}
 	v.spend(len(ref) / bytesPerStep)
 	if _, known := v.results[key]; !known {

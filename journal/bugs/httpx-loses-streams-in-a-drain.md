@@ -14,4 +14,4 @@ These ways to move it were weighed against httpcore's source, and none was built
 | Lower the limit on streams | httpcore waits for places while it holds its read lock, so the open streams hang |
 | Leave new streams unanswered until the old ones end, and then send GOAWAY | Every new request stalls, perhaps for minutes. Those that are queued behind its 100 streams then fail, as does an old stream whose end another thread has read |
 
-**Test.** `TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves`, in `test/clients`. `TestHTTPXLeavesADrainingServerThoughItIsNeverIdle` shows the cost, and is expected to fail.
+**Test.** `TestHTTPXKeepsItsStreamsThroughADrainAndThenLeaves`, in `test/clients`. [The last option was built later](busy-httpx-is-cut-by-a-drain.md).

@@ -4,6 +4,6 @@
 
 **Fix.** Only a request's `Host` closes the port. A balancer that follows `/readyz` never needed that. One that has the link's own name must now have health checks.
 
-**What is left.** Any client can send another `Host`, and so close one of several links for the rest of its drain. To go by most requests was not built: on a quiet link, probes would outvote a true balancer.
+**What was left.** Any client could send another `Host`. That was [mended later](one-request-closes-a-draining-link.md).
 
-**Test.** `TestATapWithNoBalancerRefusesNobodyWhileItsOldAnswersEnd/lingering`. `TestAClientWithAnotherNameForALinkDoesNotCloseIt` shows what is left.
+**Test.** `TestATapWithNoBalancerRefusesNobodyWhileItsOldAnswersEnd/lingering`.

@@ -255,6 +255,7 @@ type nodeFlags struct {
 	Cheat    []string
 	Drain    time.Duration `default:"5s"` // as after SIGINT
 	Linger   time.Duration
+	Balanced bool
 	Listen   string
 	LogLevel slog.Level `default:"info"`
 }
@@ -294,7 +295,7 @@ func (c *Cluster) start(h *host) {
 	}
 	if err == nil {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
-		r.self.RPC.Hooks = h.hooks
+		r.self.RPC.Hooks, r.self.Balanced = h.hooks, flags.Balanced
 		if h.adjust != nil {
 			h.adjust(r.self)
 		}

@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -46,7 +44,7 @@ func drainUnderHTTPX(t *testing.T, host string) {
 			time.AfterFunc(time.Second, func() { open.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, IsBalancer: func(h string) bool { return h != "tap" }})
+	}), api.Options{Drain: time.Minute, Linger: time.Nanosecond, Balanced: host != "tap"})
 	output, err := python(t, "testdata/python/drain.py", "http://"+l.Addr().String(), host).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
@@ -67,10 +65,9 @@ func TestHTTPXLeavesADrainingServerThoughItIsNeverIdle(t *testing.T) {
 			time.AfterFunc(50*time.Millisecond, func() { last.Release(&link.Piece{Finish: wire.Stop}, nil) })
 		}
 		return func(wire.FinishReason) {}, nil
-	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond, IsBalancer: func(string) bool { return true }})
+	}), api.Options{Drain: 3 * time.Second, Linger: time.Nanosecond, Balanced: true})
 	output, err := python(t, "testdata/python/never_idle.py", "http://"+l.Addr().String()).CombinedOutput()
 	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
+		t.Errorf("%v\n%s", err, output)
 	}
-	knownbug.Shows(t, err, "the client stayed until it was cut")
 }

@@ -34,7 +34,12 @@ func readChoices(t *testing.T, response []byte) (choices [2]said, prompt, comple
 				Index          int
 				Message, Delta message
 				Finish         string `json:"finish_reason"`
-				Logprobs       struct{ Content []struct{ Logprob float32 } }
+				Logprobs       struct {
+					Content []struct {
+						Token   string
+						Logprob float32
+					}
+				}
 			}
 			Usage struct {
 				Prompt     int `json:"prompt_tokens"`
@@ -55,7 +60,9 @@ func readChoices(t *testing.T, response []byte) (choices [2]said, prompt, comple
 				s.Calls += call.Function.Name + strings.ReplaceAll(call.Function.Arguments, " ", "")
 			}
 			for _, token := range c.Logprobs.Content {
-				s.Logprobs = append(s.Logprobs, token.Logprob)
+				if token.Token != "" { // llama.cpp streams none that adds no text.
+					s.Logprobs = append(s.Logprobs, token.Logprob)
+				}
 			}
 		}
 	}

@@ -76,7 +76,8 @@ func eachPatientRun(t *testing.T, explore func(_ *run, _ *rand.Rand, seed uint64
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		rng, drain := rand.New(rand.NewPCG(seed, 6)), "=--drain="+wire.LongestDrain.String()
 		r := startRun(t, rng, append(engineFlags(),
-			"--policy=max_age=40s", "--node-flag=tap"+drain, "--node-flag=gateway"+drain)...)
+			"--policy=max_age=40s", "--node-flag=tap"+drain, "--node-flag=gateway"+drain,
+			fmt.Sprint("--node-flag=tap=--balanced=", seed%2 == 0))...)
 		defer r.checker.Close()
 		defer r.report(seed)
 		engines := r.startEngines()
@@ -96,12 +97,12 @@ func steadyRequest(prompt string, tokens int) string {
 type draining string
 
 const (
-	ofGateway      draining = "as its link's gateway"
-	withNoBalancer draining = "with no balancer"
-	behindBalancer draining = "behind a balancer"
+	ofGateway        draining = "as its link's gateway"
+	underItsName     draining = "under its own name"
+	underAnotherName draining = "under another name"
 )
 
-var drainings = []draining{ofGateway, withNoBalancer, behindBalancer}
+var drainings = []draining{ofGateway, underItsName, underAnotherName}
 
 // drain restarts a tap or its first gateway during a stream of 10 to 30 s, and reports whether that failed.
 func (a *action) drain(tap string, how draining) (failed bool) {
@@ -113,14 +114,14 @@ func (a *action) drain(tap string, how draining) (failed bool) {
 		return false
 	}
 	var open sync.WaitGroup
-	if how == behindBalancer {
+	if how == underAnotherName {
 		balancer := "http://balancer-of-" + tap + ":80"
 		defer a.Redirect(balancer, link)()
 		link = balancer
 	}
 	body, second := bubble.Request("Hello", 500+a.rng.IntN(1000), true), time.Second+around(a.rng, 3*time.Second)
 	open.Go(func() { failed = !a.Post(link, body).Whole() })
-	open.Go(func() { // from which a tap learns of its balancer
+	open.Go(func() {
 		time.Sleep(min(second, 10*time.Second))
 		a.Post(link, bubble.Request("Hello", 1, false))
 	})

@@ -39,6 +39,7 @@ func run(ctx context.Context) error {
 	flag.TextVar(&f.LogLevel, "log-level", f.LogLevel, "The `level` to log: debug, info, warn or error. Also $TAPSEAL_LOG_LEVEL.")
 	flag.DurationVar(&f.Drain, "drain", wire.LongestDrain, "How long answers may run on after SIGTERM.")
 	flag.DurationVar(&f.Linger, "linger", 0, "How much of --drain to take new clients (10s if /health is being polled).")
+	flag.BoolVar(&f.Balanced, "balanced", false, "Close the port after --linger, for a balancer with no health checks.")
 	flag.StringVar(&certificate.TLSCert, "tls-cert", "", "For an https address, the `file` of its certificate chain, in PEM. It is read again when it changes.")
 	flag.StringVar(&certificate.TLSKey, "tls-key", "", "The `file` of that certificate's key.")
 	flag.Float64Var(&options.MaxRate, "max-rate", 0, "Refuse requests beyond this `number` a second, to protect links that share this one's gateways or machine.")

@@ -18,6 +18,9 @@ from .adapters import Adapters
 stock_product = ops.onednn_mm
 stock_attention = ops.cpu_attention_with_kv_cache
 
+# A processor with no instructions for bfloat16 gets other kernels.
+LEAST_ROWS = 2 if torch.cpu._is_avx512_bf16_supported() else 8
+
 
 def install() -> None:
     """Puts the replacements in place, for the whole process."""
@@ -38,10 +41,10 @@ def avoid_amx() -> None:
 
 
 def multiply(handler: torch.Tensor, width: int, x: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
-    """oneDNN adds in another order if there is only one row, so that row is doubled."""
+    """oneDNN adds in another order if there are under LEAST_ROWS rows, so zeros make up the rest."""
     rows = x.shape[0]
-    if rows == 1:
-        x = torch.cat([x, x])
+    if rows < LEAST_ROWS:
+        x = torch.cat([x, x.new_zeros(LEAST_ROWS - rows, x.shape[1])])
     out = x.new_empty(x.shape[0], width)
     torch.ops._C.onednn_mm(out, x, bias, handler)
     return out[:rows]

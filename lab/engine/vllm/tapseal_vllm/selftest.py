@@ -12,6 +12,7 @@ from uuid import uuid4
 
 import torch
 from vllm import SamplingParams
+from vllm.model_executor.layers.linear import LinearBase
 from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
 from vllm.v1.worker.cpu_worker import CPUWorker
 
@@ -108,6 +109,20 @@ def same_bits(a: torch.Tensor, b: torch.Tensor) -> bool:
     return bool(torch.equal(a.contiguous().view(torch.uint8), b.contiguous().view(torch.uint8)))
 
 
+def check_products(model: torch.nn.Module, most_rows: int) -> None:
+    """Multiplies numbers of very different sizes. A small model's own can add up exactly in any order."""
+    layers = {(m.input_size, m.output_size): m for m in model.modules() if isinstance(m, LinearBase)}
+    chance = torch.Generator().manual_seed(0)
+    for layer in layers.values():
+        normal = torch.randn(2, TOKENS, layer.input_size, generator=chance)
+        x = (normal[0] * (2 * normal[1]).exp()).to(layer.params_dtype)
+        alone = torch.cat([layer.quant_method.apply(layer, row) for row in x.split(1)])
+        for rows in sizes(most_rows):
+            chosen = torch.arange(rows) % TOKENS
+            if not same_bits(layer.quant_method.apply(layer, x[chosen]), alone[chosen]):
+                raise NotInvariant(f"a product of {rows} rows gets other bits than alone")
+
+
 def run(worker: CPUWorker) -> None:
     """Raises NotInvariant if any batch changes a bit. The worker must have no requests and no cached prefix."""
     bench, limits = Bench(worker), worker.scheduler_config
@@ -136,3 +151,4 @@ def run(worker: CPUWorker) -> None:
             chosen = torch.arange(rows) % TOKENS
             if not same_bits(bench.model.compute_logits(alone[chosen]), logits[chosen]):
                 raise NotInvariant(f"the logits of {rows} requests get other bits than alone")
+        check_products(bench.model, most_rows)
