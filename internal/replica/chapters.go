@@ -118,6 +118,7 @@ func (h *history) start(t *tasks) {
 	t.repeat("filing old facts", time.Second, h.fileChapters)
 	t.repeat("filing old bundles", time.Second, h.fillChapters)
 	t.repeat("checking old epochs", time.Second, h.scrubHistory())
+	t.repeat("protecting old epochs", time.Second, h.protectHistory())
 	t.repeat("mending old epochs", time.Second, h.mendHistory)
 }
 
@@ -187,7 +188,9 @@ func (h *history) fileChapter(in rules.ChapterID, copies map[uint64][]wire.Fact)
 	if err := h.store.Sync(); err != nil {
 		return err
 	}
-	return h.chapters.disk.Remove(h.chapters.facts(old.ChapterID).Name)
+	name := h.chapters.facts(old.ChapterID).Name
+	_ = h.chapters.disk.Remove(name + chapter.ParitySuffix) // It may have had none.
+	return h.chapters.disk.Remove(name)
 }
 
 // askClosing gets a page of [rules.State.ClosingPage] from another replica, unverified.

@@ -101,8 +101,14 @@ func (s *salvage) add(id rules.ChapterID, epoch uint64, facts []wire.Fact) {
 	}
 }
 
-// readBackups adds what other versions of a chapter's file have of its damaged epochs.
+// readBackups adds what the parity and other versions of a chapter's file have of its damaged epochs.
 func (h *history) readBackups(id rules.ChapterID, s *salvage) {
+	for _, epoch := range s.damaged {
+		var c rules.Closing
+		if data, err := h.chapters.facts(id).Recover(epoch); err == nil && canon.Decode(data, c.Code) == nil {
+			s.add(id, epoch, c.Verified(h.self.Accord()))
+		}
+	}
 	for _, file := range h.chapters.otherVersions(id) {
 		for _, epoch := range s.damaged {
 			var c rules.Closing
@@ -327,6 +333,27 @@ func (h *history) scrubHistory() task {
 					h.chapters.suspect.Store(ch.First, nil)
 				}
 			}
+		}
+		return nil
+	}
+}
+
+// protectHistory returns the task that sees to one chapter's parity in each round, in rotation. New chapters go first.
+func (h *history) protectHistory() task {
+	var newest uint64
+	next := h.runID
+	return func(_ context.Context, state rules.State) error {
+		epoch := state.LastFilled()
+		if epoch == 0 || h.lanes.Full() != nil {
+			return nil
+		}
+		if epoch == newest {
+			next = (next+h.chapterEpochs()-1)%epoch + 1
+			epoch = next
+		}
+		newest = state.LastFilled()
+		if ch, ok := state.Chapter(epoch); ok { // The task mendHistory reports damage, and the next turn tries again.
+			_, _ = h.chapters.facts(ch.ChapterID).Protect(), h.chapters.bundles(ch.ChapterID).Protect()
 		}
 		return nil
 	}

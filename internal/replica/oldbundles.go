@@ -58,6 +58,9 @@ func (h *history) filedBundle(state rules.State, epoch uint64) ([]byte, error) {
 	}
 	if ch.Last <= state.LastFilled() {
 		h.chapters.suspect.Store(ch.First, nil)
+		if data, err := h.chapters.bundles(ch.ChapterID).Recover(epoch); err == nil {
+			return data, nil
+		}
 	}
 	if _, lost := disk.ProvenLoss(err); lost {
 		return nil, lanes.ErrNoBlob
