@@ -77,7 +77,7 @@ func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal, open uint64) {
 			*b = bucket{}
 			continue
 		}
-		allowed := a.LinkQuota(policy, tap, wire.Basis(by), last)
+		allowed := a.At(open+1).LinkQuota(policy, tap, wire.Basis(by), last)
 		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
 }
