@@ -74,7 +74,12 @@ func (c exportCmd) evidence(ctx context.Context, epoch uint64) ([]byte, error) {
 	if pending := outcomes(bundle).Pending(); pending > 0 {
 		return nil, fmt.Errorf("not closed yet: %d challenges have no verdict", pending)
 	}
-	return wire.Marshal(bundle), nil
+	full, err := ledger.New(self).WithLateVotes(ctx, bundle)
+	if full != nil {
+		fmt.Fprintf(os.Stderr, "Some votes came too late for that bundle. %s.late has them too.\n", c.Out)
+		err = os.WriteFile(c.Out+".late", wire.Marshal(full), 0o644)
+	}
+	return wire.Marshal(bundle), err
 }
 
 // outcomes counts a bundle's challenges by their verdicts.
