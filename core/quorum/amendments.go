@@ -14,10 +14,11 @@ import (
 // AccordWith returns self's accord. If that has fewer than the given number of amendments, it first fetches them from r.
 // One replica's word for them is not enough, so it then asks the others too, and fails if they do not bear r out.
 func (c *Client) AccordWith(ctx context.Context, r replicapb.ReplicaClient, amendments uint64) (*wire.Accord, error) {
-	if a := c.Self.Accord(); a.AmendmentCount() >= amendments {
-		return a, nil
+	known := c.Self.Accord()
+	if known.AmendmentCount() >= amendments {
+		return known, nil
 	}
-	offered, err := accordOf(ctx, r, c.Self.Accord())
+	offered, err := accordOf(ctx, r, known)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +26,7 @@ func (c *Client) AccordWith(ctx context.Context, r replicapb.ReplicaClient, amen
 		return c.Self.Accord(), nil
 	}
 	if c.Replicas == nil {
-		return c.Self.Adopt(offered.Amendments())
+		return c.Self.Adopt(offered.AmendmentsAfter(known.AmendmentCount()))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -165,7 +165,12 @@ func (c *checker) checkOpeningKey() error {
 	if c.self.Progress() == nil { // It has not heard which epoch is open, and must not ask for keys that are long gone.
 		return nil
 	}
+	var checked wire.Key
 	for terms := range c.self.Accord().Since(c.self.Epoch()) {
+		if terms.LatestRules().OpeningKey == checked {
+			continue
+		}
+		checked = terms.LatestRules().OpeningKey
 		if !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(terms.LatestRules().OpeningKey, terms.LatestRules().CheckersDrawKey)) {
 			return fmt.Errorf(`%s lacks an earlier opening key that still applies; add it with "tapseal keys keep" or "tapseal keys accept", and restart it`, c.self.Name)
 		}
