@@ -69,7 +69,7 @@ type ComputeAccount struct {
 
 	// open is the part of Unearned for which the accord declares no [wire.Compute.ServingPercent].
 	open float64
-	// unagreed is by how much [assumedQuiet] has lowered Budget. Nobody signed that, so it gives no finding.
+	// unagreed is by how much [assumedQuiet] has lowered Budget. Nobody signed that, so it leaves only a doubt.
 	unagreed float64
 	// stall is how much work can move from one epoch to the next with no trace in the record.
 	stall time.Duration
@@ -124,7 +124,7 @@ func (c ComputeAccount) ownExcess() time.Duration {
 // gradedExcess is like ownExcess, but leaves in the time of open requests that the accord does not allow for. An
 // operator can keep requests open at will, so that must not pass for an ordinary doubt.
 func (c ComputeAccount) gradedExcess() time.Duration {
-	return c.ownExcess() + time.Duration((c.open+c.unagreed)*float64(c.length))
+	return c.ownExcess() + time.Duration(c.open*float64(c.length))
 }
 
 // unexcusedExcess is like excess, but leaves out the outages. Earlier rules left out the clients' time too.

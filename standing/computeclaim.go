@@ -61,15 +61,13 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	if c.open >= 0.001 {
 		innocent += " Open requests do not lower this grade, since the accord declares no serving_percent."
 	}
-	if c.unagreed >= 0.001 {
-		innocent += " The accord declares no quiet_percent, so time with no request has a budget of " +
-			FormatShare(assumedQuiet) + "."
-	}
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
 		switch {
 		case !over.FallsShort():
 			why = "The samples that matched are too few for so small a budget"
+		case over.Missing <= over.Budget+over.unagreed && over.Excused == 0:
+			why = "The accord declares no quiet_percent, and most of its budget may be meant for traffic that did not come"
 		case over.Unearned > over.Excused:
 			why = "Serving that earns no credit cannot be told from training"
 		case over.Excused > 0:

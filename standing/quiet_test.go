@@ -18,8 +18,8 @@ func TestAQuietEpochDoesNotGetTheBudgetOfABusyOne(t *testing.T) {
 		grade    standing.Grade
 		findings int
 	}{
-		"with no traffic":         {wire.CurrentRules, 0, 0, standing.GradeOverBudget, 0},
-		"with a little":           {wire.CurrentRules, 0, 5, standing.GradeOverBudget, 0},
+		"with no traffic":         {wire.CurrentRules, 0, 0, standing.GradeUnconfirmed, 0},
+		"with a little":           {wire.CurrentRules, 0, 5, standing.GradeUnconfirmed, 0},
 		"with enough":             {wire.CurrentRules, 0, 20, standing.Passed, 0},
 		"beyond what is declared": {wire.CurrentRules, 12, 0, standing.GradeOverBudget, 1},
 		"within it":               {wire.CurrentRules, 55, 0, standing.Passed, 0},

@@ -134,6 +134,8 @@ type Exchange struct {
 	Headers Headers
 	// Admitted says that the operator has taken those credentials already, and that this only resumes its answer.
 	Admitted bool
+	// Accepted, if a gateway sets it, is for an engine to call when it takes them.
+	Accepted func()
 	// Retrace is the metadata of that answer so far, if it has [wire.Profile.SteeringBits], which must be repeated.
 	Retrace []byte
 

@@ -203,6 +203,11 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		if len(msg.Data) == 0 {
 			c.session.mu.Lock()
+			for _, number := range msg.Accepted {
+				if x := c.open[number]; x != nil {
+					x.accepted = true
+				}
+			}
 			c.backlog.Advance(time.Now(), msg.Begun)
 			c.session.mu.Unlock()
 			if msg.Renew > 0 {
@@ -273,7 +278,7 @@ func (c *conn) dropIfStuck() {
 			continue
 		}
 		other := c.session.pick(x.profiles)
-		if !x.resumable() || other == nil || other.refusing.Load() || other.lacksAll(x.profiles) {
+		if x.request == nil || other == nil || other.refusing.Load() || other.lacksAll(x.profiles) {
 			c.stuck = 0
 			return
 		}

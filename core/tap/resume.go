@@ -64,6 +64,7 @@ func (x *exchange) letGo() {
 // when it is told to stop, does not count.
 func (c *conn) resume(ctx context.Context, lost []*exchange) {
 	lost = slices.DeleteFunc(lost, (*exchange).isSeed)
+	c.session.excuseStreams() // Pauses and cuts are counted, but are not the operator's own. It could claim that anyway.
 	slices.SortStableFunc(lost, func(x, y *exchange) int { return cmp.Compare(x.input, y.input) })
 	for i, x := range lost {
 		crashed := !c.refusing.Load()
@@ -129,9 +130,6 @@ func (x *exchange) abandon() {
 	x.letGo()
 }
 
-// resumable reports whether another gateway could go on with the answer. The caller holds session.mu.
-func (x *exchange) resumable() bool { return x.request != nil }
-
 // noteSteering keeps the choices behind a stream's next piece, which the transcript must not have yet.
 func (x *exchange) noteSteering(p *link.Piece) {
 	if x.steered != nil {
@@ -166,6 +164,7 @@ func (x *exchange) rewind() *link.Exchange {
 		return nil
 	}
 	request.Profile, request.OtherProfiles = x.profiles[0], x.profiles[1:]
+	request.Admitted = request.Admitted || x.accepted
 	if x.repetition.size == 0 {
 		x.repetition = repetition{x.transcript.Extent().Text, x.transcript.Hashes().Text}
 	}
@@ -192,9 +191,6 @@ func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (m
 		return false, slices.ContainsFunc(s.conns, alive) && time.Since(served) < lanewriter.CutAfter
 	case c.full(true) || !c.sliced.fits(len(request.Prompt)):
 		return false, true
-	}
-	if s.ticker != nil { // The pause is counted, but is not the operator's own. A gateway may claim as much at any time.
-		s.ticker.Crowded = s.ticker.Now + 1
 	}
 	c.begin(x, request)
 	s.lastResumed = x.number

@@ -207,7 +207,12 @@ func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchang
 		if err != nil && (!neverSent(err) || c.sight.hasUncheckedSuccessor()) {
 			return false
 		}
-		j.begin.Do(func() { close(j.begun) })
+		j.begin.Do(func() {
+			close(j.begun)
+			if x.Accepted != nil {
+				x.Accepted()
+			}
+		})
 		return true
 	}
 	a.siblings = &j.siblings

@@ -6,8 +6,8 @@
 
 **Cause.** One budget covered both an idle worker's losses and a slow engine's.
 
-**Fix.** An epoch's budget starts at `quiet_percent`, and grows with the time for which requests were open. Unless declared, that is 35%, and exceeding it changes the grade but gives no finding. A pass now says at once in how much of the time training is not ruled out. See [the decision](../quiet-budget.md).
+**Fix.** An epoch's budget starts at `quiet_percent`, and grows with the time for which requests were open. Unless declared, that is 35%, and exceeding it leaves only a doubt. A pass now says at once in how much of the time training is not ruled out. See [the decision](../quiet-budget.md).
 
-**Cost.** An optional key. An honest site that loses over 35% with no traffic is graded over budget until it declares that. A cheat that keeps requests open still gets the whole budget.
+**Cost.** An optional key. An honest site that loses over 35% with no traffic is unconfirmed until it declares that. A cheat that keeps requests open still gets the whole budget.
 
 **Test.** `TestAQuietEpochDoesNotGetTheBudgetOfABusyOne` and `TestAPassSaysFirstHowMuchTrainingCouldHide`, in `standing`.

@@ -46,7 +46,8 @@ type Message struct {
 	// From the gateway, with a frame: a count of tokens for each piece, in the order of the
 	// pieces. See link.Piece.PromptTokens.
 	PromptTokens  []uint32 `protobuf:"varint,21,rep,packed,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
-	Begun         uint64   `protobuf:"varint,30,opt,name=begun,proto3" json:"begun,omitempty"` // from the gateway: how many of this connection's exchanges it has passed to an engine, or refused
+	Accepted      []uint64 `protobuf:"varint,22,rep,packed,name=accepted,proto3" json:"accepted,omitempty"` // from the gateway: unstreamed exchanges whose credentials an engine has just taken
+	Begun         uint64   `protobuf:"varint,30,opt,name=begun,proto3" json:"begun,omitempty"`              // from the gateway: how many of this connection's exchanges it has passed to an engine, or refused
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +201,13 @@ func (x *Message) GetPromptTokens() []uint32 {
 	return nil
 }
 
+func (x *Message) GetAccepted() []uint64 {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
 func (x *Message) GetBegun() uint64 {
 	if x != nil {
 		return x.Begun
@@ -211,7 +219,7 @@ var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xe7\x03\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x83\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05slice\x18\t \x01(\fR\x05slice\x12\x1a\n" +
@@ -236,7 +244,8 @@ const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\astalled\x18\v \x03(\x04R\astalled\x12\x1d\n" +
 	"\n" +
 	"record_key\x18\x14 \x01(\fR\trecordKey\x12#\n" +
-	"\rprompt_tokens\x18\x15 \x03(\rR\fpromptTokens\x12\x14\n" +
+	"\rprompt_tokens\x18\x15 \x03(\rR\fpromptTokens\x12\x1a\n" +
+	"\baccepted\x18\x16 \x03(\x04R\baccepted\x12\x14\n" +
 	"\x05begun\x18\x1e \x01(\x04R\x05begun2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"

@@ -79,6 +79,7 @@ type conn struct {
 	holds   map[uint64]*hold // see hold.go
 	putBack int              // how many of next are left from the last flush
 
+	accepted []uint64 // see accepted.go
 }
 
 // An exchange is the gateway's state for one exchange that has not had its last piece.
@@ -151,6 +152,9 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	if retainErr != nil || engine == nil {
 		c.add(e, &link.Piece{Exchange: x.Number, Finish: refusalFor(retainErr)})
 		return
+	}
+	if !x.Stream && !e.isSeed {
+		x.Accepted = func() { c.noteAccepted(x.Number) }
 	}
 	embeds := link.Embeds(x.Prompt)
 	cancel := engine.Start(x, func(p *link.Piece) {
@@ -429,7 +433,9 @@ func (c *conn) send(ctx context.Context) error {
 				c.endAll()
 			}
 			m = &linkpb.Message{Unused: time.Since(used) > unusedAfter && c.isIdleFallback()}
-			if skip > 0 && unused == m.Unused && refusing == (c.ready() != nil) && bytes.Equal(lacks, c.engines.lacks()) {
+			m.Accepted = c.takeAccepted()
+			if len(m.Accepted) == 0 && skip > 0 &&
+				unused == m.Unused && refusing == (c.ready() != nil) && bytes.Equal(lacks, c.engines.lacks()) {
 				m = nil
 			}
 			heartbeat, skip = sleep.NextBeat(link.HeartbeatInterval), skip-1
