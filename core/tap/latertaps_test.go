@@ -22,7 +22,7 @@ func TestATapThatStartsLaterTakesNoShareOfTheQuotaUntilThen(t *testing.T) {
 	alone := size(c.Accord, 1)
 	a := c.Amend(func(terms *wire.Terms) {
 		tap, _ := c.Accord.Node("tap-0")
-		tap.Name, tap.Key, tap.Addr, tap.Public = "tap-1", wire.Key{1}, "new:1", "new:2"
+		tap.Name, tap.Key, tap.Addr, tap.Public = "tap-1", wire.Key{1}, "new:1", "http://new:2"
 		terms.Nodes = append(terms.Nodes, tap)
 	})
 	if size(a, 1) != alone || size(a, 4) != alone/2 {
