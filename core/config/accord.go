@@ -54,9 +54,9 @@ func LoadAccord(path string) (*wire.Accord, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for i, text := range f.Amendments {
-		m, err := DecodeAmendment(text.Signed)
+		data, err := amendmentIn(text.Signed)
 		if err == nil {
-			a, err = a.Amend(m)
+			a, err = a.AmendEncoded(data)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: amendment %d: %w", path, i+1, err)
@@ -98,12 +98,16 @@ func EncodeAmendment(m *wire.Amendment) string {
 
 // DecodeAmendment reverses EncodeAmendment. It does not verify the amendment.
 func DecodeAmendment(text string) (*wire.Amendment, error) {
-	data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), "")) // Mail may wrap and indent it.
+	data, err := amendmentIn(text)
 	if err != nil {
 		return nil, err
 	}
 	m := new(wire.Amendment)
 	return m, wire.Unmarshal(data, m)
+}
+
+func amendmentIn(text string) ([]byte, error) {
+	return base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), "")) // Mail may wrap and indent it.
 }
 
 // VersionLine starts every file that this package writes. One written by hand may leave it out.

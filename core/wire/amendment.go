@@ -97,7 +97,8 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 	if err := a.CheckSigned(m, m.From, Office); err != nil {
 		return nil, err
 	}
-	if !ed25519.Verify(a.terms.Operator[:], canon.Append(a.Domain("agreement"), m.proposal), m.Agreement[:]) {
+	proposal := canon.Encode(m.proposal)
+	if !ed25519.Verify(a.terms.Operator[:], append(a.Domain("agreement"), proposal...), m.Agreement[:]) {
 		return nil, errors.New("the operator did not sign this amendment")
 	}
 	next, err := a.apply(m)
@@ -110,7 +111,7 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 	} else {
 		next.retire()
 	}
-	next.version = sha256.Sum256(canon.Append(append([]byte(TagPrefix+"version\n"), a.version[:]...), m.proposal))
+	next.version = sha256.Sum256(slices.Concat([]byte(TagPrefix+"version\n"), a.version[:], proposal))
 	return next, nil
 }
 

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -36,8 +35,14 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 func (p *Policy) codeOptional(c *canon.Coder) {
 	const hasSchedule, hasKeys = 1, 2
 	keys := p.optionalKeys()
-	set := func() []string {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(keys)), func(name string) bool { return *keys[name] <= 0 })
+	set := func() (names []string) {
+		for name, value := range keys {
+			if *value > 0 {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names)
+		return names
 	}
 	names := set()
 	parts := hasKeys * uint8(min(len(names), 1))
