@@ -87,10 +87,10 @@ func unfinishedIn(s, prev *wire.Seal) (u Unfinished) {
 	prev = cmp.Or(prev, new(wire.Seal))
 	for i := range s.Cut {
 		counted := prev.Entry(s.Cut[i].Head.Lane)
-		if counted == nil || !prev.Ended(counted) {
+		if counted == nil || !hasEnded(prev, counted) {
 			counted = new(wire.Entry)
 		}
-		u.add(&s.Cut[i], s.Ended(&s.Cut[i]), counted)
+		u.add(&s.Cut[i], hasEnded(s, &s.Cut[i]), counted)
 	}
 	return u
 }

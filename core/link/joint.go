@@ -117,7 +117,7 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 	return j
 }
 
-// maxPrefixes is more than fit in [MaxPrefixBytes], since all but one of an exchange's prefixes have a leaf.
+// maxPrefixes is more than a vault puts in one opening, since all but one of an exchange's prefixes have a leaf.
 const maxPrefixes = 1 << 17
 
 // Code describes the opening's canonical encoding.
@@ -133,20 +133,6 @@ func (j *JointOpening) Code(c *canon.Coder) {
 		})
 	})
 }
-
-// PrefixSize returns how many bytes a joint opening needs for the prefix of a sample that falls in r.
-func PrefixSize(r *wire.Record) int {
-	const fixed, leaf = 4 + 4 + 4 + 1 + 4, 32 + 4
-	if r.Kind == wire.FrameRecord {
-		return fixed + leaf*int(r.Number)
-	}
-	return fixed
-}
-
-// MaxPrefixBytes is how many bytes of prefixes one joint opening can always hold: even with the largest
-// exchange, it then stays within [wire.Policy.MaxOpening]. That is enough for one prefix with the
-// fullest frame's leaves, at 36 bytes each, and one for an exchange record.
-const MaxPrefixBytes = wire.MaxPieces*36 + 64
 
 // Extents returns the extent of each prefix.
 func (j *JointOpening) Extents() []Extent {

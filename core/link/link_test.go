@@ -1,7 +1,6 @@
 package link
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -91,40 +90,6 @@ func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
 	}
 	f.Pieces = f.Pieces[1:]
 	if err := canon.Decode(canon.Encode(f.Code), got.Code); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
-	a := exampleAccord(t)
-	tokens := a.Limits().MaxTokens
-	o := Opening{
-		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Limits().MaxBody)}},
-		Answer: Piece{
-			Profile: wire.Hash{1}, Finish: wire.Length,
-			Text: make([]byte, wire.MaxOutput(tokens)), Metadata: make([]byte, wire.MaxMetadata(tokens, wire.MaxMetadataPerToken)),
-		},
-		Leaves: make([]wire.Leaf, wire.MaxPieces),
-	}
-	joint := Join(map[uint32]*Opening{0: &o})
-	frame, exchange := &wire.Record{Kind: wire.FrameRecord, Number: wire.MaxPieces}, &wire.Record{Kind: wire.ExchangeRecord}
-	for room := MaxPrefixBytes - PrefixSize(frame); room > 0; room -= PrefixSize(exchange) {
-		joint.Prefixes = append(joint.Prefixes, Prefix{})
-	}
-	largest := wire.Policy{MaxBody: 8 << 20, MaxTokens: wire.MaxTokens}
-	if len(joint.Prefixes) < 2 || largest.MaxOpening() > wire.LargestOpening {
-		t.Error("the limits on an opening do not agree")
-	}
-	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Latest().Policy.MaxOpening() {
-		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
-	}
-}
-
-// A token can be several pieces, so an answer can have more pieces than max_tokens.
-func TestAsManyPrefixesAsFitCanBeDecoded(t *testing.T) {
-	j := Join(map[uint32]*Opening{0: exampleOpening()})
-	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&wire.Record{Kind: wire.FrameRecord, Number: 1})+1)
-	if err := canon.Decode(canon.Encode(j.Code), new(JointOpening).Code); err != nil {
 		t.Error(err)
 	}
 }

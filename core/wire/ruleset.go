@@ -31,10 +31,3 @@ func CodeEpoch(c *canon.Coder, epoch *uint64, rules *RuleSet) {
 		}
 	}
 }
-
-// Ended reports whether one of the seal's lanes counts as ended. The replicas may keep a lane in the cut for a day
-// after its tap has gone on to the next, so that is no measure of when it ended.
-func (s *Seal) Ended(e *Entry) bool { return e.Closed || s.Rules == CurrentRules && s.Superseded(e) }
-
-// Superseded reports whether the tap of one of the seal's lanes has opened a later one.
-func (s *Seal) Superseded(e *Entry) bool { return e.Head.Lane.Number < s.LatestLane(e.Head.Lane.Tap) }

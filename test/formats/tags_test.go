@@ -3,9 +3,9 @@ package formats
 import (
 	"encoding/hex"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	vaults "github.com/tapseal/tapseal/internal/operator/retention"
 )
 
 // describeTags gives the first exchange's receipt a tag and vouchers, and masks a record. The other vectors have
@@ -25,7 +25,7 @@ func (e *epoch) describeTags() {
 	retention := wire.Key(fixed("retention"))
 	plain := wire.Record{Kind: wire.ExchangeRecord, Finish: wire.Stop, First: 1, Frame: 2, Number: 3, Digest: fixed("x")}
 	masked := plain
-	new(link.NewRecordKey(retention)).Mask(&masked)
+	new(vaults.RecordKey(retention)).Mask(&masked)
 	e.vectors["masked"] = object{
 		"retention_key": retention,
 		"record":        hex.EncodeToString(plain.Append(nil)),

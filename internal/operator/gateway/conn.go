@@ -382,7 +382,7 @@ func (c *conn) send(ctx context.Context) error {
 	var refusing bool // as last sent
 	var lacks []byte
 	var noteTold sync.Once
-	key := link.NewRecordKey(c.self.Secrets.Retention)
+	key := retention.RecordKey(c.self.Secrets.Retention)
 	for m := (&linkpb.Message{RecordKey: key[:]}); ; {
 		if m != nil {
 			refusing, lacks, skip, unused = c.ready() != nil, c.engines.lacks(), 1, m.Unused

@@ -10,11 +10,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -87,16 +85,6 @@ func (op *Opener) Open(ctx context.Context, self *node.Self, sample wire.Sample,
 func (op *Opener) ReadFrame(ctx context.Context, self *node.Self, lane wire.LaneID, record *wire.Record) error {
 	_, err := op.reader(ctx, self, wire.Sample{Lane: lane}, record).framesOf(record)
 	return err
-}
-
-// Unmask returns a record with its numbers readable, if it is masked under one of a node's retention keys or none.
-func Unmask(s config.Secrets, record wire.Record) (_ wire.Record, ok bool) {
-	for _, key := range accord.RetentionKeys(s) {
-		if new(link.NewRecordKey(key)).Unmask(&record) {
-			return record, true
-		}
-	}
-	return record, false
 }
 
 var errNotRecorded = errors.New("what was retained is not what the tap recorded")

@@ -223,7 +223,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 	var (
 		source   *retention.Source
 		stopAt   time.Time
-		space    = link.MaxPrefixBytes
+		space    = maxPrefixBytes
 		byRecord = map[wire.Record]*link.Opening{} // nil for a record that could not be opened
 		errs     = map[wire.Record]error{}
 	)
@@ -238,7 +238,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 			switch {
 			case source == nil:
 				o, err = opener.Open(t.unsettled, w.self, t.Sample, &t.Record)
-			case link.PrefixSize(&t.Record) > space || time.Now().After(stopAt):
+			case prefixSize(&t.Record) > space || time.Now().After(stopAt):
 				return opened, failure
 			default:
 				o, err = opener.OpenFrom(t.unsettled, w.self, source, t.Sample, &t.Record)
@@ -255,7 +255,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 				source, stopAt = retention.NewSource(o), time.Now().Add(max(w.window/4, time.Since(began)))
 			}
 			if o != nil {
-				space -= link.PrefixSize(&t.Record)
+				space -= prefixSize(&t.Record)
 			}
 		}
 		t.noteAttempt(errs[t.Record], w.window)
@@ -272,7 +272,7 @@ func blobSize(opened map[*task]*link.Opening) int {
 	counted := map[*link.Opening]bool{}
 	for t, o := range opened {
 		if !counted[o] {
-			counted[o], prefixes = true, prefixes+link.PrefixSize(&t.Record)
+			counted[o], prefixes = true, prefixes+prefixSize(&t.Record)
 			exchange = max(exchange, len(o.Exchange.Prompt)+len(o.Answer.Text)+len(o.Answer.Metadata))
 		}
 	}

@@ -1,8 +1,9 @@
-package link
+package retention
 
 import (
 	"testing"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -11,9 +12,11 @@ func FuzzOnlyItsOwnKeyUnmasksARecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, more uint32, number uint64, digest []byte) {
 		plain := wire.Record{Kind: wire.ExchangeRecord, Number: number, Digest: wire.LeafHash(digest)}
 		plain.First, plain.Frame = uint64(first), uint64(first)+uint64(more)
-		key, other, r := NewRecordKey(wire.Key{1}), NewRecordKey(wire.Key{2}), plain
-		key.Mask(&r)
-		if r.First == plain.First || r.Number == number || other.Unmask(&r) || !key.Unmask(&r) || r != plain {
+		r := plain
+		new(RecordKey(wire.Key{1})).Mask(&r)
+		again, ok := Unmask(config.Secrets{Retention: wire.Key{1}}, r)
+		_, byOther := Unmask(config.Secrets{Retention: wire.Key{2}}, r)
+		if r.First == plain.First || r.Number == number || byOther || !ok || again != plain {
 			t.Errorf("%+v became %+v", plain, r)
 		}
 	})
