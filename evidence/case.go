@@ -273,6 +273,9 @@ type Closure struct {
 	Case      CaseID
 	Reply     wire.Hash // the one that the office judged, or zero if there was none
 	Explained bool      // the office accepts that reply
+
+	// Doubts are the hashes of the opinions that did not support a reply, so that no file of the case can lack them.
+	Doubts []wire.Hash
 	Remark
 	wire.Signed
 }
@@ -286,7 +289,19 @@ func (cl *Closure) Verify(a *wire.Accord) error { return a.CheckSigned(cl, cl.Ca
 func (cl *Closure) Body(c *canon.Coder) {
 	cl.Case.code(c)
 	cl.Reply.Code(c)
-	c.Bool(&cl.Explained)
+	const explained, hasDoubts = 1, 2
+	flags := hasDoubts * uint8(min(len(cl.Doubts), 1))
+	if cl.Explained {
+		flags |= explained
+	}
+	canon.Enum(c, &flags, explained|hasDoubts)
+	if c.Reading() {
+		cl.Explained, cl.Doubts = flags&explained != 0, nil
+	}
+	if flags&hasDoubts != 0 {
+		canon.List(c, &cl.Doubts, (*wire.Hash).Code)
+		c.Require(len(cl.Doubts) > 0, "an empty list of doubts is not left out")
+	}
 	cl.Remark.code(c)
 }
 

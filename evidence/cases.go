@@ -318,5 +318,14 @@ func VerifyCaseFile(a *wire.Accord, data []byte) (*Case, error) {
 	if err != nil {
 		return nil, errors.Join(errors.New("the case's amendments are not this accord's"), err)
 	}
+	present := map[wire.Hash]bool{}
+	for _, o := range c.Opinions {
+		present[HashOf(o)] = true
+	}
+	for _, closure := range c.Closures {
+		if slices.ContainsFunc(closure.Doubts, func(doubt wire.Hash) bool { return !present[doubt] }) {
+			return nil, errors.New("a checker's opinion, which the closure names, is left out")
+		}
+	}
 	return c, c.Verify(a)
 }

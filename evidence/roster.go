@@ -186,7 +186,10 @@ func (r Roster) CheckNext(e *Edition) error {
 }
 
 // With verifies that e is the roster's next edition, and returns the roster with it.
-func (r Roster) With(e Edition) (Roster, error) {
+func (r Roster) With(e Edition) (Roster, error) { return slices.Clip(r).grow(e) }
+
+// grow is like [Roster.With], but appends in place, so that a long chain is not copied for each edition.
+func (r Roster) grow(e Edition) (Roster, error) {
 	if err := r.CheckNext(&e); err != nil {
 		return nil, err
 	}
@@ -197,15 +200,16 @@ func (r Roster) With(e Edition) (Roster, error) {
 	if !ed25519.Verify(keys.Office[:], message, e.OfficeSignature[:]) {
 		return nil, fmt.Errorf("the office did not sign edition %d of the roster", e.Number)
 	}
-	return append(slices.Clip(r), e), nil
+	return append(r, e), nil
 }
 
 // Merge returns the roster with those of a whole chain of editions that it lacks, once it has verified them.
 // If r is empty, anybody could have made the result up, so the caller must compare its ID with one that it trusts.
 func (r Roster) Merge(editions []Edition) (_ Roster, err error) {
+	r = slices.Clip(r)
 	for i, e := range editions {
 		if i >= len(r) {
-			r, err = r.With(e)
+			r, err = r.grow(e)
 		} else if r[:i].CheckNext(&e) != nil || e.Digest() != r[i].Digest() {
 			err = fmt.Errorf("there are two different editions numbered %d", i+1)
 		}

@@ -123,13 +123,18 @@ func worstClaim(sites []Site, i int) Claim {
 				names, reasons = append(names, s.Name), append(reasons, c.Because)
 			}
 		}
-		reasons = slices.Compact(reasons)
+		fullest := 0 // Cautions make a reason longer.
+		for k := range reasons {
+			if len(reasons[k]) > len(reasons[fullest]) {
+				fullest = k
+			}
+		}
 		switch {
 		case len(reasons) == 0:
-		case len(reasons) == 1 && len(names) == len(sites) && state != Violated:
+		case len(slices.Compact(slices.Clone(reasons))) == 1 && len(names) == len(sites) && state != Violated:
 			return Claim{state, reasons[0]}
 		case state == Holds:
-			return Claim{state, "This holds at every site."}
+			return Claim{state, "This holds at every site. " + names[fullest] + ": " + reasons[fullest]}
 		case len(names) == 1:
 			return Claim{state, names[0] + ": " + reasons[0]}
 		default:

@@ -11,7 +11,8 @@ func Printable(text string) string {
 		switch {
 		case r == '\r':
 			return '\n'
-		case r != '\n' && r != '\t' && unicode.IsControl(r):
+		case r != '\n' && r != '\t' && unicode.IsControl(r),
+			'\u202A' <= r && r <= '\u202E', '\u2066' <= r && r <= '\u2069': // These reorder the text that follows.
 			return unicode.ReplacementChar
 		}
 		return r

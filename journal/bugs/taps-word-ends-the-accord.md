@@ -10,4 +10,6 @@
 
 **Cost.** Replicas that really are on copies from within the open epoch now go on, and the lost receipts read `missing`. Stopping never brought those records back. The script for [old copies](replicas-on-old-copies.md) wants a stop in that case, with `DISK=recent`, and no longer gets one. Its copy has [a further variant](../old-bugs-scripts.md#what-does-not-hold), which lets only answers from after the copies be missing, and wants the finding for each link, an unconfirmed standing, and no accusation after a complaint.
 
+**Why the word needs no proof.** Replicas could sign each acknowledgement, and the tap could show those. That would take nothing from a thief, who can leave the same link unconfirmed by claiming a lane and falling silent. And a tap that had lost its last signatures could no longer report a true loss, which would then pass. For the same reason, [one checker's word](../lone-bypass-report.md) counts.
+
 **Test.** `TestATapsWordAloneEndsNoAccord` and `TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane`, in `test/replicas`.

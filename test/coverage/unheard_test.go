@@ -16,10 +16,14 @@ import (
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // The checkers hear that epoch 2 has begun only once its bypass is over, as when an outage holds up the seal of epoch 1.
 func TestABypassCountsInItsOwnEpochThoughTheCheckersHearOfThatLate(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--epoch=15s", "--samples=2", "--policy=probe=1s")
 		var deaf atomic.Bool

@@ -126,6 +126,11 @@ func Close(self *node.Self, c *evidence.Case, reply wire.Hash, explained bool, r
 	case explained && len(c.Replies) == 0:
 		return nil, InvalidError("The operator has not replied, so the case can be closed only as unexplained.")
 	}
+	for _, o := range c.Opinions {
+		if !o.Supports {
+			closure.Doubts = append(closure.Doubts, evidence.HashOf(o))
+		}
+	}
 	self.Sign(closure)
 	return closure, nil
 }

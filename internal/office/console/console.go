@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"io/fs"
 	"math"
 	"net"
 	"net/http"
@@ -252,7 +253,8 @@ func nothingHere(*query) (any, error) { return nil, notFound("There is nothing a
 func (c *console) guarded(private http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))
-	mux.Handle("GET /static/", http.FileServerFS(files))
+	static, _ := fs.Sub(files, "static") // cannot fail
+	mux.Handle("GET /static/", http.StripPrefix("/static", http.FileServerFS(static)))
 	mux.HandleFunc("POST /login", c.login)
 	mux.HandleFunc("POST /logout", c.logout)
 	return mux

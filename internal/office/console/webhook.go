@@ -2,6 +2,7 @@ package console
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -220,13 +221,19 @@ func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
 	defer cancel()
 	response, err := h.postJSON(ctx, body)
 	if err != nil {
-		return 0, errors.Unwrap(err) // without the URL, which is often a secret
+		return 0, h.withoutURL(err)
 	}
 	response.Body.Close()
 	if response.StatusCode/100 == 2 {
 		h.accepted++
 	}
 	return response.StatusCode, nil
+}
+
+// withoutURL returns the error of a post without any part of the webhook's URL, which is often a secret.
+func (h *webhook) withoutURL(err error) error {
+	u, _ := url.Parse(h.Webhook) // newWebhook has checked it.
+	return errors.New(strings.ReplaceAll(cmp.Or(errors.Unwrap(err), err).Error(), u.Hostname(), "HOST"))
 }
 
 // remember records that a post was accepted.
