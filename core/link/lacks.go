@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -21,6 +22,9 @@ func AppendLacks(b []byte, lacking, restarting []wire.Hash) []byte {
 	}
 	return b
 }
+
+// OwnServers returns what a gateway lacks if it could serve a name only from another name's servers.
+func OwnServers(name string) wire.Hash { return sha256.Sum256([]byte(name)) }
 
 // SplitLacks returns the two lists of digests that [AppendLacks] wrote.
 func SplitLacks(b []byte) (lacking, restarting []byte) {

@@ -31,6 +31,7 @@ type Request struct {
 	instructions    Quoted                  // this and metadata are for a response to repeat
 	metadata        string
 	policyTokens    int // the accord's limit on an answer
+	choseLimit      bool
 	taskFields
 }
 
@@ -44,6 +45,7 @@ func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
+	q.choseLimit = q.MaxTokens > 0
 	if q.MaxTokens == 0 || int(q.MaxTokens) > policyTokens {
 		q.MaxTokens = uint32(policyTokens)
 	}

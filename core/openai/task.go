@@ -174,7 +174,7 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 		}
 		q.MaxTokens = uint32((q.inputs*each + tokenBytes - 1) / tokenBytes)
 	default:
-		if e := q.shareAmongChoices(policyTokens, int(m.Context)); e != nil {
+		if e := q.shareAmongChoices(policyTokens); e != nil {
 			return e
 		}
 	}
@@ -183,8 +183,8 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 }
 
 // shareAmongChoices lowers the limit on each choice until all of them fit in one answer, with their notes. The
-// notes' size is only an estimate, so a limit that the client has chosen is kept, or else refused.
-func (q *Request) shareAmongChoices(policyTokens, context int) *Error {
+// notes' size is only an estimate, so a limit that the client has chosen is kept, unless it must be reached.
+func (q *Request) shareAmongChoices(policyTokens int) *Error {
 	t, n := &q.Task, max(int(q.Task.N), 1)
 	choices, reported, echoed := q.Choices(), 0, 0
 	if t.Logprobs != nil {
@@ -203,9 +203,9 @@ func (q *Request) shareAmongChoices(policyTokens, context int) *Error {
 			"would be larger than the accord allows. Send less, or ask for fewer log-probabilities."}
 	case q.onlyEcho:
 		each = 0
-	case int(q.MaxTokens) < min(policyTokens, context):
+	case q.choseLimit:
 		each = min(int(q.MaxTokens), policyTokens/choices)
-		if most := room / (8 + 24*reported) / choices; each > most {
+		if most := room / (8 + 24*reported) / choices; q.IgnoreEOS && each > most || int(t.MinTokens) > most {
 			return invalidTask("max_tokens", fmt.Sprintf("may be at most %d with that echo or those log-probabilities", most))
 		}
 	}

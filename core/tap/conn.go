@@ -277,7 +277,7 @@ func (c *conn) dropIfStuck() {
 		if x.isSeed() {
 			continue
 		}
-		other := c.session.pick(x.profiles)
+		other := c.session.pickFor(x)
 		if x.request == nil || other == nil || other.refusing.Load() || other.lacksAll(x.profiles) {
 			c.stuck = 0
 			return
@@ -329,7 +329,7 @@ func (c *conn) awaitQuota(ctx context.Context, m *commit) error {
 }
 
 // setLacks keeps the digests of the profiles for which the gateway has no engine. Every admission searches them, so it
-// keeps at most one for each model that the accord has ever declared.
+// keeps at most two for each model that the accord has ever declared.
 func (c *conn) setLacks(a *wire.Accord, digests []byte) {
 	if len(digests) == 0 {
 		c.lacks.Store(nil)
@@ -338,7 +338,7 @@ func (c *conn) setLacks(a *wire.Accord, digests []byte) {
 	digests, restarting := link.SplitLacks(digests)
 	room := 0
 	for profile := range a.ModelsSince(0) {
-		room += len(profile)
+		room += 2 * len(profile)
 		if room >= len(digests) {
 			break
 		}

@@ -180,7 +180,7 @@ func (x *exchange) rewind() *link.Exchange {
 func (s *session) move(x *exchange, request *link.Exchange, served time.Time) (moved, wait bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.pick(x.profiles)
+	c := s.pickFor(x)
 	switch {
 	case x.cancelled != wire.Open || s.stopping || time.Since(x.admitted) >= s.self.Accord().Limits().MaxAge.Duration:
 		return false, false

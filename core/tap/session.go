@@ -235,7 +235,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	if s.ticker != nil && s.ticker.stopped {
 		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
-	c := s.pick(x.profiles)
+	c := s.pickFor(x)
 	if (c == nil || c.refusing.Load()) && !s.offered.Load() && time.Since(s.started) < deadAfter {
 		// The tap is still dialling, or the vaults have started with it, and are waiting to hear from it.
 		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
@@ -292,12 +292,14 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 // frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
 // quiet one to one that refuses. If none has the profile, it takes one that lacks it, whose refusal says who is to blame.
 // It then prefers one whose engine is being restarted, since the others know nothing of that excuse.
-func (s *session) pick(profiles []wire.Hash) *conn {
+func (s *session) pick(profiles []wire.Hash, needs ...wire.Hash) *conn {
 	var healthy, fallback, restarting *conn
 	now := time.Now()
 	for _, c := range s.conns {
 		quiet := now.Sub(s.started) - time.Duration(c.heard.Load())
-		if c.lacksAll(profiles) {
+		if c.lacksAll(needs) {
+			continue
+		} else if c.lacksAll(profiles) {
 			if restarting == nil && quiet < deadAfter && !c.refusing.Load() && slices.ContainsFunc(profiles, c.restarts) {
 				restarting = c
 			}
@@ -315,9 +317,17 @@ func (s *session) pick(profiles []wire.Hash) *conn {
 		}
 	}
 	if fallback == nil && profiles != nil {
-		return cmp.Or(restarting, s.pick(nil))
+		return cmp.Or(restarting, s.pick(nil, needs...))
 	}
 	return cmp.Or(healthy, fallback)
+}
+
+// pickFor is pick, among the gateways that have servers under the exchange's very name, if there are any.
+func (s *session) pickFor(x *exchange) *conn {
+	if c := s.pick(x.profiles, link.OwnServers(x.call.Request.Model)); c != nil {
+		return c
+	}
+	return s.pick(x.profiles)
 }
 
 // lacksAll reports whether there are profiles, and the gateway has an engine for none of them.

@@ -77,15 +77,16 @@ type token struct {
 // An answer turns the chunks of one stream into pieces. It checks each piece as a tap would, so that nothing an
 // engine sends can make a tap hang up on the gateway.
 type answer struct {
-	x         *link.Exchange
-	digest    wire.Hash // of the profile
-	emit      func(*link.Piece) (more bool)
-	mayBegin  func() bool // if set, it is asked once, at the first event
-	siblings  *siblings   // nil for a replay
-	validator link.Validator
-	encoder   link.Encoder
-	state     state
-	stops     stops
+	x            *link.Exchange
+	digest       wire.Hash // of the profile
+	emit         func(*link.Piece) (more bool)
+	mayBegin     func() bool  // if set, it is asked once, at the first event
+	onceAdmitted func() error // likewise, after mayBegin
+	siblings     *siblings    // nil for a replay
+	validator    link.Validator
+	encoder      link.Encoder
+	state        state
+	stops        stops
 
 	task    *inference.Task // nil for a plain chat
 	inEcho  bool            // the engine has yet to echo the input
@@ -137,7 +138,13 @@ func (a *answer) add(c *chunk) error {
 	if a.mayBegin != nil && !a.mayBegin() {
 		return errMayNotBegin
 	}
-	a.mayBegin = nil
+	check := a.onceAdmitted
+	a.mayBegin, a.onceAdmitted = nil, nil
+	if check != nil {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	if u := c.Usage; u != nil {
 		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 		a.promptTokens, a.cachedTokens = u.Prompt, max(a.cachedTokens, u.OfPrompt.Cached)
@@ -251,6 +258,11 @@ func (a *answer) complete() error {
 	cut := a.finish == wire.Length || a.stops.found || a.stoppedAt != nil && a.stoppedAt.Kind() == '"'
 	if a.fits != nil && !cut && !a.fits(slices.Concat(a.emitted, a.next.Text)) {
 		return errBreaksSchema
+	}
+	if cut && a.stopsCalls && a.recovers && a.callName != "" && (a.task == nil || !a.task.NotesStop) {
+		if _, calls := a.soFar(); !jsontext.Value(calls[len(calls)-1].arguments).IsValid(lenient) {
+			a.finish = wire.Length // These APIs have no other way to say that a call is not whole.
+		}
 	}
 	if err := a.noteStop(); err != nil {
 		return err

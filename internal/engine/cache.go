@@ -2,6 +2,7 @@ package engine
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,16 @@ func withTenantsSalt(x *link.Exchange, client tenant.ID) *link.Exchange {
 		scope = append(turn[:], 0) // which no cache_salt hashes to
 	}
 	return withSalt(x, client, scope)
+}
+
+// withLineage narrows the salt of a chat that had no cache_salt to one conversation, since a first turn can be public.
+func withLineage(x *link.Exchange, table *placement.Table) *link.Exchange {
+	_, messages := split(x.Prompt)
+	if len(messages) == 0 {
+		return x
+	}
+	lineage := table.Lineage(append([]byte(x.Model), x.Cache.Salt...), messages)
+	return withSalt(x, tenant.ID{}, binary.BigEndian.AppendUint32(slices.Clip(x.Cache.Salt), lineage))
 }
 
 func withSalt(x *link.Exchange, client tenant.ID, scope []byte) *link.Exchange {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -39,6 +40,10 @@ func (a *answer) noteProgress(c *chunk, hasText bool) {
 func (a *answer) mayHoldText() bool {
 	if !a.recovers || a.usage == nil || a.callName != "" || a.stops.found {
 		return false
+	}
+	if content, _ := a.soFar(); a.finish == wire.Stop && hasOption(a.x.Prompt, `"response_format":{`) &&
+		jsontext.Value(content+a.stops.held).IsValid(lenient) {
+		return false // Only white space or a code fence can follow.
 	}
 	silent := int(a.usage.Completion) - a.spoken
 	return silent > 1 || silent == 1 && a.finish == wire.Length // The token that ends an answer has no text.
@@ -81,7 +86,7 @@ func (a *answer) readHeld(response io.Reader) error {
 		return errors.New("the engine's response is cut off or malformed")
 	}
 	message, ok := whole.Choices[0].Message, true
-	streamed, _ := readText(slices.Concat(a.emitted, a.next.Text))
+	streamed, _ := a.soFar()
 	if rest, found := strings.CutPrefix(message.Content, streamed+a.stops.held); found {
 		ok = a.write(link.Content, a.stops.pass(rest))
 	}
@@ -93,6 +98,11 @@ func (a *answer) readHeld(response io.Reader) error {
 		return errUnfit
 	}
 	return nil
+}
+
+// soFar returns what an answer that recovers has said.
+func (a *answer) soFar() (content string, calls []madeCall) {
+	return readText(slices.Concat(a.emitted, a.next.Text))
 }
 
 // A madeCall is a whole call of a tool.

@@ -121,7 +121,11 @@ func (p *Pool) serve(ctx context.Context, j *job, x *link.Exchange, emit func(*l
 		return wire.Unauthorized // no HTTP header can carry it
 	}
 	fingerprints := fingerprintsOf(x, j.client)
-	x = withTenantsSalt(x, j.client)
+	if len(x.Cache.Salt) > 0 {
+		x = withTenantsSalt(x, j.client)
+	} else {
+		x = withLineage(withTenantsSalt(x, j.client), &p.placements)
+	}
 	s := &splice{emit: emit}
 	reason, last := p.attempt(ctx, j, x, &fingerprints, s)
 	if reason == wire.Open || reason == wire.Cancelled || last.member == nil || !p.mayMove(j, last, s.hung) {

@@ -56,8 +56,9 @@ type routes struct {
 	epoch   uint64
 	servers *Servers
 
-	pools   map[wire.Hash][]*Pool // in the order of their names
-	builtIn map[wire.Hash]*meter
+	pools    map[wire.Hash][]*Pool // in the order of their names
+	builtIn  map[wire.Hash]*meter
+	unlisted []wire.Hash // the [link.OwnServers] of each name that shares a profile, and has no servers here
 }
 
 // NewRouter returns a router that follows the accord and watches the servers until ctx ends. Like [NewPool], it first
@@ -89,7 +90,7 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 	// begun by then may have to be resumed until MaxAge later.
 	policy := a.TermsAt(epoch).Policy
 	lag := 3 + uint64((policy.Overdue.Duration+a.Limits().MaxAge.Duration)/policy.Epoch.Duration)
-	next := &routes{a, epoch, servers, map[wire.Hash][]*Pool{}, map[wire.Hash]*meter{}}
+	next := &routes{a, epoch, servers, map[wire.Hash][]*Pool{}, map[wire.Hash]*meter{}, nil}
 	named := r.config.Servers.byName(*servers)
 	names := slices.Sorted(maps.Keys(named))
 	var kept []*Pool
@@ -119,6 +120,7 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 			}
 		}
 	}
+	next.unlisted = unlistedAliases(a.ModelsSince(epoch-min(lag, epoch)), names)
 	r.routes.Store(next)
 	go func() {
 		for _, c := range checks {
@@ -147,6 +149,23 @@ func namesFor(a *wire.Accord, m *wire.Model, profile wire.Hash, names []string) 
 		return []string{""}
 	}
 	return found
+}
+
+func unlistedAliases(models iter.Seq2[wire.Hash, *wire.Model], listed []string) (unlisted []wire.Hash) {
+	names := map[wire.Hash][]string{}
+	for profile, m := range models {
+		if Serves(&m.Profile) && !slices.Contains(names[profile], m.Name) {
+			names[profile] = append(names[profile], m.Name)
+		}
+	}
+	for _, aliases := range names {
+		for _, name := range aliases {
+			if len(aliases) > 1 && !slices.Contains(listed, name) {
+				unlisted = append(unlisted, link.OwnServers(name))
+			}
+		}
+	}
+	return unlisted
 }
 
 func poolOf(pools []*Pool, name string) *Pool {
@@ -257,7 +276,8 @@ func (p *Pool) excused() bool {
 
 // Lacks returns the profiles that have no server in service, as [link.AppendLacks] writes them.
 func (r *Router) Lacks() []byte {
-	var lacking, restarting []wire.Hash
+	var restarting []wire.Hash
+	lacking := slices.Clone(r.routes.Load().unlisted)
 	for profile, pools := range r.routes.Load().pools {
 		if !slices.ContainsFunc(pools, (*Pool).serves) {
 			lacking = append(lacking, profile)

@@ -262,9 +262,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 	if !t.replaying && promisesSchema(x.Prompt) {
 		a.fits = func(text []byte) bool { return Fits(x.Prompt, text) }
 	}
-	if err := t.checkLine(ctx, *d, x, t.onceAdmitted(header)); err != nil {
-		return err
-	}
+	a.onceAdmitted = func() error { return t.checkLine(ctx, *d, x, t.onceAdmitted(header)) }
 	if d.schemaHidesTools && wantsObjectOrCall(x.Prompt) {
 		calls, err := t.callsOrGivesObject(ctx, d, x, header)
 		if err != nil {

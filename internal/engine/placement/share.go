@@ -31,14 +31,18 @@ type follower struct {
 }
 
 func (f *follower) tell(s *Server, fingerprints []Fingerprint) {
+	f.tellPlaced(s.ID, fingerprints)
+	f.unsent.Running[uint32(s.ID)] = int64(s.own)
+}
+
+func (f *follower) tellPlaced(id ServerID, fingerprints []Fingerprint) {
 	if f.unsent == nil {
 		f.unsent = &fleetpb.News{Placed: map[uint64]uint32{}, Running: map[uint32]int64{}}
 		f.due <- struct{}{}
 	}
-	f.unsent.Running[uint32(s.ID)] = int64(s.own)
 	if len(f.unsent.Placed) < maxUnsent {
 		for _, m := range fingerprints {
-			f.unsent.Placed[uint64(m)] = uint32(s.ID)
+			f.unsent.Placed[uint64(m)] = uint32(id)
 		}
 	}
 }

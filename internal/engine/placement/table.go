@@ -4,7 +4,8 @@
 // requests, and never waits for them. Nothing is stored, and no answer depends on it: news that is lost or late only
 // makes some server read a prompt again.
 //
-// fingerprints.go recognises a conversation, table.go remembers, and share.go carries the news, also of crashes.go.
+// fingerprints.go recognises a conversation, table.go remembers, and share.go carries the news, also of crashes.go
+// and lineage.go.
 package placement
 
 import (
@@ -45,8 +46,8 @@ func (s *Server) Load() Load { return Load(s.running.Load()) }
 // Servers keep their order when others come and go. This is rendezvous hashing.
 func (s *Server) Rank(m Fingerprint) uint64 { return mix(uint64(m) ^ uint64(s.ID)) }
 
-// A table has 8 million fingerprints in 64 MiB. At 12,500 requests a second, it forgets 1 in 1,000 within a minute, and
-// half in five.
+// A table has 8 million fingerprints in 64 MiB. At 12,500 requests a second, it forgets 1 in 1,000 within half a
+// minute, and half in two minutes.
 const (
 	buckets    = 1 << 20
 	bucketSize = 8
@@ -86,6 +87,10 @@ func (t *Table) server(id ServerID) *Server {
 func (t *Table) Find(m Fingerprint) ServerID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.find(m)
+}
+
+func (t *Table) find(m Fingerprint) ServerID {
 	if t.fingerprints != nil {
 		for _, e := range &t.fingerprints[m%buckets] {
 			if e.tag == uint32(m>>32) {
