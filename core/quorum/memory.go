@@ -201,7 +201,7 @@ func (c *Client) Remind(ctx context.Context, r wire.Reminder, req *pb.Reminder) 
 	send := func() (*pb.Reminded, error) {
 		req := &pb.Reminder{
 			Data: canon.Encode(r.Code), Nonce: req.GetNonce(), Tap: req.GetTap(), KeptRunning: req.GetKeptRunning(),
-			Witnessed: req.GetWitnessed(),
+			Witnessed: req.GetWitnessed(), Spares: req.GetSpares(),
 		}
 		return Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.Reminded, error) {
 			return replica.Remind(ctx, req)

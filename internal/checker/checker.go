@@ -147,7 +147,9 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	self.SetDetails(node.Details{Answer: func(question string) bool { return accord.AnswerAsChecker(self.Secrets, question) }})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.serve(ctx) })
-	remind := func(ctx context.Context) { quorum.LoadMemory(c.self).Run(ctx, (*quorum.Client).Remind) }
+	remind := func(ctx context.Context) {
+		ledger.RunMemory(ctx, c.self, quorum.LoadMemory(c.self), (*quorum.Client).Remind)
+	}
 	for _, stage := range []func(context.Context){
 		c.draw, remind, c.take, c.retryAside, c.saveTermStarts, c.endSplits, c.submit, c.watchArchive,
 		c.restoreOpenings, c.followAttestations, c.attest, probes.run,

@@ -92,7 +92,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
 	g.Go(func() error { followup.Run(ctx, self, o.accepted.Load); return nil })
-	g.Go(func() error { o.memory.Run(ctx, o.remind); return nil })
+	g.Go(func() error { ledger.RunMemory(ctx, self, o.memory, o.remind); return nil })
 	if self.Node().Public != "" {
 		g.Go(func() error { return console.Serve(ctx, self, options, o.alarm) })
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
@@ -97,7 +96,8 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	caller, wait, came := rpc.Caller(ctx), s.guard.wait.Load(), time.Now()
 	notice, word := s.reminders.notice.Load(), req.Tap
 	reminder, reply := new(wire.Reminder), new(pb.Reminded)
-	if len(req.Data) > 0 && canon.Decode(req.Data, reminder.Code) != nil || word != nil && caller.Role != wire.Tap {
+	if len(req.Data) > 0 && canon.Decode(req.Data, reminder.Code) != nil || word != nil && caller.Role != wire.Tap ||
+		req.Spares != nil && caller.Role == wire.Tap {
 		return nil, toStatus(rejected(errors.New("not a reminder that the caller may send")))
 	}
 	err := cmp.Or(s.guard.lost(), s.lanes.Err())
@@ -113,7 +113,10 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if err == nil && word != nil {
 		reply.Wanted, err = s.reminders.takeBack(caller.Name, word.Kept)
 	}
-	if reply.Wanted != nil {
+	if err == nil {
+		reply.Spares, err = s.takeSpares(ctx, req.Spares)
+	}
+	if reply.Wanted != nil || reply.Spares != nil {
 		return reply, toStatus(err)
 	}
 	if err == nil && word != nil {
@@ -142,13 +145,10 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().Names(wire.Office), unheard) {
 		s.guard.allowCosigning()
 	}
-	if req.Nonce == notice.nonce && !s.local().AwaitsVaults() {
-		select {
-		case <-notice.replaced:
-		case <-sleep.NextBeat(quorum.PollHold):
-		case <-ctx.Done():
-		}
+	if req.Nonce != notice.nonce || s.local().AwaitsVaults() {
+		notice = nil
 	}
+	reply.Spares = s.listSpares(ctx, req.Spares, notice)
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
 	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.Names(wire.Vault), unknown)

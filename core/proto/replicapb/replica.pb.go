@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{27, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Empty struct {
@@ -544,6 +544,7 @@ type Reminder struct {
 	Inclusion     []byte                 `protobuf:"bytes,6,opt,name=inclusion,proto3" json:"inclusion,omitempty"`                         // an evidence.Inclusion that a user has kept
 	KeptRunning   bool                   `protobuf:"varint,7,opt,name=kept_running,json=keptRunning,proto3" json:"kept_running,omitempty"` // since a majority that was in no doubt answered it, so that it rests on no disk
 	Witnessed     uint64                 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                        // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
+	Spares        *Spares                `protobuf:"bytes,9,opt,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +621,74 @@ func (x *Reminder) GetWitnessed() uint64 {
 	return 0
 }
 
+func (x *Reminder) GetSpares() *Spares {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+// Spares are recent facts of which an office or a checker keeps copies.
+type Spares struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
+	Cursor        uint64                 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // how far the replica has listed them
+	Owed          bool                   `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`      // the caller has yet to hand some back, so the reminder does not count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spares) Reset() {
+	*x = Spares{}
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spares) ProtoMessage() {}
+
+func (x *Spares) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spares.ProtoReflect.Descriptor instead.
+func (*Spares) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Spares) GetFacts() [][]byte {
+	if x != nil {
+		return x.Facts
+	}
+	return nil
+}
+
+func (x *Spares) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *Spares) GetOwed() bool {
+	if x != nil {
+		return x.Owed
+	}
+	return false
+}
+
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
 type TapsWord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -633,7 +702,7 @@ type TapsWord struct {
 
 func (x *TapsWord) Reset() {
 	*x = TapsWord{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +714,7 @@ func (x *TapsWord) String() string {
 func (*TapsWord) ProtoMessage() {}
 
 func (x *TapsWord) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +727,7 @@ func (x *TapsWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TapsWord.ProtoReflect.Descriptor instead.
 func (*TapsWord) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TapsWord) GetLane() uint64 {
@@ -705,7 +774,7 @@ type KeptLane struct {
 
 func (x *KeptLane) Reset() {
 	*x = KeptLane{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +786,7 @@ func (x *KeptLane) String() string {
 func (*KeptLane) ProtoMessage() {}
 
 func (x *KeptLane) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +799,7 @@ func (x *KeptLane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLane.ProtoReflect.Descriptor instead.
 func (*KeptLane) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeptLane) GetClaim() []byte {
@@ -787,7 +856,7 @@ type WantedRecords struct {
 
 func (x *WantedRecords) Reset() {
 	*x = WantedRecords{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +868,7 @@ func (x *WantedRecords) String() string {
 func (*WantedRecords) ProtoMessage() {}
 
 func (x *WantedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +881,7 @@ func (x *WantedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantedRecords.ProtoReflect.Descriptor instead.
 func (*WantedRecords) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WantedRecords) GetLane() uint64 {
@@ -844,13 +913,14 @@ type Reminded struct {
 	LacksRecords  bool                   `protobuf:"varint,4,opt,name=lacks_records,json=lacksRecords,proto3" json:"lacks_records,omitempty"` // that the tap says were committed, so that it must go on in a new lane
 	Wanted        *WantedRecords         `protobuf:"bytes,5,opt,name=wanted,proto3" json:"wanted,omitempty"`                                  // if set, the reminder has not counted, and the other fields are empty
 	InDoubt       bool                   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`                // since a cold start, it has not heard enough nodes to seal an epoch
+	Spares        *Spares                `protobuf:"bytes,7,opt,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reminded) Reset() {
 	*x = Reminded{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +932,7 @@ func (x *Reminded) String() string {
 func (*Reminded) ProtoMessage() {}
 
 func (x *Reminded) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +945,7 @@ func (x *Reminded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reminded.ProtoReflect.Descriptor instead.
 func (*Reminded) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reminded) GetMilestone() []byte {
@@ -920,6 +990,13 @@ func (x *Reminded) GetInDoubt() bool {
 	return false
 }
 
+func (x *Reminded) GetSpares() *Spares {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
 // A Booking holds places in the quota of follow-ups, for orders that an office is about to sign.
 type Booking struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +1009,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1021,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1034,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Booking) GetId() uint64 {
@@ -991,7 +1068,7 @@ type Booked struct {
 
 func (x *Booked) Reset() {
 	*x = Booked{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1080,7 @@ func (x *Booked) String() string {
 func (*Booked) ProtoMessage() {}
 
 func (x *Booked) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1093,7 @@ func (x *Booked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booked.ProtoReflect.Descriptor instead.
 func (*Booked) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Booked) GetKeys() []string {
@@ -1047,7 +1124,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1136,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1149,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -1153,7 +1230,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1242,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1255,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -1248,7 +1325,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1337,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1350,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -1349,7 +1426,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1438,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1451,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -1403,7 +1480,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1492,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1505,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetTap() string {
@@ -1468,7 +1545,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1557,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1570,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -1513,7 +1590,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1602,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[20]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1615,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -1565,7 +1642,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1654,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[21]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1667,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -1617,7 +1694,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1706,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[22]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1719,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -1671,7 +1748,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1760,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[23]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1773,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -1736,7 +1813,7 @@ type LostOpenings struct {
 
 func (x *LostOpenings) Reset() {
 	*x = LostOpenings{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1825,7 @@ func (x *LostOpenings) String() string {
 func (*LostOpenings) ProtoMessage() {}
 
 func (x *LostOpenings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[24]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1838,7 @@ func (x *LostOpenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostOpenings.ProtoReflect.Descriptor instead.
 func (*LostOpenings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LostOpenings) GetOpenings() []*OpeningRequest {
@@ -1781,7 +1858,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1870,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[25]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1883,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1834,7 +1911,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1923,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[26]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1936,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1894,7 +1971,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1983,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[27]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1996,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1952,7 +2029,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2041,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[28]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2054,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{28}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1998,7 +2075,7 @@ type AccordVersion struct {
 
 func (x *AccordVersion) Reset() {
 	*x = AccordVersion{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2087,7 @@ func (x *AccordVersion) String() string {
 func (*AccordVersion) ProtoMessage() {}
 
 func (x *AccordVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[29]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2100,7 @@ func (x *AccordVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccordVersion.ProtoReflect.Descriptor instead.
 func (*AccordVersion) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{29}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccordVersion) GetAmendments() uint64 {
@@ -2075,14 +2152,19 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xc0\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xf1\x01\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03tap\x18\x05 \x01(\v2\x19.tapseal.replica.TapsWordR\x03tap\x12\x1c\n" +
 	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
 	"\fkept_running\x18\a \x01(\bR\vkeptRunning\x12\x1c\n" +
-	"\twitnessed\x18\b \x01(\x04R\twitnessed\"y\n" +
+	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12/\n" +
+	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"J\n" +
+	"\x06Spares\x12\x14\n" +
+	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x12\n" +
+	"\x04owed\x18\x03 \x01(\bR\x04owed\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -2098,14 +2180,15 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\rWantedRecords\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xdb\x01\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\x8c\x02\n" +
 	"\bReminded\x12\x1c\n" +
 	"\tmilestone\x18\x01 \x01(\fR\tmilestone\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
 	"\rawaits_vaults\x18\x03 \x01(\bR\fawaitsVaults\x12#\n" +
 	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\x126\n" +
 	"\x06wanted\x18\x05 \x01(\v2\x1e.tapseal.replica.WantedRecordsR\x06wanted\x12\x19\n" +
-	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"G\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12/\n" +
+	"\x06spares\x18\a \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"G\n" +
 	"\aBooking\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -2257,7 +2340,7 @@ func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),          // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0),  // 1: tapseal.replica.ReleaseStatus.State
@@ -2269,115 +2352,118 @@ var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(*LastFramesReply)(nil),   // 7: tapseal.replica.LastFramesReply
 	(*LastFrame)(nil),         // 8: tapseal.replica.LastFrame
 	(*Reminder)(nil),          // 9: tapseal.replica.Reminder
-	(*TapsWord)(nil),          // 10: tapseal.replica.TapsWord
-	(*KeptLane)(nil),          // 11: tapseal.replica.KeptLane
-	(*WantedRecords)(nil),     // 12: tapseal.replica.WantedRecords
-	(*Reminded)(nil),          // 13: tapseal.replica.Reminded
-	(*Booking)(nil),           // 14: tapseal.replica.Booking
-	(*Booked)(nil),            // 15: tapseal.replica.Booked
-	(*Cursor)(nil),            // 16: tapseal.replica.Cursor
-	(*Facts)(nil),             // 17: tapseal.replica.Facts
-	(*Progress)(nil),          // 18: tapseal.replica.Progress
-	(*StatusRequest)(nil),     // 19: tapseal.replica.StatusRequest
-	(*Link)(nil),              // 20: tapseal.replica.Link
-	(*LinkList)(nil),          // 21: tapseal.replica.LinkList
-	(*Submission)(nil),        // 22: tapseal.replica.Submission
-	(*Result)(nil),            // 23: tapseal.replica.Result
-	(*Results)(nil),           // 24: tapseal.replica.Results
-	(*OpeningRequest)(nil),    // 25: tapseal.replica.OpeningRequest
-	(*LostOpenings)(nil),      // 26: tapseal.replica.LostOpenings
-	(*OpeningReply)(nil),      // 27: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),   // 28: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),     // 29: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),   // 30: tapseal.replica.ReleaseStatuses
-	(*AccordVersion)(nil),     // 31: tapseal.replica.AccordVersion
-	nil,                       // 32: tapseal.replica.StandByReply.RevealedEntry
+	(*Spares)(nil),            // 10: tapseal.replica.Spares
+	(*TapsWord)(nil),          // 11: tapseal.replica.TapsWord
+	(*KeptLane)(nil),          // 12: tapseal.replica.KeptLane
+	(*WantedRecords)(nil),     // 13: tapseal.replica.WantedRecords
+	(*Reminded)(nil),          // 14: tapseal.replica.Reminded
+	(*Booking)(nil),           // 15: tapseal.replica.Booking
+	(*Booked)(nil),            // 16: tapseal.replica.Booked
+	(*Cursor)(nil),            // 17: tapseal.replica.Cursor
+	(*Facts)(nil),             // 18: tapseal.replica.Facts
+	(*Progress)(nil),          // 19: tapseal.replica.Progress
+	(*StatusRequest)(nil),     // 20: tapseal.replica.StatusRequest
+	(*Link)(nil),              // 21: tapseal.replica.Link
+	(*LinkList)(nil),          // 22: tapseal.replica.LinkList
+	(*Submission)(nil),        // 23: tapseal.replica.Submission
+	(*Result)(nil),            // 24: tapseal.replica.Result
+	(*Results)(nil),           // 25: tapseal.replica.Results
+	(*OpeningRequest)(nil),    // 26: tapseal.replica.OpeningRequest
+	(*LostOpenings)(nil),      // 27: tapseal.replica.LostOpenings
+	(*OpeningReply)(nil),      // 28: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),   // 29: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),     // 30: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),   // 31: tapseal.replica.ReleaseStatuses
+	(*AccordVersion)(nil),     // 32: tapseal.replica.AccordVersion
+	nil,                       // 33: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
-	18, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	32, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	19, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	33, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
 	8,  // 2: tapseal.replica.LastFramesReply.frames:type_name -> tapseal.replica.LastFrame
-	10, // 3: tapseal.replica.Reminder.tap:type_name -> tapseal.replica.TapsWord
-	11, // 4: tapseal.replica.TapsWord.kept:type_name -> tapseal.replica.KeptLane
-	12, // 5: tapseal.replica.Reminded.wanted:type_name -> tapseal.replica.WantedRecords
-	18, // 6: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	20, // 7: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
-	0,  // 8: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	23, // 9: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	25, // 10: tapseal.replica.LostOpenings.openings:type_name -> tapseal.replica.OpeningRequest
-	1,  // 11: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	29, // 12: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	19, // 13: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
-	2,  // 14: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	20, // 15: tapseal.replica.Replica.Head:input_type -> tapseal.replica.Link
-	31, // 16: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
-	22, // 17: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	22, // 18: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
-	3,  // 19: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	9,  // 20: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
-	4,  // 21: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 22: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 23: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	4,  // 24: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	2,  // 25: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
-	3,  // 26: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
-	6,  // 27: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
-	16, // 28: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	25, // 29: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	16, // 30: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 31: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	16, // 32: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	2,  // 33: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
-	16, // 34: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	16, // 35: tapseal.replica.Replica.Testify:input_type -> tapseal.replica.Cursor
-	2,  // 36: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	16, // 37: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	28, // 38: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	16, // 39: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
-	14, // 40: tapseal.replica.Replica.Book:input_type -> tapseal.replica.Booking
-	16, // 41: tapseal.replica.Replica.Roster:input_type -> tapseal.replica.Cursor
-	16, // 42: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	16, // 43: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	3,  // 44: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
-	3,  // 45: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
-	18, // 46: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	21, // 47: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	17, // 48: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
-	17, // 49: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	24, // 50: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	24, // 51: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	17, // 52: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	13, // 53: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
-	17, // 54: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 55: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 56: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 57: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	26, // 58: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
-	3,  // 59: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
-	7,  // 60: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
-	17, // 61: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	27, // 62: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	17, // 63: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 64: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	17, // 65: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	17, // 66: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
-	17, // 67: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	17, // 68: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
-	17, // 69: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	17, // 70: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	30, // 71: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	17, // 72: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
-	15, // 73: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
-	17, // 74: tapseal.replica.Replica.Roster:output_type -> tapseal.replica.Facts
-	17, // 75: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	17, // 76: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	17, // 77: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
-	17, // 78: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
-	46, // [46:79] is the sub-list for method output_type
-	13, // [13:46] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 3: tapseal.replica.Reminder.tap:type_name -> tapseal.replica.TapsWord
+	10, // 4: tapseal.replica.Reminder.spares:type_name -> tapseal.replica.Spares
+	12, // 5: tapseal.replica.TapsWord.kept:type_name -> tapseal.replica.KeptLane
+	13, // 6: tapseal.replica.Reminded.wanted:type_name -> tapseal.replica.WantedRecords
+	10, // 7: tapseal.replica.Reminded.spares:type_name -> tapseal.replica.Spares
+	19, // 8: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	21, // 9: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	0,  // 10: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
+	24, // 11: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	26, // 12: tapseal.replica.LostOpenings.openings:type_name -> tapseal.replica.OpeningRequest
+	1,  // 13: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	30, // 14: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	20, // 15: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	2,  // 16: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
+	21, // 17: tapseal.replica.Replica.Head:input_type -> tapseal.replica.Link
+	32, // 18: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.AccordVersion
+	23, // 19: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	23, // 20: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 21: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	9,  // 22: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Reminder
+	4,  // 23: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 24: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 25: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	4,  // 26: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	2,  // 27: tapseal.replica.Replica.Lost:input_type -> tapseal.replica.Empty
+	3,  // 28: tapseal.replica.Replica.Vouch:input_type -> tapseal.replica.Data
+	6,  // 29: tapseal.replica.Replica.LastFrames:input_type -> tapseal.replica.LastFramesRequest
+	17, // 30: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	26, // 31: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	17, // 32: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 33: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	17, // 34: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	2,  // 35: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
+	17, // 36: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	17, // 37: tapseal.replica.Replica.Testify:input_type -> tapseal.replica.Cursor
+	2,  // 38: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	17, // 39: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	29, // 40: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	17, // 41: tapseal.replica.Replica.Orders:input_type -> tapseal.replica.Cursor
+	15, // 42: tapseal.replica.Replica.Book:input_type -> tapseal.replica.Booking
+	17, // 43: tapseal.replica.Replica.Roster:input_type -> tapseal.replica.Cursor
+	17, // 44: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	17, // 45: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 46: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 47: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	19, // 48: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	22, // 49: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	18, // 50: tapseal.replica.Replica.Head:output_type -> tapseal.replica.Facts
+	18, // 51: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	25, // 52: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	25, // 53: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	18, // 54: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	14, // 55: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Reminded
+	18, // 56: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 57: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 58: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 59: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	27, // 60: tapseal.replica.Replica.Lost:output_type -> tapseal.replica.LostOpenings
+	3,  // 61: tapseal.replica.Replica.Vouch:output_type -> tapseal.replica.Data
+	7,  // 62: tapseal.replica.Replica.LastFrames:output_type -> tapseal.replica.LastFramesReply
+	18, // 63: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	28, // 64: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	18, // 65: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 66: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	18, // 67: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	18, // 68: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	18, // 69: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	18, // 70: tapseal.replica.Replica.Testify:output_type -> tapseal.replica.Facts
+	18, // 71: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	18, // 72: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	31, // 73: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	18, // 74: tapseal.replica.Replica.Orders:output_type -> tapseal.replica.Facts
+	16, // 75: tapseal.replica.Replica.Book:output_type -> tapseal.replica.Booked
+	18, // 76: tapseal.replica.Replica.Roster:output_type -> tapseal.replica.Facts
+	18, // 77: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	18, // 78: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	18, // 79: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	18, // 80: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	48, // [48:81] is the sub-list for method output_type
+	15, // [15:48] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_replica_proto_init() }
@@ -2385,14 +2471,14 @@ func file_core_proto_replicapb_replica_proto_init() {
 	if File_core_proto_replicapb_replica_proto != nil {
 		return
 	}
-	file_core_proto_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{}
+	file_core_proto_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -144,7 +144,8 @@ func (c *cache) put(s *evidence.Summary) {
 	defer c.mu.Unlock()
 	before := c.load(s.Epoch)
 	delete(c.reopened, s.Epoch)
-	if c.path == "" || before != nil && before.Root == s.Root && extentOf(before).covers(extentOf(s)) {
+	same := before != nil && before.Root == s.Root && before.Bundle == s.Bundle
+	if c.path == "" || same && extentOf(before).covers(extentOf(s)) {
 		return
 	}
 	if err := c.file(s.Epoch).Put(s.Epoch, c.macs.seal(canon.Encode(codeEntry(s)))); err != nil {

@@ -191,6 +191,16 @@ func (r *Reader) listNews(ctx context.Context, last *Reading, l *listing) (err e
 	return err
 }
 
+// restarts counts the listings that are from another process of their replica than the reading's were.
+func (r *Reading) restarts(listings []*listing) (n int) {
+	for _, l := range listings {
+		if before := r.cursors[l.replica]; before != 0 && (l.cursor-before)>>32 != 0 {
+			n++
+		}
+	}
+	return n
+}
+
 func (r *Reader) next(ctx context.Context, last *Reading) (*Reading, error) {
 	r = r.verifyingOnce()
 	started := time.Now()
@@ -207,6 +217,11 @@ func (r *Reader) next(ctx context.Context, last *Reading) (*Reading, error) {
 	})
 	if err != nil {
 		return r.orSaved(ctx, last, err)
+	}
+	if last.Archived > 0 && last.restarts(listings) >= 2 { // Restored replicas may archive their last epochs anew.
+		last = new(*last)
+		last.Archived, last.cursors = max(0, last.Archived-quorum.MaxBatch), nil
+		return r.next(ctx, last)
 	}
 	shorter, err := last.compareLength(listings)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
@@ -135,6 +136,11 @@ func longest(listings []*listing) *listing {
 // may be a lie. So recountOne returns an error only if it cannot get as much as two replicas claim, or
 // as the only one does. Even then, it returns a usable summary.
 func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints []hint, listings int) (*evidence.Summary, error) {
+	namesKnown := slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle == known.Bundle })
+	if known.Archived() && !isHole(known) && !namesKnown && !r.alone(len(hints)) { // Restored replicas archive it anew.
+		known = new(*known)
+		known.Bundle = wire.Hash{}
+	}
 	if known.Archived() && !r.cache.isReopened(known.Epoch) {
 		return known, nil
 	}

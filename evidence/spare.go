@@ -1,0 +1,19 @@
+package evidence
+
+import "github.com/tapseal/tapseal/core/wire"
+
+// NeedsSpare reports whether nodes of a role keep a copy of a recent fact, in case the replicas are restored to before
+// it. Those are the facts that the role may read, and that nobody would make again.
+func NeedsSpare(f wire.Fact, role wire.Role) bool {
+	switch f := f.(type) {
+	case *wire.Order, *Note, CaseFact:
+		return role == wire.Office
+	case *Probe, *Incident, *Exhibit:
+		return true
+	case *ProbeReport:
+		return len(f.Doubts) > 0
+	case *Certificate:
+		return f.Slot.Matter == Time
+	}
+	return false
+}

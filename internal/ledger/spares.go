@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+const (
+	sparesFile = "recent-facts"
+
+	// spareSeals is how often a node's reminder must reach a new seal before it drops a fact. The first seal may have
+	// come before the fact, and the last may not be on the node's disk yet.
+	spareSeals = 3
+	// spareBytes bounds what one replica can have a node keep, so that a liar crowds out nothing.
+	spareBytes = 8 << 20
+)
+
+// Spares are an office's or a checker's copies of recent facts, as [evidence.NeedsSpare] chooses them. Replicas that
+// were restored to a moment after their last seal get them back, whoever wrote them. It is safe for concurrent use.
+type Spares struct {
+	self    *node.Self
+	changed chan struct{}
+
+	mu      sync.Mutex
+	kept    []spare // in the order in which they came
+	sealed  uint64
+	cursors map[string]uint64 // by replica
+}
+
+type spare struct {
+	from, key string // empty if it is from the file
+	data      []byte
+	seals     int
+}
+
+// RunMemory is [quorum.Memory.Run] for a node that keeps [Spares].
+func RunMemory(ctx context.Context, self *node.Self, memory *quorum.Memory, remind quorum.Reminding) {
+	s := &Spares{self: self, changed: make(chan struct{}, 1), cursors: map[string]uint64{}}
+	var facts factList
+	saved, _ := self.Load(sparesFile) // Other nodes have them too.
+	if canon.Decode(saved, facts.code) == nil {
+		for _, data := range facts {
+			s.kept = append(s.kept, spare{data: data})
+		}
+	}
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { s.keepSaving(ctx, saved) })
+	memory.Run(ctx, func(c *quorum.Client, ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
+		s.age(r.Reach().Sealed)
+		return s.exchange(c.Replicas[0], func(sent *pb.Spares) (*pb.Reminded, error) {
+			req.Spares = sent
+			return remind(c, ctx, r, req)
+		})
+	})
+}
+
+type factList [][]byte
+
+func (l *factList) code(c *canon.Coder) {
+	canon.List(c, (*[][]byte)(l), func(data *[]byte, c *canon.Coder) { c.Bytes(data) })
+}
+
+func (s *Spares) keepSaving(ctx context.Context, saved []byte) {
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+			return
+		}
+		facts := s.all()
+		if data := canon.Encode(facts.code); !bytes.Equal(data, saved) {
+			err := s.self.Save(sparesFile, data)
+			if err == nil {
+				saved = data
+			} else if !failing {
+				s.self.Log.Warn("cannot save the copies of recent facts, so only memory has them", "err", err)
+			}
+			failing = err != nil
+		}
+	}
+}
+
+// all returns each fact once.
+func (s *Spares) all() (facts factList) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen := map[string]bool{}
+	for _, k := range s.kept {
+		if !seen[string(k.data)] {
+			facts, seen[string(k.data)] = append(facts, k.data), true
+		}
+	}
+	return facts
+}
+
+func (s *Spares) age(sealed uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sealed <= s.sealed {
+		return
+	}
+	for i := range s.kept {
+		s.kept[i].seals += int(min(s.sealed, 1)) // The first reminder may be from long ago.
+	}
+	s.sealed, s.kept = sealed, slices.DeleteFunc(s.kept, func(k spare) bool { return k.seals >= spareSeals })
+}
+
+// exchange reminds a replica, first handing back the facts if its process has not had them, and keeps what it lists.
+func (s *Spares) exchange(replica string, send func(*pb.Spares) (*pb.Reminded, error)) (*pb.Reminded, error) {
+	s.mu.Lock()
+	cursor := s.cursors[replica]
+	s.mu.Unlock()
+	reply, err := send(&pb.Spares{Cursor: cursor})
+	if asked := reply.GetSpares(); asked.GetOwed() {
+		for facts, owed := s.all(), true; owed && err == nil; {
+			n := 0
+			for n < len(facts) && IsLastPage(facts[:n]) {
+				n++
+			}
+			owed = n < len(facts)
+			reply, err = send(&pb.Spares{Facts: facts[:n], Cursor: asked.Cursor, Owed: owed})
+			facts = facts[n:]
+		}
+	}
+	if listed := reply.GetSpares(); err == nil && listed != nil && !listed.Owed {
+		s.take(replica, listed)
+	}
+	return reply, err
+}
+
+// take keeps the valid facts of a replica's listing. Each replaces that replica's earlier version.
+func (s *Spares) take(replica string, listed *pb.Spares) {
+	var news []spare
+	for _, data := range listed.Facts[:min(len(listed.Facts), quorum.MaxBatch)] {
+		f, err := evidence.ParseFact(data)
+		wanted := err == nil && len(data) <= evidence.MaxPageBytes && evidence.NeedsSpare(f, s.self.Node().Role)
+		if wanted && f.Verify(s.self.Accord()) == nil {
+			news = append(news, spare{from: replica, key: f.Key(), data: data})
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cursors[replica] = listed.Cursor
+	room, places := spareBytes, map[string]int{}
+	for i, k := range s.kept {
+		if k.from == replica {
+			room, places[k.key] = room-len(k.data), i
+		}
+	}
+	for _, k := range news {
+		room -= len(k.data)
+		if i, held := places[k.key]; room >= 0 && held {
+			s.kept[i] = k
+		} else if room >= 0 {
+			places[k.key], s.kept = len(s.kept), append(s.kept, k)
+		}
+		sleep.Wake(s.changed)
+	}
+}
