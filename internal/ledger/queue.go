@@ -103,8 +103,8 @@ func (q *Queue) nextPage(ctx context.Context) ([]wire.Reveal, error) {
 // moveCursor notes a replica's cursor. Once two replicas have restarted, their disks may have gone back to before some
 // votes. So the queue then starts again, and passes over only the reveals that are still in progress.
 func (q *Queue) moveCursor(replica string, cursor uint64) {
-	const anotherRun = 1 << 40 // A process counts from a random number.
-	if last := q.latest[replica]; last > 0 && cursor-last > anotherRun {
+	const anotherRun = 1 << 40                 // A process counts from a random number.
+	if cursor-q.latest[replica] > anotherRun { // One that is asked for the first time may have restarted too.
 		q.restarted[replica] = true
 	}
 	q.cursors[replica], q.latest[replica] = cursor, cursor

@@ -9,3 +9,5 @@
 **Fix, and cost.** [Offices and checkers keep copies of recent facts](../restored-facts.md).
 
 **Test.** `TestRestoredReplicasGetBackTheFactsOfTheOpenEpoch`, and `TestAReaderTakesTheSecondBundleOfRestoredReplicas`.
+
+The second test also found that a checker which had asked only one replica since its start never saw two restart, and so did not vote again. A replica's first answer now counts as a restart.
