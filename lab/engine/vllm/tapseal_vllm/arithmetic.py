@@ -18,8 +18,8 @@ from .adapters import Adapters
 stock_product = ops.onednn_mm
 stock_attention = ops.cpu_attention_with_kv_cache
 
-# A processor with no instructions for bfloat16 gets other kernels.
-LEAST_ROWS = 2 if torch.cpu._is_avx512_bf16_supported() else 8
+# A processor with no instructions for bfloat16 gets other kernels, which divide rows among threads.
+ROWS_TOGETHER = 1 if torch.cpu._is_avx512_bf16_supported() else 8
 
 
 def install() -> None:
@@ -41,10 +41,10 @@ def avoid_amx() -> None:
 
 
 def multiply(handler: torch.Tensor, width: int, x: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
-    """oneDNN adds in another order if there are under LEAST_ROWS rows, so zeros make up the rest."""
+    """oneDNN adds in another order if there is only one row, or some are left over, so zeros make up the rest."""
     rows = x.shape[0]
-    if rows < LEAST_ROWS:
-        x = torch.cat([x, x.new_zeros(LEAST_ROWS - rows, x.shape[1])])
+    if padding := max(2 - rows, -rows % ROWS_TOGETHER):
+        x = torch.cat([x, x.new_zeros(padding, x.shape[1])])
     out = x.new_empty(x.shape[0], width)
     torch.ops._C.onednn_mm(out, x, bias, handler)
     return out[:rows]
