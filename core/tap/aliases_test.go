@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -14,14 +15,14 @@ func TestANameGoesToTheGatewayThatHasItsOwnServers(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
 	x := &exchange{call: &api.Call{Request: link.Request{Model: "pro"}}, profiles: []wire.Hash{{1}}}
 	other, own := new(conn), new(conn)
-	other.setLacks(a, link.AppendLacks(nil, []wire.Hash{link.OwnServers("pro")}, nil))
+	other.setLacks(a, inference.AppendLacks(nil, []wire.Hash{link.OwnServers("pro")}, nil))
 	s := &session{started: time.Now().Add(time.Hour), conns: []*conn{other}} // so that none is quiet
 	if s.pickFor(x) != other {
 		t.Error("a mere alias is not served")
 	}
 	s.conns = append(s.conns, own)
 	for _, down := range [][]wire.Hash{nil, x.profiles} {
-		own.setLacks(a, link.AppendLacks(nil, down, nil))
+		own.setLacks(a, inference.AppendLacks(nil, down, nil))
 		if s.pickFor(x) != own {
 			t.Errorf("with %d profiles down, it goes to another name's servers", len(down))
 		}

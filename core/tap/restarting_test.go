@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -13,8 +13,8 @@ func TestARequestThatNobodyCanServeGoesWhereTheEngineIsRestarting(t *testing.T) 
 	a := nodetest.New(t, nil).Accord
 	_, profile := a.Model("nano")
 	never, restarting, able, profiles := new(conn), new(conn), new(conn), []wire.Hash{profile}
-	never.setLacks(a, link.AppendLacks(nil, profiles, nil))
-	restarting.setLacks(a, link.AppendLacks(nil, profiles, profiles))
+	never.setLacks(a, inference.AppendLacks(nil, profiles, nil))
+	restarting.setLacks(a, inference.AppendLacks(nil, profiles, profiles))
 	s := &session{started: time.Now().Add(time.Hour), conns: []*conn{never, restarting}} // so that none is quiet
 	if s.pick(profiles) != restarting {
 		t.Error("it goes to a gateway that would blame the operator")

@@ -274,7 +274,7 @@ func (p *Pool) excused() bool {
 	return slices.ContainsFunc(p.list(), func(m *member) bool { return m.excused.Load() })
 }
 
-// Lacks returns the profiles that have no server in service, as [link.AppendLacks] writes them.
+// Lacks returns the profiles that have no server in service, as [inference.AppendLacks] writes them.
 func (r *Router) Lacks() []byte {
 	var restarting []wire.Hash
 	lacking := slices.Clone(r.routes.Load().unlisted)
@@ -286,7 +286,7 @@ func (r *Router) Lacks() []byte {
 			}
 		}
 	}
-	return link.AppendLacks(nil, lacking, restarting)
+	return inference.AppendLacks(nil, lacking, restarting)
 }
 
 // Starting reports whether a profile is still waiting for the checks that [NewRouter] began. A large model's can take minutes.

@@ -45,7 +45,7 @@ func TestATapThatDrainsBehindABalancerClosesItsPortAndCostsNoCoverage(t *testing
 		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s", "--node-flag=tap=--balanced")
 		const balancer = "http://127.0.0.3:80"
 		c.Redirect(balancer, c.Node("tap-0").Public)
-		time.AfterFunc(10*time.Second, func() {
+		time.AfterFunc(4*time.Second, func() { // The balancer has yet to notice.
 			if a := c.Post(balancer, bubble.Request("A late one", 330, true)); !a.Whole() {
 				t.Errorf("the balancer's client got status %d, and no whole answer", a.Status)
 			}
