@@ -51,6 +51,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [object-store](object-store.md) | Should the vaults be only a buffer in front of an S3 server? | No. It takes less CPU and code, but reveals more slowly, cannot tell when it has lost data, and the demo would need Ceph |
 | [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
 | [one-exchange-one-job](one-exchange-one-job.md) | Where do a request's choices go? | To one server, with one timer and one charge |
+| [engine-overload](engine-overload.md) | When is an outside engine overloaded? | When its queue keeps growing, and not when a burst or a long prompt fills it |
 | **Speed** | | |
 | [pipes](pipes.md) | Can a frame cost less? | Yes, without gRPC, growing files or late timers; the saving bought shorter rounds |
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
@@ -122,6 +123,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | [taking-records-back](taking-records-back.md) | What if most replicas go back within an epoch? | Taps keep their records until the seal, and send them again |
 | [two-lost-disks](two-lost-disks.md) | How many lost disks does a fresh write bear? | Two, by the racks' table of codes |
+| [restored-facts](restored-facts.md) | Who gives back the facts that a restore loses? | The offices and checkers, which keep copies of all recent ones |
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes. **Its coordinator was replaced by [certificates](certificates.md)** |
 | [lying-replica](lying-replica.md) | What does an even number of replicas buy? | An honest replica in every overlap, so that signed reports are enough and no Byzantine consensus is needed |
@@ -205,6 +207,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [filings](filings.md) | How is a closure made final, with several offices? | Write at a majority, read from one, and then file |
 | [one-reading](one-reading.md) | How do five readers agree on a period? | One reading, which names what it could not read |
 | [rule-sets](rule-sets.md) | How is a rule mended without changing the past? | Each seal says which rules judge its epoch |
+| [probes-as-customers](probes-as-customers.md) | How do probes look like customers? | They imitate the libraries' handshakes, headers and fields |
+| [quiet-budget](quiet-budget.md) | How much of the compute budget does an epoch get? | It grows with the time for which requests were open |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [last-promise-check](last-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |

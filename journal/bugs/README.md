@@ -6,15 +6,9 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [An accord's first seconds can read as before the inspection](first-seconds-precede-the-inspection.md)
-- [An office's outage uses up the receipt window](office-outage-uses-up-the-window.md)
-- [Checkers that were cut off from a seal pass for its witnesses](cut-off-checkers-pass-for-witnesses.md)
-- [An earlier release's erasure leaves its follow-ups](old-erasure-leaves-follow-ups.md)
-- [Short slow streams hide training on imitated accelerators](short-streams-hide-training.md)
-- [A pattern that Go cannot compile refuses an answer that fits](unreadable-pattern-refuses-a-fitting-answer.md)
-- [A request that comes as the vaults fail is refused late](refusal-waits-for-the-vaults.md)
-- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
+- [Checkers that were cut off from a seal pass for its witnesses (open)](cut-off-checkers-pass-for-witnesses.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
+- [A roster took a new key that its party did not hold (partly open)](roster-takes-a-key-that-nobody-holds.md)
 
 ## Not bugs, but limits
 
@@ -35,6 +29,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
+- [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
 - [Large amendments stopped healthy links](amendments-stop-a-link.md)
 - [Three kinds of amendment stopped or throttled the links after "Nothing stops"](amendments-stopped-the-links-unsaid.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
@@ -94,6 +89,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Rotating the retention key overlooked a retiring gateway, and deleted the key that it used](retention-drop-forgets-a-retiring-gateway.md)
 - [`keys retention` handed out a signing key that an amendment had replaced](retention-hands-out-a-replaced-key.md)
 - [A retired office exported a dossier that was unsound](retired-office-exports-unsound.md)
+- [A retired office kept a draw key that was still in force](retired-office-kept-the-draw-key.md)
 - [Under Helm, a retired vault blocked its role's upgrades and drains](retired-pod-blocks-upgrades.md)
 - [A dead vault that had been replaced kept lost samples from being given up](retired-vault-holds-up-a-miss.md)
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
@@ -149,6 +145,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
+- [An epoch got a second root although somebody remembered the first](second-root-beside-cut-off-checkers.md)
 - [An epoch got a second root though a node remembered the first](second-root-though-a-node-remembers.md)
 - [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
@@ -193,6 +190,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A backup of a chapter was ignored after one late report](backup-of-a-chapter-ignored.md)
 - [A bad sector kept a replica from starting until somebody emptied its folder](bad-sector-needs-a-person.md)
 - [Bundles were moved before the note of where they went was durable](blobs-go-before-the-note.md)
+- [A slow history disk held up every change of a replica's store](chapter-read-under-the-stores-lock.md)
 - [A copy that was under way undid the order to copy everything again](copy-undoes-copying-again.md)
 - [Damage to a replica's files passed for a crash](damage-passes-for-a-crash.md)
 - [One damaged chapter cost three running replicas their majority](damaged-chapter-stops-the-majority.md)
@@ -217,6 +215,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One slow replica kept a lost chapter from ever being mended](slow-replica-stops-mending.md)
 - [Three files were not synced as they should be](three-files-not-synced.md)
 - [A bundle in the archive that could not be read was never written again](unreadable-archive-file-stays.md)
+- [The check of answers refused some that fit](unreadable-pattern-refuses-a-fitting-answer.md)
 - [A vault deleted an intact file that read as zeros at its start](vault-file-reads-as-zeros.md)
 
 ### Measuring time, and assigning blame
@@ -226,8 +225,10 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The checkers were blamed for openings that the replicas had lost](checkers-charged-for-lost-openings.md)
 - [After the replicas' clocks jumped, a past period was charged with its neighbour's violation](clock-jump-charges-a-neighbour.md)
 - [A jump of every replica's clock counted as an outage](clock-jump-is-an-outage.md)
+- [An outage vanished if the clocks went back during it](clocks-go-back-during-an-outage.md)
 - [Two wall clocks that lost time during an outage hid it](clocks-set-back.md)
 - [One tap's crash loop put the misses off for ever](crash-loop-puts-misses-off.md)
+- [After a crash loop, a checker could report no bypass](crash-loop-silences-a-checker.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
 - [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
@@ -287,6 +288,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A failover was called concealment if checkers lacked the roster](failover-without-a-roster.md)
 - [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
 - [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
+- [A front could tell probes from customers](front-picks-out-probes.md)
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
 - [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
@@ -303,6 +305,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [Probes read and retried unlike clients](probes-unlike-clients.md)
+- [A link at its quota gave probes too few receipts](quota-crowds-probes-out.md)
 - [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
@@ -321,6 +324,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - ["At least 25% of the output" accused an operator whose share was 9%](at-least-counts-padding.md)
 - [The 95% bound was false, at some look, in up to 40% of months](bound-false-under-repeated-looks.md)
 - [The channels claim was green under a known attack](channels-green-under-attack.md)
+- [One schema could keep a gateway's check of answers busy for ever](check-of-answers-is-unbounded.md)
 - [The console and the command disagreed about compute](console-and-command-disagree.md)
 - [A false answer that was drawn by credit left the answers claim holding](credit-mismatch.md)
 - [A dossier could stop short of a violation, and verify as compliant](dossier-shorter-than-its-period.md)
@@ -336,6 +340,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [An epoch that was over a budget dropped out of later windows](overspent-epoch-leaves-the-window.md)
 - [The banner stayed pale beside new trouble](pale-banner-hides-later-trouble.md)
+- [An epoch with no traffic got the budget of a busy one](quiet-epoch-gets-a-busy-budget.md)
 - [Five-minute epochs multiplied the budgets](short-epochs-multiply-budgets.md)
 - [Each period had an hour's budgets anew](short-periods-renew-budgets.md)
 - [A small site drew nothing by work](small-sites-draw-nothing-by-work.md)
@@ -364,6 +369,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One open stream made training look like an ordinary doubt](open-requests-hide-training.md)
 - [DeepSeek's template let cached answers hide training](real-template-drops-the-line.md)
 - [A drain, or nearly full vaults, gave findings of training](refusing-gateways-get-no-seeds.md)
+- [Epochs shorter than a unit of idle work gave findings](short-epochs-look-like-training.md)
+- [Short slow streams hid training on imitated accelerators](short-streams-hide-training.md)
 - [`status` named an idle worker that was back, and never a frozen one](status-misreports-idle-workers.md)
 - [`status` called a gateway well that could do no idle work](status-silent-on-idle-work.md)
 - [Embeddings and many choices counted as neither earned nor unearned](tasks-left-unexplained.md)
@@ -371,8 +378,10 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
 - [Work that no sample could reach was missing from the bound](unseen-work-reads-as-none.md)
 - [An upgrade erased findings of unexplained compute](upgrade-erases-compute-findings.md)
+- [Vaults with no room gave findings of training](vaults-with-no-room-look-like-training.md)
 - [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
 - [`verify` exited with 0 for an epoch that was over its budget](verify-passes-over-budget.md)
+- [A finished JSON answer was computed again, and could then fail](whole-json-is-computed-again.md)
 - [A request on more than 16 accelerators gave findings of training](wide-request-looks-like-training.md)
 
 ### Lanes, facts and lying replicas
@@ -387,6 +396,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The console's download lacked the report's SHA-256](download-is-a-stale-copy.md)
 - [A replica with a full disk logged an honest one as a liar](full-replica-names-liar.md)
 - [Under a heavy audit the replicas stopped answering](heavy-audit-stops-the-replicas.md)
+- [A lane was closed before its tap could send its records again](kept-lanes-closed-too-soon.md)
 - [A lane that was kept open counted in the wrong epochs](kept-lanes-count-in-the-wrong-epoch.md)
 - [A dissent in late votes never reached the console](late-dissent.md)
 - [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
@@ -399,6 +409,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A claim that was refused could still use up a lane](refused-claim-wastes-a-lane.md)
 - [One replica could run the others out of memory](replica-exhausts-replica.md)
 - [After a late vote, no bundle on offer had the report's SHA-256](report-hash-after-late-vote.md)
+- [An old epoch that was damaged on every replica was lost](rot-on-every-replica.md)
 - [`export --saved` needed a majority after a restart](saved-export-needs-a-majority.md)
 - [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
 - [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
@@ -406,6 +417,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
 - [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
 - [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
+- [Three sound replicas waited for a dead one](three-replicas-wait-for-a-dead-one.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
 - [A lying replica could have the others archive a bundle with all its amendments](unpacked-bundle-archived.md)
 
@@ -432,6 +444,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
+- [A cheat deleted an opening that every replica had lost](cheat-deletes-a-lost-opening.md)
 - [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
 - [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
@@ -447,14 +460,18 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A path that lost the vaults' large packets gave reveal-missed](large-packets-lost.md)
 - [An operator that revealed late shortened the time for a replay](late-reveal-shortens-give-up.md)
 - [A late vote was passed over while there was no majority](late-vote-passed-without-a-majority.md)
+- [No export had a checker's late vote](late-votes-are-not-exported.md)
+- [A checker could skip its replays while another was down](lazy-vote-beside-an-absent-checker.md)
 - [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
 - [Votes and reveals that a short rollback lost were never made again](lost-votes-never-cast-again.md)
 - [Vaults kept matched text for good if its verdict came late](matched-samples-kept.md)
 - [The page of a missed reveal also listed challenges that accuse nobody](missed-reveal-lists-unreplayed.md)
+- [An earlier release's erasure left its follow-ups, unsaid](old-erasure-leaves-follow-ups.md)
 - [One unreadable bundle stopped all automatic follow-ups](one-bundle-stops-all-follow-ups.md)
 - [One liar could show two verdicts of a challenge that a checker had given up](one-liar-shows-two-verdicts.md)
+- [The chunk that opens a choice counted tokens that were yet to come](opening-chunk-counts-a-token.md)
 - [A challenge whose opening is gone from every replica and from its tap never ends](opening-gone-from-every-replica.md)
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
@@ -465,6 +482,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Full replicas deleted openings on votes that no disk held](sweep-on-unsynced-votes.md)
 - [A draw waited for minutes while its taps on duty were down](taps-step-in-late.md)
 - [A challenge with three different votes never ended](three-votes-never-end.md)
+- [A replica could drop a replaced key's lane claims](vouched-claims-saved-out-of-order.md)
 
 ### Retaining and pruning text
 
@@ -473,6 +491,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A vault that kept crashing never freed text](crashes-kept-text.md)
 - [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
 - [A lost rack, or new disks in turn, destroyed failed samples](failed-samples-were-less-safe-than-text.md)
+- [Long filler prompts thinned the samples](filler-thins-the-samples-by-work.md)
 - [A site that began with three vaults was judged by that ring for ever](first-ring-counted-for-ever.md)
 - [A fuller vault beside a stopped one, or two full ones that were switched off, stopped every link](full-vaults-stopped-every-link.md)
 - [A vault with a hung disk passed for well after each piece of news](hung-disk-passes-for-well.md)
@@ -485,6 +504,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One lane that stayed open stopped the pruning of all shared text, and then every link](one-recipe-pinned-all-later-packs.md)
 - [One opening could cost thousands of fetches in a row](opening-without-a-bound.md)
 - [`status` said that all was well, though a needed pack was gone from every vault](pack-gone-from-every-vault-went-unreported.md)
+- [Padding kept other users' text beyond its term](padding-holds-up-pruning.md)
+- [Starved vaults called a pruned frame lost](pruned-frame-called-lost.md)
+- [A request that came as the vaults failed was refused late](refusal-waits-for-the-vaults.md)
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [Repair did not see a shared segment's end mark in another file](shared-end-mark-unseen.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
@@ -496,6 +518,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
 - [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
+- [A crash under a release schedule gave a finding of signalling](crash-looks-like-signalling.md)
 - [`erase` reported success while the exchange stayed under another epoch, or on a retiring vault](erased-text-stayed-under-another-epoch.md)
 - [Frames with log-probabilities showed their tokens' lengths](frames-show-token-lengths.md)
 - [A greeting, or a shared key, let strangers read each other's prompts](greeting-and-shared-keys.md)
@@ -532,10 +555,14 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A false answer got no verdict if the engine's rejection was over 16 MiB](long-rejection-gave-no-verdict.md)
 - [Two long replays cancelled each other for ever](long-replays-cancelled-each-other.md)
 - [An adapter that was declared under another name served the base model](misnamed-adapter.md)
+- [Two names of one profile shared servers, if each gateway had only one](names-on-two-gateways-share-servers.md)
 - [Two names with the same weights used each other's servers](names-share-servers.md)
+- [Nothing refused an old llama-server with a sliding window](old-llama-server-with-a-window.md)
+- [One client could crash both of a model's servers](one-client-crashes-both-servers.md)
 - [One oversized schema cost a gateway a gigabyte](oversized-schema.md)
 - [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
 - [The plugin for vLLM did not start with AMX, and its self-test could pass by luck](plugin-and-amx.md)
+- [The plugin for vLLM was not batch-invariant on a processor without bfloat16](plugin-varies-without-bfloat16.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)
 - [Quarantine confined harmless clients, and left a lone server to an attacker](quarantine-hits-the-wrong-clients.md)
 - [A recursive union of tagged objects was refused](recursive-union-is-refused.md)
@@ -554,6 +581,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A stop string that never occurred dropped the end of an answer](stop-string-dropped-the-end.md)
 - [A vLLM that was stopping gave good requests 400](stopping-engine-blamed-the-request.md)
 - [A stopping tap signed a handshake whose socket it had closed](stopping-server-signs.md)
+- [A client with no valid key reached the engine under the gateway's](stranger-reaches-the-engine.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
 - [A wrong server behind a balancer convicted an honest operator](wrong-server-behind-a-balancer.md)
@@ -561,6 +589,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### The tap's server: overload and drains
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [A drain cut a Python client that was never idle](busy-httpx-is-cut-by-a-drain.md)
 - [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [A stopping tap cut a slow download, and httpx under another name](drain-cuts-http2-clients.md)
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
@@ -569,9 +598,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
+- [httpx lost its open streams if it began another during a drain](httpx-loses-streams-in-a-drain.md)
 - [Under a release schedule, a tap could sign a receipt for a record that its lane lacks](index-masked-twice.md)
 - [A tap installed as the guide says still closed its link at a restart](linger-closes-a-link.md)
 - [Answers that could have been resumed were cut](moves-that-were-not-made.md)
+- [One request closed a draining link](one-request-closes-a-draining-link.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [Under a schedule, a refusal waited out an outage of the replicas](scheduled-refusal-hangs.md)
 - [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
@@ -600,15 +631,18 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [JSON mode beside tools got 400 after a tool's result](json-mode-with-tools-is-refused.md)
 - [Chats that ended with the assistant were refused on llama.cpp](last-message-from-the-assistant.md)
 - [A cut stream was billed for its first prompt only](later-prompts-are-not-billed.md)
+- [A long answer with log-probabilities was rejected only once it had been computed](log-probabilities-are-rejected-late.md)
 - [Log-probabilities silently lowered `max_tokens`](logprobs-lower-the-limit.md)
 - [The guide's meter stalled on a large event, and cut a paused reader](meter-stalls-and-cuts.md)
 - [Under a schedule, log-probabilities and echoes counted as generated text](notes-and-echoes-count-as-generated.md)
 - [On llama.cpp, reasoning was counted as 0 tokens](reasoning-counts-as-none.md)
+- [A case's replies were not counted as signalling](replies-were-not-counted.md)
 - [A Response failed OpenAI's schema](responses-failed-the-schema.md)
 - [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
+- [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
 - [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)
 - [`tool_choice` could not name a function in a namespace](tool-choice-in-a-namespace.md)
 
@@ -672,6 +706,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)
 - [The third command in a row about a case failed](case-commands-give-up-on-429.md)
+- [A closed case's file verified with its doubts cut out](case-file-without-its-doubts.md)
 - [A closed case could change its outcome](closed-case-changes-its-outcome.md)
 - [A console or the register kept a closed epoch pending for good](closed-epoch-stays-pending.md)
 - [After an orderly closing, some periods got no complete dossier](closed-site-spoils-later-dossiers.md)
@@ -680,6 +715,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
 - [A complete dossier lacked a departed site that still cheated](dossier-lacks-a-departed-cheat.md)
+- [A dossier left out a departed site without a word](dossier-omits-a-departed-site-unremarked.md)
 - [An error page stayed after its fault was over](error-page-never-recovers.md)
 - [Figures seemed to disagree](figures-lack-their-wholes.md)
 - [The console's forms mishandled wrong or repeated input](forms-mishandle-input.md)
@@ -688,11 +724,15 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
 - [A link was judged, and served, before its first epoch](link-judged-before-its-epoch.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
+- [Vaults said that all was well before they had looked for their shared text](loss-of-shared-text-was-reported-late.md)
 - [One lost old epoch blinded the register, and silenced the console's alert](lost-epoch-blinds-the-readers.md)
 - [After one old epoch was lost, an office with an empty disk never drew again](lost-epoch-stops-a-new-office.md)
 - [A reading from too few replicas took an unconfirmed pardon](minority-reading-takes-a-pardon.md)
+- [A new site made a period from before it joined unconfirmed](new-site-spoils-an-ended-period.md)
 - [New violations arrived already acknowledged](new-violations-arrive-acknowledged.md)
 - [Two offices took a ninth reply](ninth-reply.md)
+- [An office's outage used up the receipt window](office-outage-uses-up-the-window.md)
+- [An office could subtract its own traffic, and read an answer's length](office-subtracts-its-own-traffic.md)
 - [An old copy of the roster dropped a convicted site](old-roster-drops-a-site.md)
 - [An open report stayed green without a majority](open-report-stays-green.md)
 - [Another party's words could command the terminal](others-words-command-the-terminal.md)
@@ -709,9 +749,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A note that was sent again showed twice](resent-notes-double.md)
 - [A restart of the office forgot that a witness had seen another history](restart-forgets-a-witness-conflict.md)
 - [A restarted office said that an old finding did not exist](restarted-office-denies-old-findings.md)
+- [A restarted office did not show the violations on its own disk](restarted-office-hides-its-kept-violations.md)
 - [A restarted office said that there were no findings](restarted-office-lists-no-findings.md)
 - [The commands never read a closed site that had come back](returned-site-is-never-read.md)
 - [Sessions outlived signing out](sessions-outlive-signing-out.md)
+- [The console's shared token could verify any name](shared-token-vouches-for-any-name.md)
 - [A site that had gone back 15 epochs stayed green](shorter-history-reads-as-no-news.md)
 - [The sign-in page let a stranger take 1.8 GiB of the office's memory](sign-in-page-echoes-a-flood.md)
 - [A report dropped a witness's conflict while the office was paused](silent-office-hides-a-witness.md)
@@ -770,22 +812,44 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Checkers gave up too soon, never, or worked only on closed epochs](checkers-queues.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
+- [A claim that held at every site dropped their cautions](combined-claim-drops-a-caution.md)
+- [Three small holes in the console](console-gives-away-small-things.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
+- [A false certificate for a link framed the operator](false-certificate-frames-the-operator.md)
 - [A lane that was fenced during a seal gave no finding](fence-at-a-seal-hides-a-restart.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
+- [An accord's first seconds could read as before the inspection](first-seconds-precede-the-inspection.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
 - [A node whose disk hung stopped following the ledger](hung-disk-stops-following.md)
+- [A hung model that answered polls held requests for 16 timeouts](hung-model-answers-polls.md)
+- [A source whose time lagged could leave old rounds open](lagging-source-leaves-rounds-open.md)
+- [A bypass was counted in the epoch before its own](late-seal-hides-a-sighting.md)
+- [Taps that were added for a later epoch took their share at once](later-taps-dilute-quotas.md)
+- [Leaving the roster turned unaudited time green](leaving-passes-unaudited-time.md)
+- [A loss at an upgrade carried no violation](loss-at-an-upgrade-carried-no-violation.md)
 - [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
+- [New disks forgot an erasure, so a backup brought the text back](new-disks-forgot-an-erasure.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
+- [One client could take all of a tap's memory](one-client-takes-all-memory.md)
+- [Users whose first message was the same could read each other's later ones](public-first-turn-shares-a-cache.md)
 - [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
 - [A restart hid a proven violation](restart-hides-a-saved-violation.md)
+- [A restore erased a proven bypass, an order and a note](restore-loses-recent-facts.md)
 - [One ailing source, or a backlog, kept a replica from starting](start-never-ends.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
 - [`status` was well while no tap reached a gateway, or no running gateway had an engine](status-took-silence-for-health.md)
+- [A gateway's loss cut the default model's streams](steered-streams-are-cut.md)
 - [A tab before a key escaped the guide's billing](tab-before-key-escaped-the-bill.md)
+- [`fsck` called a repaired vault damaged](tally-outlived-its-file.md)
+- [A tap's power cut lost its last second of records](taps-last-second-is-lost.md)
 - [An accord could be deployed with three or five replicas](three-or-five-replicas-were-accepted.md)
+- [On the default ring, twins were written but never read](twins-were-never-read.md)
+- [Two lost disks turned past time into an outage](two-lost-watches-make-an-outage.md)
+- [A rejection in unknown words saved a false answer](unknown-words-save-a-cheat.md)
+- [Resuming an unstreamed answer spent its client's quota again](unstreamed-resumption-spends-the-quota.md)
+- [An upgrade changed the standing of old periods](upgrade-changes-old-standings.md)
 - [The upgrade from data format 3 dropped the vaults' proof of what was audited](upgrade-forgot-what-was-audited.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
