@@ -47,6 +47,7 @@ type conn struct {
 	stream     *rpc.Stream
 	drop       context.CancelCauseFunc // closes the connection
 	pending    chan struct{}           // signalled when batch has something to send
+	stranded   chan struct{}           // signalled when the gateway says that its vaults are too few
 	committing chan *commit            // frames that wait for the replicas, in order
 	room       *semaphore.Weighted     // of maxWaiting
 
@@ -55,7 +56,6 @@ type conn struct {
 	gather   atomic.Int64           // the time that the gateway would like between batches, or 0
 	refusing atomic.Bool            // the gateway says that it cannot take requests now
 	seedless atomic.Bool            // nor seeds
-	stranded atomic.Bool            // its next frame waits for vaults that are too few
 	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 	awaits   atomic.Pointer[[]byte] // those of them whose engines are being restarted
 
@@ -100,7 +100,7 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	c := &conn{
 		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
 		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting), room: semaphore.NewWeighted(maxWaiting),
-		backlog: backlog.Queue{Link: &s.backlog},
+		backlog: backlog.Queue{Link: &s.backlog}, stranded: make(chan struct{}, 1),
 	}
 	s.mu.Lock()
 	s.lastConn++
@@ -188,7 +188,9 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		c.heard.Store(int64(heard))
 		c.refusing.Store(msg.Refusing)
-		c.stranded.Store(msg.Stuck)
+		if msg.Stuck {
+			sleep.Wake(c.stranded)
+		}
 		c.seedless.Store(msg.Refusing && !msg.TakesSeeds)
 		c.gather.Store(int64(msg.GatherMs) * int64(time.Millisecond))
 		c.setLacks(c.session.self.Accord(), msg.Lacks)

@@ -116,23 +116,23 @@ func (x *exchange) wantsReceipt(p *link.Piece) bool {
 // releaseAll releases the connection's frames until there are no more.
 func (c *conn) releaseAll(ctx context.Context) {
 	look := sleep.NextBeat(stalledEvery)
-	var lastFrame time.Time
+	if c.session.ticker != nil { // Clients must then get nothing between ticks.
+		look = nil
+	}
 	for {
 		select {
 		case m, ok := <-c.committing:
 			if !ok {
 				return
 			}
-			lastFrame = m.received
 			c.release(ctx, m)
 			c.forget(m)
 		case <-look:
 			look = sleep.NextBeat(stalledEvery)
-			for _, x := range c.cancelLatecomers(lastFrame) {
+			attendToStalled(c.unreleased())
+		case <-c.stranded:
+			for _, x := range c.cancelLatecomers() {
 				x.abandon()
-			}
-			if c.session.ticker == nil { // Otherwise clients must get nothing between ticks.
-				attendToStalled(c.unreleased())
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
@@ -50,17 +51,13 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 	}
 }
 
-// cancelLatecomers returns the like when the vaults fail, unless another gateway serves. It cancels them as the operator's
-// refusals, since only the gateway's word shows the failure.
-func (c *conn) cancelLatecomers(lastFrame time.Time) (late []*exchange) {
+// cancelLatecomers returns the exchanges that crossed the news of the vaults' failure.
+// They end as the operator's refusals, since only its word shows that failure. Older ones wait for the vaults.
+func (c *conn) cancelLatecomers() (late []*exchange) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
-	if other := c.session.pick(nil); !c.stranded.Load() || other != nil && !other.refusing.Load() {
-		return nil
-	}
 	for _, x := range c.open {
-		gotNothing := x.size == 0 && !x.promised && time.Since(x.admitted) < keepAliveEvery
-		if gotNothing && !x.isSeed() && x.cancelled == wire.Open && !x.admitted.Before(lastFrame.Add(-stalledEvery)) {
+		if x.size == 0 && !x.isSeed() && time.Since(x.admitted) < 2*link.HeartbeatInterval {
 			x.cancelLocked(wire.Unavailable)
 			late = append(late, x)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -18,9 +19,14 @@ func TestAWriteBesideTwoFrozenVaultsBearsTwoLostDisks(t *testing.T) {
 				ctx, stopGateway := context.WithCancel(t.Context())
 				l := ring.Link(ring.ClientUntil(ctx), 1)
 				resume := ring.Pause(0, 1)
-				l.Ask(noise(600_000))
-				number, _ := l.Ask([]byte("hello"))
-				confirm(t, l.Send(l.Piece(number-1, "done", wire.Stop), l.Piece(number, "done", wire.Stop)))
+				var ends []link.Piece
+				for _, l.Key = range []string{"", "ann"} { // With a key, large text is shared.
+					for _, size := range []int{600_000, 5} {
+						number, _ := l.Ask(noise(size))
+						ends = append(ends, l.Piece(number, "done", wire.Stop))
+					}
+				}
+				confirm(t, l.Send(ends...))
 				stopGateway()
 				resume()
 				ring.Wipe(0, 1, 2, 3) // The first two had nothing of it.
