@@ -85,20 +85,10 @@ func (m *Memory) IsConfirmed() bool {
 	return len(m.heard) >= m.self.Accord().Majority()
 }
 
-// Offer replaces the reminder with r, if that is sound and proves more.
-func (m *Memory) Offer(r *wire.Reminder) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.isNews(r) && r.IsUnder(m.self.Accord()) && !r.IsForeignTo(m.kept) {
-		if _, err := r.Verify(m.self.Accord()); err == nil {
-			m.kept = &wire.Reminder{Milestones: r.Milestones, Seal: r.Seal}
-		}
-	}
-}
-
-func (m *Memory) isNews(r *wire.Reminder) bool {
-	was := m.kept.Reach()
-	return !r.IsEmpty() && r.Permit == nil && r.Reach().Covers(was) && (r.Reach() != was || m.kept.IsEmpty())
+// IsNews reports whether a reminder, if it is sound, proves more than one that is kept.
+func IsNews(r, kept *wire.Reminder) bool {
+	was := kept.Reach()
+	return !r.IsEmpty() && r.Permit == nil && r.Reach().Covers(was) && (r.Reach() != was || kept.IsEmpty())
 }
 
 // Lost returns an error that wraps [ErrHistoryLost] while two replicas give one. One could be lying.
@@ -189,7 +179,7 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 				r.Milestones = append(r.Milestones, m.heard[name])
 			}
 		}
-		if len(r.Milestones) == a.Majority() && m.isNews(r) {
+		if len(r.Milestones) == a.Majority() && IsNews(r, m.kept) {
 			m.kept = r
 		}
 	}

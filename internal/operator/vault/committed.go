@@ -257,7 +257,7 @@ func (v *Vault) askTap(ctx context.Context, tap string) (*replicapb.StoredLanes,
 		_, _ = relay.Stored(ctx, &replicapb.Data{Data: canon.Encode(own.Code)}) // The next round tries again.
 	}
 	if theirs := new(wire.Reminder); canon.Decode(answer.GetReminder(), theirs.Code) == nil {
-		v.saver.memory.Offer(theirs)
+		v.saver.offer(theirs)
 	}
 	return answer, err
 }
@@ -299,7 +299,8 @@ func (v *Vault) hearGateway(ctx context.Context, encoded []byte) {
 
 // A committedSaver writes the vault's state files. Only maintain uses it, apart from its memory.
 type committedSaver struct {
-	memory *quorum.Memory
+	memory   *quorum.Memory
+	offering sync.Mutex // held while a reminder is compared with that
 
 	self *node.Self
 	last []byte

@@ -93,7 +93,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client, prunedBe
 			sleep.For(ctx, sleep.Tick)
 			continue
 		}
-		v.saver.memory.Offer(published.Proof)
+		v.saver.offer(published.Proof)
 		if published.Unheld != nil {
 			v.Settled(&published.Unheld.Seal)
 		}

@@ -42,7 +42,7 @@ func loaded(self *node.Self) *Vault {
 
 // note does what comes before the pruning of a settled epoch.
 func (v *Vault) note(proof *wire.Reminder) {
-	v.saver.memory.Offer(proof)
+	v.saver.offer(proof)
 	v.Settled(&wire.Seal{Epoch: proof.Reach().Settled})
 	v.saver.save(&v.committed)
 	v.saveSettled(2)
