@@ -155,7 +155,8 @@ func (c *Call) Encode(part *Part, p *link.Piece, blind *wire.Hash) {
 
 // encode is Encode, without the leaf. The caller holds c.mu.
 func (c *Call) encode(part *Part, p *link.Piece) {
-	waits := c.stream && p.Finish == wire.Open && c.unread() > maxUnread
+	waits := p.Finish == wire.Open && (c.stream && c.unread() > maxUnread || !c.stream && link.LogprobsEnd(p.Text) > 0)
+	prepared := c.prepared()
 	if !waits && c.deferred != nil {
 		p = new(*p)
 		p.Text, c.deferred = append(c.deferred, p.Text...), nil
@@ -168,7 +169,7 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 	b := c.output.body
 	complete, last := p.Finish.Complete(), p.Finish != wire.Open
 	if complete || len(p.Text) > jsonOverhead {
-		room := len(p.Text) + len(p.Text)/8 + jsonOverhead
+		room := prepared + len(p.Text) + len(p.Text)/8 + jsonOverhead
 		if complete && c.stream && c.bound {
 			room += receiptSize
 		}
@@ -178,6 +179,9 @@ func (c *Call) encode(part *Part, p *link.Piece) {
 	switch {
 	case waits:
 		c.deferred = append(c.deferred, p.Text...)
+		if chat, ok := c.encoder.(*openai.ChatEncoder); ok && !c.stream {
+			chat.Prepare(p.Text)
+		}
 	case !c.stream && complete:
 		b, start = c.encoder.Whole(b, *p), 0
 		if m := c.meter; m != nil {

@@ -94,8 +94,16 @@ func (s *server) mayWait(since time.Time) bool {
 		s.openBytes.Load() <= s.MaxOpenBytes/2 && s.answerBytes.Load() <= s.MaxBytes*3/4
 }
 
+// prepared returns about how many bytes [openai.ChatEncoder.Prepare] has made.
+func (c *Call) prepared() int {
+	if c.stream {
+		return 0
+	}
+	return 4 * len(c.deferred)
+}
+
 func (c *Call) holds() int {
-	n := c.backendHolds + len(c.output.body) + len(c.deferred)
+	n := c.backendHolds + len(c.output.body) + len(c.deferred) + c.prepared()
 	if c.keeper != nil {
 		n += c.keeper.Kept
 	}

@@ -303,12 +303,21 @@ func (v *Validator) Check(p *Piece) error {
 		return errors.New("the token counts are impossible")
 	case !v.output.check(p.Text):
 		return ErrBadOutput
-	case !v.stream && hasOutput && !p.Finish.Complete():
-		return errors.New("an unstreamed answer must be one complete piece, or have no output")
+	case !v.stream && hasOutput && !p.Finish.Complete() && (p.Finish != wire.Open || LogprobsEnd(p.Text) < len(p.Text)):
+		return errors.New("an unstreamed answer may be divided only after a token's log-probabilities")
 	case !v.stream && (v.output.runs > 0 || !v.output.noNotes) && !bytes.Equal(p.Text, Collate(p.Text)):
 		return errors.New("an unstreamed answer is not collated")
 	}
 	return nil
+}
+
+// LogprobsEnd returns where the last note of log-probabilities ends, or begins if it is cut off.
+func LogprobsEnd(text []byte) int {
+	start := bytes.LastIndexByte(text, Logprobs.Marker())
+	if start < 0 {
+		return 0
+	}
+	return start + bytes.IndexByte(text[start:], noteEnd) + 1
 }
 
 // checkWhole returns an error unless p could be an answer from its start, with its pieces joined.

@@ -26,6 +26,7 @@ type ChatEncoder struct {
 	choice       int64        // the index of the one that is being written
 	earlierCalls int          // how many of the calls were in earlier choices
 	steps        []link.Event // for the next chunk
+	prepared     [][]byte     // see Prepare
 	sent         uint32       // how many tokens came before those
 	events       link.Decoder
 	room         [144]byte // holds head, unless the model's name is long
@@ -110,7 +111,7 @@ func (e *ChatEncoder) appendChoice(b []byte, p link.Piece) []byte {
 	}
 	b = append(b, `,"refusal":null},"logprobs":`...)
 	if e.logprobs {
-		b = appendChatLogprobs(b, logprobsIn(p.Text))
+		b = e.appendLogprobs(b, logprobsIn(p.Text))
 	} else {
 		b = append(b, "null"...)
 	}
@@ -212,7 +213,7 @@ func isPlainToken(text []byte) bool {
 func (e *ChatEncoder) openDelta(b []byte) []byte {
 	b = strconv.AppendInt(append(append(b, e.Head...), `{"index":`...), e.choice, 10)
 	if e.steps != nil {
-		b, e.steps = appendChatLogprobs(append(b, `,"logprobs":`...), e.steps), nil
+		b, e.steps = e.appendLogprobs(append(b, `,"logprobs":`...), e.steps), nil
 	}
 	b = append(b, `,"delta":{`...)
 	if !e.begun {

@@ -2,9 +2,7 @@ package openai
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -20,50 +18,35 @@ func logprobsIn(text []byte) (steps []link.Event) {
 	return steps
 }
 
-// appendChatLogprobs appends the value of a chat choice's member logprobs.
-func appendChatLogprobs(b []byte, steps []link.Event) []byte {
+// Prepare encodes the log-probabilities in a piece of an unstreamed chat ahead of the last. A million take a tenth of a
+// second, and a gateway's other answers would wait meanwhile.
+func (e *ChatEncoder) Prepare(text []byte) {
+	for _, step := range logprobsIn(text) {
+		e.prepared = append(e.prepared, appendStep(step, make([]byte, 0, 4*len(step.Text))))
+	}
+}
+
+// appendLogprobs appends the value of a chat choice's member logprobs.
+func (e *ChatEncoder) appendLogprobs(b []byte, steps []link.Event) []byte {
+	b = appendList(append(b, `{"content":`...), steps, func(step link.Event, b []byte) []byte {
+		if len(e.prepared) == 0 {
+			return appendStep(step, b)
+		}
+		b, e.prepared = append(b, e.prepared[0]...), e.prepared[1:]
+		return b
+	})
+	return append(b, `,"refusal":null}`...)
+}
+
+func appendStep(note link.Event, b []byte) []byte {
 	openEntry := func(t link.Logprob, b []byte) []byte {
 		b = appendLogprob(append(appendToken(append(b, `{"token":`...), t.Token), `,"logprob":`...), t.Value)
 		return appendList(append(b, `,"bytes":`...), t.Token, func(c byte, b []byte) []byte {
 			return strconv.AppendInt(b, int64(c), 10)
 		})
 	}
-	entry := func(t link.Logprob, b []byte) []byte { return append(openEntry(t, b), '}') }
-	b = appendLongList(append(b, `{"content":`...), len(steps), true, func(i int, b []byte) []byte {
-		step := steps[i].Logprobs()
-		return append(appendList(append(openEntry(step[0], b), `,"top_logprobs":`...), step[1:], entry), '}')
-	})
-	return append(b, `,"refusal":null}`...)
-}
-
-// appendLongList appends a JSON array of n elements, on four cores if it has many numbers. A million take one core
-// a tenth of a second, and a gateway's other answers wait meanwhile.
-func appendLongList(b []byte, n int, ofNumbers bool, appendOne func(i int, b []byte) []byte) []byte {
-	b = append(b, '[')
-	if n < 32 || !ofNumbers {
-		for i := range n {
-			b = appendOne(i, separate(b))
-		}
-		return append(b, ']')
-	}
-	const cores = 4
-	elements, size := make([][]byte, n), n // Growing one buffer by appending would copy it five times over.
-	var writing sync.WaitGroup
-	for k := range cores {
-		writing.Go(func() {
-			var element []byte
-			for i := k * n / cores; i < (k+1)*n/cores; i++ {
-				element = appendOne(i, element[:0])
-				elements[i] = slices.Clone(element)
-			}
-		})
-	}
-	writing.Wait()
-	for _, element := range elements {
-		size += len(element)
-	}
-	b = slices.Grow(b[:len(b)-1], size+1024) // with room for the end of the response
-	return appendList(b, elements, func(element, b []byte) []byte { return append(b, element...) })
+	step, entry := note.Logprobs(), func(t link.Logprob, b []byte) []byte { return append(openEntry(t, b), '}') }
+	return append(appendList(append(openEntry(step[0], b), `,"top_logprobs":`...), step[1:], entry), '}')
 }
 
 // appendToken appends a token as a JSON string. One that is not UTF-8 is spelt as OpenAI spells it.

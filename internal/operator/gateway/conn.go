@@ -156,10 +156,12 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	if !x.Stream && !e.isSeed {
 		x.Accepted = func() { c.noteAccepted(x.Number) }
 	}
-	embeds := link.Embeds(x.Prompt)
+	embeds, unstreamed := link.Embeds(x.Prompt), !x.Stream && !e.isSeed
 	cancel := engine.Start(x, func(p *link.Piece) {
 		if embeds && len(p.Text) > vectorsInRound {
-			c.addVectors(e, p)
+			c.addDivided(e, p, divideVectors)
+		} else if unstreamed && len(p.Text) > vectorsInRound {
+			c.addDivided(e, p, divideLogprobs)
 		} else {
 			c.add(e, p)
 		}

@@ -33,12 +33,29 @@ func divideVectors(whole link.Piece) (pieces []link.Piece) {
 	return pieces
 }
 
-// addVectors is add for an answer of embeddings. The exchange stays open until its last piece has been added.
-func (c *conn) addVectors(e *exchange, p *link.Piece) {
+// divideLogprobs is like divideVectors, for an unstreamed answer with log-probabilities. It leaves one whole that cannot
+// be divided evenly. The first piece has all the metadata, without which it might not replay.
+func divideLogprobs(whole link.Piece) (pieces []link.Piece) {
+	rest := whole
+	rest.Metadata, rest.Profile, rest.Server = nil, wire.Hash{}, ""
+	for left := int(wire.PowerOfTwo(uint64(whole.Size()))) / vectorsInRound; left > 1; left-- {
+		n := link.LogprobsEnd(rest.Text[:len(rest.Text)/left])
+		pieces, rest.Text = append(pieces, link.Piece{Exchange: whole.Exchange, Text: rest.Text[:n]}), rest.Text[n:]
+	}
+	pieces = append(pieces, rest)
+	pieces[0].Metadata, pieces[0].Profile, pieces[0].Server = whole.Metadata, whole.Profile, whole.Server
+	if slices.ContainsFunc(pieces, func(p link.Piece) bool { return wire.PowerOfTwo(uint64(p.Size())) != vectorsInRound }) {
+		return []link.Piece{whole}
+	}
+	return pieces
+}
+
+// addDivided is add for a whole answer that may be divided. The exchange stays open until its last piece has been added.
+func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []link.Piece) {
 	whole := *p
 	whole.Text, whole.Metadata = slices.Clone(p.Text), slices.Clone(p.Metadata)
 	go func() {
-		for pieces := divideVectors(whole); len(pieces) > 0; {
+		for pieces := divide(whole); len(pieces) > 0; {
 			pieces = c.addNext(e, pieces)
 			sleep.Precisely(time.Until(nextRound(time.Now(), shortRound)) + shortRound/2) // between two flushes
 		}
