@@ -81,23 +81,6 @@ func DialectAt(path, userAgent string) Dialect {
 	return nil
 }
 
-// DialectOf returns the dialect of a request's body, for a client that did not save the path. One dialect
-// requires the member "input", and the other refuses it.
-func DialectOf(request []byte) Dialect {
-	r := NewReader(request)
-	defer r.discard()
-	for name := range r.Members() {
-		switch string(name) {
-		case "messages":
-			return Chat{}
-		case "input":
-			return Responses{}
-		}
-		r.value()
-	}
-	return Chat{}
-}
-
 // The paths at which the dialects are served.
 const (
 	CompletionsPath = "/v1/chat/completions"

@@ -21,9 +21,7 @@ import (
 
 // Replicas that were all restored from old copies of their disks cannot tell so themselves. A tap can, since its lane grows several
 // times a second. So it remembers how far its last lane was committed, and reminds the replicas whenever they may have restarted.
-//
 // It also keeps that in a file, in case it restarts with them. No request waits for the file, and a tap works without it.
-//
 // A replica that lacks unsealed records asks for them in its answer, and the next reminder brings them.
 
 const (

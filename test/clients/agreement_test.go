@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -25,7 +26,7 @@ import (
 
 // errorAfter returns the event with which a tap would abort the job's stream after the recording.
 func errorAfter(j job, r recording) string {
-	d := openai.DialectOf([]byte(j.Body))
+	d := openaiclient.DialectOf([]byte(j.Body))
 	salt := must(evidence.ParseReceipt(strings.Fields(r.blocks[slices.IndexFunc(r.blocks, isComment)])[2])).Salt
 	return string(d.NewEncoder(must(openai.Parse(d, []byte(j.Body), 100)), salt).Failure(nil, openai.ErrUnavailable))
 }
