@@ -138,7 +138,7 @@ groups:
           summary: "{{ $value }} objects in the evidence archive are damaged or false"
           runbook: docs/operate/runbook.md#the-archive-is-behind-or-holds-something-unsound
       - alert: TapsealTapRefusing
-        expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable"}[5m])) > 1
+        expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable|model_not_attested"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:

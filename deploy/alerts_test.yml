@@ -163,6 +163,7 @@ tests:
     input_series:
       - {series: 'tapseal_http_errors_total{instance="no-replicas",code="unavailable"}', values: 0+600x15}
       - {series: 'tapseal_http_errors_total{instance="busy",code="overloaded"}', values: 0+600x15}
+      - {series: 'tapseal_http_errors_total{instance="no-replayers",code="model_not_attested"}', values: 0+600x15}
       - {series: 'tapseal_http_errors_total{instance="bad-clients",code="model_not_found"}', values: 0+600x15}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
@@ -170,6 +171,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TapsealTapRefusing",instance="no-replicas"}', value: 1}
           - {labels: '{alertname="TapsealTapRefusing",instance="busy"}', value: 1}
+          - {labels: '{alertname="TapsealTapRefusing",instance="no-replayers"}', value: 1}
 
   - name: a backlog is reported unless it holds only torn writes that were never confirmed
     interval: 1m

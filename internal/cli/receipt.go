@@ -50,10 +50,11 @@ const (
 )
 
 type receiptRow struct {
-	Line   int           `json:"line"`
-	Status receipt.State `json:"status"`
-	Epoch  uint64        `json:"epoch"`            // 0 unless it is sealed
-	Detail string        `json:"detail,omitempty"` // why it is invalid, or what its status rests on
+	Line    int           `json:"line"`
+	Status  receipt.State `json:"status"`
+	Epoch   uint64        `json:"epoch"`             // 0 unless it is sealed
+	Detail  string        `json:"detail,omitempty"`  // why it is invalid, or what its status rests on
+	Partial bool          `json:"partial,omitempty"` // the line has only the start of a stream
 
 	proved     bool      // it was read, or has been saved, with a valid proof
 	unfinished bool      // it is the last line, has no newline, and is not whole
@@ -73,7 +74,7 @@ func (r receiptRow) bad() bool {
 func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 	first := map[receiptRow]int{}
 	for _, row := range rows {
-		kind := receiptRow{Status: row.Status, Epoch: row.Epoch, Detail: row.Detail}
+		kind := receiptRow{Status: row.Status, Epoch: row.Epoch, Detail: row.Detail, Partial: row.Partial}
 		if i, seen := first[kind]; seen && row.Status != invalid && row.Status != receipt.Missing {
 			kept[i].alike++
 			continue
@@ -343,6 +344,9 @@ func (c receiptVerifyCmd) print(rows []receiptRow) error {
 		shown = collapseAlike(rows)
 	}
 	err := PrintRows(c.OutputFlags, shown, "RECEIPTS\tSTATUS\tEPOCH\tFIRST LINE\tDETAIL", func(r receiptRow) string {
+		if r.Partial && r.Status != invalid {
+			r.Detail = "only the start of a stream. " + r.Detail
+		}
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%s", 1+r.alike, r.Status, epochOrDash(r.Epoch), r.Line, r.Detail)
 	})
 	if !c.JSON && slices.ContainsFunc(rows, func(r receiptRow) bool { return !r.bad() }) {

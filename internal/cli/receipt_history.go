@@ -82,12 +82,14 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		var e receipt.Exchange
 		result, err := checkLine(verifier, line, &e)
 		for _, p := range beside[e.Receipt] {
+			if len(e.Proof) > 0 && (len(e.Roster) > 0 || len(p.Roster) == 0) {
+				continue
+			}
 			with := e
 			with.Proof, with.Accord, with.Roster = p.Proof, p.Accord, p.Roster
-			if proved, failed := verifier.CheckUnderAnyKey(&with); failed == nil && len(e.Proof) == 0 {
-				result = proved
+			if proved, failed := verifier.CheckUnderAnyKey(&with); failed == nil {
+				e, result = with, proved
 				line, err = withProof(line, p.Proof, p.Accord, p.Roster)
-				break
 			}
 		}
 		// A proof under an accord that has ended cannot be made again, so it stays with its line.
@@ -101,7 +103,8 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 		}
 		row.proved = err != nil && len(e.Proof) > 0 && holdsUnderAnotherAccord(verifier, &e)
 		if err == nil {
-			err = used.add(&e)
+			r, _ := evidence.ParseReceipt(e.Receipt) // It has just been checked.
+			row.Partial, err = r.Finish == wire.Open, used.add(r, e.Sent)
 		}
 		row.site = h.siteOf(verifier, &e)
 		if keepLines {
@@ -123,7 +126,10 @@ func readHistory(file io.Reader, path string, verifier *receipt.Verifier, keepLi
 			}
 		case result.Proof != nil:
 			row.Status, row.Epoch, row.Detail = receipt.Sealed, result.Proof.Epoch, describeProof(&result.Release)
-			row.proved = true
+			row.proved = len(e.Roster) > 0 || verifier.Roster() == nil
+			if !row.proved { // It came from the site's own console, and is saved again with the roster.
+				h.proofs[len(h.rows)] = e.Proof
+			}
 		default:
 			if _, ok := seen[result.Release]; !ok {
 				seen[result.Release] = len(row.site.releases)
@@ -154,18 +160,17 @@ type receiptLeaf struct {
 	leaf uint32
 }
 
-// add fails if an exchange's receipt has answered another request.
-func (u usedReceipts) add(e *receipt.Exchange) error {
-	r, err := evidence.ParseReceipt(e.Receipt)
-	if err != nil || e.Sent.IsZero() {
+// add fails if a receipt has answered another request.
+func (u usedReceipts) add(r *wire.Receipt, sent time.Time) error {
+	if sent.IsZero() {
 		return nil
 	}
 	leaf := receiptLeaf{r.Release.Root, r.Leaf}
-	if sent, used := u[leaf]; used && !sent.Equal(e.Sent) {
+	if other, used := u[leaf]; used && !other.Equal(sent) {
 		return fmt.Errorf("the request sent at %s got this very answer too, so the tap saw only one of the two",
-			sent.Format(time.RFC3339))
+			other.Format(time.RFC3339))
 	}
-	u[leaf] = e.Sent
+	u[leaf] = sent
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
@@ -14,6 +15,9 @@ import (
 func TestAWriteBesideTwoFrozenVaultsBearsTwoLostDisks(t *testing.T) {
 	for vaults := 6; vaults <= 10; vaults++ {
 		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+			if longtest.Race() && vaults != 9 {
+				longtest.Only(t)
+			}
 			sim.Test(t, func(t *testing.T) {
 				ring := vaulttest.Start(t, vaults)
 				ctx, stopGateway := context.WithCancel(t.Context())

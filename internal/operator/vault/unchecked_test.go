@@ -6,11 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 func TestVaultsThatHaveAllLostAPackNeverSayThatAllIsWell(t *testing.T) {
+	if longtest.Race() {
+		longtest.Only(t)
+	}
 	sim.Test(t, func(t *testing.T) {
 		ring := vaulttest.StartOnFiles(t, 3, fiveMinutes)
 		l, prompt := ring.Link(ring.Client(), 1), noise(600_000)
