@@ -76,6 +76,7 @@ These are from 10,000 such epochs, first with filing turned off, which leaves th
 ## What still grows
 
 - **The console and the register hold every epoch in memory,** since they judge the whole life. The console reads the newest first, and the rest in the background. It also lists all observations again from a replica that has restarted, and goes stale meanwhile if it needs that one. We have not let it read a million.
+  With 1,000 epochs of one link, a reading held 2.9 kB for each, or 26 MB for a year of hours. Listing them again after three replicas' restarts took the whole simulated cluster one second of processor time.
   A window would bound all that, but would leave the whole life unconfirmed, and drop old findings. The cure is a standing that adds up by chapters.
 - **A reader verifies every incident.** Those grow with outages and not with epochs.
 - **An empty replica verifies every certificate,** and an office that has lost its disk every root, before either is ready.
