@@ -6,8 +6,8 @@
 
 **Cause.** Later epochs counted only if they had a finding of compute. Time with no tap gives none, and nor does time with no seal.
 
-**Fix.** Where capacity is declared, a site counts through every epoch before its leaving whose compute is in doubt for any reason. It also counts through any long time with no seal before then.
+**Fix.** Where capacity is declared, a site counts through every epoch before its leaving whose compute is in doubt for any reason. It also counts through any long time with no seal before then. And an unproven bypass counts as serving, as a proven one did.
 
 **Cost.** A site whose idle work stops before the proposal leaves those periods unconfirmed. Up to one epoch before the proposal is still not judged.
 
-**Test.** `TestLeavingPassesNoTimeInWhichTrainingWasNotLookedFor`, in `test/sites`.
+**Test.** `TestLeavingPassesNoTimeInWhichTrainingWasNotLookedFor`, in `test/sites`, and `TestLeavingErasesNoBypassThoughItIsUnproven`.

@@ -6,7 +6,7 @@
 
 **Cause.** A site was left out only if its record also began after the period.
 
-**Fix.** In a period that ended before it joined, a site whose record can be read counts only if it has a violation.
+**Fix.** In a period that ended before it joined, a site whose record can be read counts only if it has a violation, or was over its budget for compute.
 
 A cheat gains nothing: both parties sign the date, and until then the site was in no roster.
 

@@ -52,8 +52,8 @@ func (p *factPool) witness(a *wire.Accord, t *evidence.Testimony, encoded [][]by
 	for _, f := range facts {
 		if s, ok := f.(*evidence.Summary); ok {
 			w.epochs = append(w.epochs, *s)
-			if s.Epoch != t.Skip+uint64(len(w.epochs)) {
-				return w, errors.New("the summaries are out of order")
+			if next := t.Skip + uint64(len(w.epochs)); s.Epoch != next {
+				return w, fmt.Errorf("%s lacks the record of epoch %d, which the period needs", t.Signer, next)
 			}
 		}
 		w.observations.Add(f)

@@ -119,7 +119,7 @@ func (v *View) judge(s evidence.Site, q question, stale string) *standing.Site {
 	}
 	site := v.assess(s, v.Reading, period, stale, v.uninspected(s, q, period))
 	site.Present = present
-	if early && site.Overall != standing.NotCompliant {
+	if early && site.Overall != standing.NotCompliant && site.Grade != standing.GradeOverBudget {
 		return nil
 	}
 	for _, r := range v.Replaced {
@@ -253,7 +253,9 @@ func (d departure) servedAfter(epoch uint64) bool {
 	matters := func(e *evidence.Summary) bool {
 		return later(e.Epoch) && (e.Totals.HasOutput() || e.Failures() > 0 || e.FollowUps.Match < e.FollowUps.Challenges)
 	}
-	concealed := func(f *evidence.Finding) bool { return later(f.Epoch) && f.Kind() == "concealment" }
+	concealed := func(f *evidence.Finding) bool {
+		return later(f.Epoch) && (f.Kind() == "concealment" || f.Cause == evidence.BypassUnproven)
+	}
 	return slices.ContainsFunc(d.Epochs, matters) || slices.ContainsFunc(d.Findings, concealed) ||
 		slices.ContainsFunc(d.Holes(), later)
 }
