@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -39,6 +41,25 @@ func TestOneClientCannotTakeAllTheMemoryForLongAnswers(t *testing.T) {
 		}
 		if !s.admitted("another client", 1).Hold(512 << 10) {
 			s.Error("another's answer is cut")
+		}
+	})
+}
+
+func TestAFloodWithEverNewKeysStaysWithinTheServersMemory(t *testing.T) {
+	const limit = 32 << 20
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	overEachProtocol(t, api.Options{MaxOpenBytes: limit}, func(s *stage) {
+		before := heap()
+		for i := range 4 * limit >> 20 {
+			s.admitted(fmt.Sprint(i), 1_000_000)
+		}
+		if used := heap() - before; used > 3*limit { // The clients hold a copy.
+			s.Errorf("it holds %d MiB", used>>20)
 		}
 	})
 }
