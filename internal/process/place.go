@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // This file stops a replica or a vault from running while its disk is not mounted. It would take the mount point for an
@@ -112,6 +113,17 @@ func checkPlace(self *node.Self, store string, table mountTable, note string) er
 		return fmt.Errorf("cannot note where its disk is mounted: %w; set CACHE_DIRECTORY to a writable folder on the host's own disk", err)
 	}
 	return nil
+}
+
+// noteCovered leaves a [nodedisk.CoveredFile] if a disk has come since the last start. The file diskless, beside the
+// note, says that there was none. A failure stops no start, since a node with no disk need not be able to write there.
+func noteCovered(self *node.Self, store string, table mountTable, diskless string) {
+	hasDisk := table.diskOf(resolve(filepath.Join(self.Dir, store))).device != table.diskOf(resolve(diskless)).device
+	if _, err := os.Stat(diskless); !hasDisk && err != nil {
+		_ = config.ReplaceFile(diskless, nil, 0o600)
+	} else if hasDisk && err == nil && config.ReplaceFile(filepath.Join(self.Dir, nodedisk.CoveredFile), nil, 0o600) == nil {
+		_ = os.Remove(diskless)
+	}
 }
 
 // checkFstab fails if the host's table of file systems has a disk for a folder, and none is mounted there. Only that can

@@ -181,3 +181,19 @@ func TestAFirstStartWaitsForTheDiskThatTheHostDeclares(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyADiskThatComesLateIsNotedAsCoveringData(t *testing.T) {
+	h := newHost(t)
+	covered := filepath.Join(h.self.Dir, nodedisk.CoveredFile)
+	const root = "2 1 8:0 / / rw\n"
+	disk := root + "2 1 8:1 / " + resolve(h.self.Dir) + " rw\n"
+	if err := os.MkdirAll(h.self.Dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for i, table := range []string{disk, root, root, disk, disk} {
+		noteCovered(h.self, "store", parseMounts(table), h.note)
+		if noted := os.Remove(covered) == nil; noted != (i == 3) {
+			t.Errorf("start %d: noted is %t", i, noted)
+		}
+	}
+}

@@ -72,6 +72,9 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 			if err := checkPlace(self, store, mounts, note); err != nil {
 				return err
 			}
+			if self.Node().Role == wire.Vault {
+				noteCovered(self, store, mounts, filepath.Join(noteFolder(f.Key), self.Name+".diskless"))
+			}
 		}
 	}
 	if err := CheckFormat(f.Data); err != nil {

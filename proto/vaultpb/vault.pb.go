@@ -1383,7 +1383,9 @@ type InventoryPage struct {
 	// The vault is caught up, and has read all its recipes since its start and since it last lost shards.
 	RecipesRead bool `protobuf:"varint,13,opt,name=recipes_read,json=recipesRead,proto3" json:"recipes_read,omitempty"`
 	// See repair.State.HeldShort.
-	HeldShort     bool `protobuf:"varint,14,opt,name=held_short,json=heldShort,proto3" json:"held_short,omitempty"`
+	HeldShort bool `protobuf:"varint,14,opt,name=held_short,json=heldShort,proto3" json:"held_short,omitempty"`
+	// The vault's disk may cover the shards that it lacks.
+	Covered       bool `protobuf:"varint,15,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1507,13 @@ func (x *InventoryPage) GetRecipesRead() bool {
 func (x *InventoryPage) GetHeldShort() bool {
 	if x != nil {
 		return x.HeldShort
+	}
+	return false
+}
+
+func (x *InventoryPage) GetCovered() bool {
+	if x != nil {
+		return x.Covered
 	}
 	return false
 }
@@ -1936,7 +1945,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\tWatermark\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x91\x03\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\xab\x03\n" +
 	"\rInventoryPage\x12\x18\n" +
 	"\alisting\x18\v \x01(\fR\alisting\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
@@ -1954,7 +1963,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\breleased\x18\f \x01(\x04R\breleased\x12!\n" +
 	"\frecipes_read\x18\r \x01(\bR\vrecipesRead\x12\x1d\n" +
 	"\n" +
-	"held_short\x18\x0e \x01(\bR\theldShortJ\x04\b\x01\x10\x02\"\xc9\x01\n" +
+	"held_short\x18\x0e \x01(\bR\theldShort\x12\x18\n" +
+	"\acovered\x18\x0f \x01(\bR\acoveredJ\x04\b\x01\x10\x02\"\xc9\x01\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +

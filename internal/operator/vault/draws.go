@@ -108,6 +108,9 @@ func (r *revealer) pollReveals(ctx context.Context) {
 	if len(epochs) == 0 {
 		return
 	}
+	if r.mayGiveUp != nil && !r.mayGiveUp() {
+		givenUp = 0
+	}
 	if givenUp > 0 {
 		r.givingUp.Do(func() {
 			r.self.Log.Error("giving up samples that are lost; their reveals will be missed", "through_epoch", givenUp)

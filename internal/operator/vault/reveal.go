@@ -48,12 +48,13 @@ type revealer struct {
 
 	activeUntil atomic.Pointer[time.Time] // until when the vault says that it is revealing
 
-	working  sync.Map // has each *epochWork as a key
-	draws    openDraws
-	doubted  atomic.Uint64 // the last epoch for which its own tap is no longer preferred; see doubt.go
-	reading  atomic.Uint64 // the epoch whose draw it is reading, or 0
-	givingUp rate.Sometimes
-	unposted unposted
+	working   sync.Map // has each *epochWork as a key
+	draws     openDraws
+	doubted   atomic.Uint64 // the last epoch for which its own tap is no longer preferred; see doubt.go
+	reading   atomic.Uint64 // the epoch whose draw it is reading, or 0
+	givingUp  rate.Sometimes
+	mayGiveUp func() bool // may be nil
+	unposted  unposted
 
 	drawn        *drawn.Store // see keep.go
 	unkept       atomic.Int64 // bytes of cases that wait for it

@@ -49,7 +49,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	client := ledger.New(self)
 	revealer := newRevealer(self, client, options)
 	v.revealing, revealer.drawn = revealer.active, v.drawn
-	revealer.draws.pruned = prunedBefore
+	revealer.draws.pruned, revealer.mayGiveUp = prunedBefore, v.mayGiveUp
 	following.Go(func() { v.followVerdicts(ctx) })
 	following.Go(func() { revealer.runUntilProved(ctx, v.saver.memory) })
 	following.Go(func() { v.followSeals(ctx, client, prunedBefore) })

@@ -223,6 +223,7 @@ func (s server) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 	if err != nil {
 		return nil, errUnreadable
 	}
+	page.Covered = s.covered.Load()
 	if !page.More {
 		page.Extents, page.HeldShort = s.committed.encode(false), s.repairState.Load().HeldShort
 	}

@@ -67,6 +67,7 @@ type Vault struct {
 	self        *node.Self
 	pinned      pinnedFolder
 	folderAway  atomic.Bool // as maintain last found
+	covered     atomic.Bool // see covered.go
 	capacity    int64
 	pauses      pauseDetector
 	rest        rest
@@ -137,6 +138,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	}
 	v.updateSpace()
 	v.openDrawn()
+	v.noticeCovered()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
 	self.Counter("vault_syncs_total", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
@@ -188,6 +190,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 			return errors.New("out of space, or the disk refuses writes")
 		}
 		err := v.report().Ready()
+		if err != nil && v.covered.Load() {
+			return v.withCoveredAdvice(err)
+		}
 		if err != nil && v.withholding() && v.vetted.Load() && v.repairState.Load().Tried {
 			return fmt.Errorf("%w; its folder may stand in for a disk that is not mounted, so it confirms no writes meanwhile, unless you remove %s",
 				err, filepath.Join(Folder(v.self.Dir), provisionalMarker))
@@ -234,6 +239,9 @@ func (v *Vault) maintain(ctx context.Context) error {
 		epoch := v.watermarks.epoch.Load()
 		v.saver.save(&v.committed)
 		v.noticeRemovedMarker()
+		if v.covered.Load() {
+			v.noticeCovered()
+		}
 		all, err := v.prune(v.self.Accord().TermsAt(epoch+1).Policy.Epoch.Duration, v.saveSettled)
 		if all {
 			v.pruned.Store(epoch)

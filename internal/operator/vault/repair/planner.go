@@ -389,10 +389,11 @@ func (p *Planner) End() (thorough bool) {
 
 	s := &p.state
 	s.conditions, s.layouts, s.peerCaughtUp = p.conditions, p.layouts(), map[string]bool{}
-	s.PeersReleased, s.PeerHeldShort = 0, false
+	s.PeersReleased, s.PeerHeldShort, s.PeerCovered = 0, false, false
 	for peer, page := range p.pages {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 		s.PeersReleased, s.PeerHeldShort = max(s.PeersReleased, page.Released), s.PeerHeldShort || page.HeldShort
+		s.PeerCovered = s.PeerCovered || page.Covered
 		if !page.Informed {
 			s.PeersReleased = math.MaxUint64
 		}

@@ -50,6 +50,7 @@ type State struct {
 	// HeldShort stands in for those two if the block has been audited, and a write of the sturdiest code could spare all
 	// the vaults that lack it. PeerHeldShort means that a peer says so.
 	HeldShort, PeerHeldShort bool
+	PeerCovered              bool // some peer's disk may cover the shards that it lacks
 	// SourcesUnchecked means that the vault has yet to read its recipes, and that no peer has read them either.
 	SourcesUnchecked bool
 	// PeersReleased is the last epoch whose text an answering peer may have pruned.
