@@ -22,17 +22,13 @@ func (c *blobCheck) freeRivals() task {
 		if c.lanes.Err() != nil || state.LastArchived() <= due || c.losses.first(0) > 0 {
 			return nil
 		}
-		named := map[wire.Hash]bool{}
-		for epoch := state.LastFilled() + 1; epoch <= state.LastArchived() && len(listed) > 0; epoch++ {
-			a := state.Archive(epoch)
-			if a == nil {
-				return errChapter
+		if len(listed) > 0 {
+			named, err := namedChunks(state)
+			if err != nil {
+				return err
 			}
-			for _, hash := range a.Chunks {
-				named[hash] = true
-			}
+			listed = slices.DeleteFunc(listed, func(hash wire.Hash) bool { return named[hash] || !c.hasBlob(hash) })
 		}
-		listed = slices.DeleteFunc(listed, func(hash wire.Hash) bool { return named[hash] || !c.hasBlob(hash) })
 		if len(listed) > 0 {
 			if err := c.lanes.FreeBlobs(lanes.Permanent, listed); err != nil {
 				return err
@@ -45,4 +41,29 @@ func (c *blobCheck) freeRivals() task {
 		}
 		return err
 	}
+}
+
+// namedChunks returns the blobs of the archived bundles that no chapter has.
+func namedChunks(state rules.State) (named map[wire.Hash]bool, err error) {
+	named = map[wire.Hash]bool{}
+	for epoch := state.LastFilled() + 1; epoch <= state.LastArchived(); epoch++ {
+		a := state.Archive(epoch)
+		if a == nil {
+			return nil, errChapter
+		}
+		for _, hash := range a.Chunks {
+			named[hash] = true
+		}
+	}
+	return named, nil
+}
+
+// unnamedBlobs is a hook of the lane store: see [lanes.Hooks]. In doubt, it takes a blob to be named.
+func (b *base) unnamedBlobs(epoch uint64, hashes []wire.Hash) []wire.Hash {
+	if epoch != lanes.Permanent {
+		_, _, unnamed := b.local().SortOpenings(epoch, hashes)
+		return unnamed
+	}
+	named, err := namedChunks(b.local())
+	return slices.DeleteFunc(slices.Clone(hashes), func(hash wire.Hash) bool { return err != nil || named[hash] })
 }

@@ -82,7 +82,7 @@ func (s *sweeper) sweepVoted() task {
 
 // sweepUnnamed is the task that deletes the second kind.
 func (s *sweeper) sweepUnnamed(ctx context.Context, state rules.State) error {
-	if s.lanes.Full() == nil {
+	if s.lanes.Full() == nil && !s.lanes.WantsSweep() {
 		return nil
 	}
 	doomed, unnamed := map[wire.Hash]bool{}, map[uint64][]wire.Hash{}

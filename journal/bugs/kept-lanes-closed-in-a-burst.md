@@ -8,4 +8,4 @@
 
 **Fix.** As many reports as two majorities share now suffice.
 
-**Test.** `TestASealByAReplicaThatMissedTheFencesMakesNoBurstOfOldRestarts`, in `internal/replica/rules`.
+**Test.** Restarts no longer count by when their lanes close, so `TestALaneCountsOnceWhenItEndsHoweverLongItIsKept` has replaced its own.

@@ -129,7 +129,7 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 	case *pb.Question_Prove:
 		err = inc.serveProof(q.Prove, a)
 	case *pb.Question_PutBlobs:
-		err = inc.servePutBlobs(q.PutBlobs, a)
+		err = inc.servePutBlobs(from, q.PutBlobs, a)
 	case *pb.Question_GetBlobs:
 		inc.serveGetBlobs(q.GetBlobs, a)
 	case *pb.Question_ListBlobs:

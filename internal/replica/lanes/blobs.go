@@ -115,7 +115,7 @@ func (inc *incarnation) putIsDecided(replies []reply) bool {
 
 // servePutBlobs stores blobs if there is room. A request with no blobs asks whether this replica could store some.
 // To find out, the replica journals an empty change, so that the sync which precedes every reply really writes to the disk.
-func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
+func (inc *incarnation) servePutBlobs(from int, q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
 		a.Full = !inc.hasRoomForBlobs(q.Epoch, 0)
 		if !a.Full {
@@ -123,7 +123,11 @@ func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 		}
 		return nil
 	}
-	err := inc.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return inc.hasRoomForBlobs(q.Epoch, size) })
+	over := inc.isOverShare(shareID{replica: from})
+	err := inc.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return inc.hasRoomForBlobs(q.Epoch, size) && !over })
+	if err == nil {
+		inc.charge(shareID{replica: from}, q.Epoch, q.Blobs)
+	}
 	a.Pruned, a.Full = errors.Is(err, ErrDropped), errors.Is(err, ErrFull)
 	if a.Pruned || a.Full {
 		return nil
@@ -305,6 +309,11 @@ func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64,
 	// before is how many blobs were missing before the last round trip. It starts too high to match.
 	for before := len(hashes) + 1; ; before = len(hashes) {
 		hashes = inc.missingBlobs(epoch, hashes)
+		over := len(hashes) > 0 && inc.isOverShare(shareID{source, true})
+		if over {
+			unnamed := setOf(inc.Unnamed(epoch, hashes))
+			hashes = slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return unnamed[hash] })
+		}
 		switch len(hashes) {
 		case 0:
 			return nil
@@ -319,11 +328,16 @@ func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64,
 		if err == nil {
 			r, err = inc.fetchWithheld(ctx, q, r)
 		}
+		if err == nil && over {
+			named := setOf(hashes)
+			r.Blobs = slices.DeleteFunc(r.Blobs, func(data []byte) bool { return !named[sha256.Sum256(data)] })
+		}
 		if err == nil {
 			err = inc.storeBlobs(epoch, r.Blobs, fits)
 		}
 		if err != nil {
 			return err
 		}
+		inc.charge(shareID{source, true}, epoch, r.Blobs)
 	}
 }

@@ -94,7 +94,7 @@
 // or six replicas. A seal's cut comes with the replicas' signed reports (reports.go). And no replica deletes or closes
 // anything on another's word (proved.go). Nor can a liar end a healthy lane, because each replica needs grounds of its own
 // for a fence (fence.go), or put another out of service (numbers.go). A source that withholds what it lists can still
-// keep a replica from catching up.
+// keep a replica whose disk is lost from catching up.
 //
 // # What is not detected
 //

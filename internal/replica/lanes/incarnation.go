@@ -87,6 +87,9 @@ type incarnation struct {
 
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
+	shares     shares
+	wantsSweep atomic.Bool
+
 	predecessor predecessor             // set by open, and then constant
 	redeemed    atomic.Pointer[pb.Stop] // set by resumeInPair
 	tokens      handover.Keeper         // the tokens given to other replicas when they stopped (handover.go)

@@ -294,6 +294,11 @@ func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 			break
 		}
 	}
+	for i, err := range errs {
+		if err != nil && !errors.Is(err, ErrFull) {
+			inc.failedJoins[sources[i].from]++
+		}
+	}
 	return errors.Join(errs...)
 }
 

@@ -36,7 +36,7 @@ const (
 var ErrFull = errors.New("the disk is full but for the reserve that lets the audit finish")
 
 // space is a measurement of the disk.
-type space struct{ free, reserve uint64 }
+type space struct{ free, reserve, total uint64 }
 
 // fits reports whether a write of the given priority and size may be made.
 func (s *space) fits(p priority, size int) bool { return s.free >= s.reserve*uint64(p)/8+uint64(size) }
@@ -47,7 +47,7 @@ func (inc *incarnation) measureSpace() error {
 	if err != nil {
 		return err
 	}
-	now := &space{free, min(reserve, total/8)}
+	now := &space{free, min(reserve, total/8), total}
 	was := inc.space.Swap(now)
 	if !now.fits(newWork, 0) && (was == nil || was.fits(newWork, 0)) {
 		inc.log.Error("taking no new work until the audit has freed some space", "problem", ErrFull, "free", free)

@@ -86,6 +86,9 @@ type Hooks struct {
 	// Halted reports whether the doubt from a cold start still stands. This replica then does not count as having kept running.
 	Halted func() bool
 
+	// Unnamed returns those of an epoch's blobs that no certificate names. If it is nil, shares.go sets no limit.
+	Unnamed func(epoch uint64, hashes []wire.Hash) []wire.Hash
+
 	// Facts is the replica's other store, which catches up and resumes together with this one.
 	Facts Companion
 }
