@@ -22,6 +22,9 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	if len(given.GetFacts()) > 0 && s.local().AwaitsVaults() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
+			if c, ok := f.(*evidence.Certificate); ok && c.IsTimesheet() && c.Slot.Epoch > s.local().LastSealed() {
+				return true // It would pass for that of another seal.
+			}
 			return err != nil || !evidence.NeedsSpare(f, caller.Role)
 		})
 		if err := s.copier.savePage(ctx, caller.Name, facts); err != nil {
