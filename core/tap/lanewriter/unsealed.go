@@ -175,8 +175,10 @@ func (u *Unsealed) Kept(latest quorum.LaneSize, wanted *pb.WantedRecords) (lanes
 func (u *Unsealed) read(wanted *pb.WantedRecords) (head, records []byte) {
 	u.using.Lock()
 	defer u.using.Unlock()
-	next := wanted.From
-	for _, r := range u.snapshot() {
+	u.mu.Lock()
+	next, runs := wanted.From, copiesOf(u.runs)
+	u.mu.Unlock()
+	for _, r := range runs {
 		if r.claim.Lane.Number != wanted.Lane || next < r.from || next >= r.size {
 			continue
 		}
@@ -205,12 +207,6 @@ func (u *Unsealed) read(wanted *pb.WantedRecords) (head, records []byte) {
 type runCopy struct {
 	run
 	live *run
-}
-
-func (u *Unsealed) snapshot() (copies []runCopy) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return copiesOf(u.runs)
 }
 
 func copiesOf(runs []*run) (copies []runCopy) {

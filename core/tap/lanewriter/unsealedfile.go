@@ -153,8 +153,7 @@ type written struct {
 }
 
 func (u *Unsealed) sync(w *written) bool {
-	began := time.Now()
-	err := w.file.Sync()
+	began, err := time.Now(), w.file.Sync()
 	if err != nil {
 		u.using.Lock()
 		defer u.using.Unlock()
@@ -165,10 +164,10 @@ func (u *Unsealed) sync(w *written) bool {
 		u.stale = u.stale || u.file == w.file // Otherwise it has just been replaced, and closed.
 		return false
 	}
-	u.synced, u.unsynced = w.upTo, began
-	if u.synced == u.next {
-		u.unsynced = time.Time{}
+	if w.upTo == u.next {
+		began = time.Time{}
 	}
+	u.synced, u.unsynced = w.upTo, began
 	u.progress.Broadcast()
 	return true
 }
