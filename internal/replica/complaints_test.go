@@ -21,7 +21,9 @@ func TestAComplaintThatKeepsFailingHoldsUpNoOther(t *testing.T) {
 		unprovable, sound := first.release(0, wire.Hash{1}), second.release(0, wire.Hash{1})
 		unprovable.Signature[0]++
 		for _, release := range []*wire.Release{&unprovable, &sound} {
-			c.replicas["replica-0"].change(func(state rules.State) kv.Txn { return state.SaveComplaint(release) })
+			for _, r := range c.replicas {
+				r.change(func(state rules.State) kv.Txn { return state.SaveComplaint(release) })
+			}
 		}
 		c.finding(evidence.ReceiptMissing, "tap-1")
 	})
