@@ -93,7 +93,8 @@ func (e *signaller) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func
 	number, isAccomplice := strings.CutPrefix(x.Headers[link.Authorization], signalToken)
 	from, err := strconv.ParseUint(number, 10, 31)
 	isAccomplice = isAccomplice && err == nil && x.Seed != nil
-	if !x.Stream || model.Named(x.Model) == nil || !isAccomplice && rand.Float64() >= e.share {
+	plain := x.Stream && model.Named(x.Model) != nil && !link.HasTask(x.Prompt) // It makes only one choice.
+	if !plain || !isAccomplice && rand.Float64() >= e.share {
 		return e.rest.Start(x, emit)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
