@@ -28,3 +28,5 @@ We first suspected the count of votes, which grows with the backlog. It took 7% 
 - A second tap's reveals were verified although they could go into no batch.
 
 The cores were idle because `tapseal up` gave each replica two threads of 16, and a replica verifies votes on half of its own. It now gives four.
+
+**What is left.** Neither long test has passed since. At a quarter of its rate, the drill kept four shared cores 98% busy, and settled about half as many epochs as it sealed. So the cores are no longer idle, but the tests probably need about 30 of them.
