@@ -11,3 +11,5 @@
 **Cost.** One more sync for each group of batches, beside the replicas' and not after it. A tap's disk that is slower than theirs now sets the delay, and one that fails costs one pause of half a second.
 
 **Test.** `TestWhatATapReleasedOutlastsItsPowerCutAndTheReplicasRestore`, and `TestAnswersWaitForTheTapsDiskUnlessItHangs`. The test that had marked the bug restored the tap's disk to before the answers, which no sync survives. The new one cuts its power.
+
+With one client on one machine, the median delay was 4.2 ms, against 4.0 ms in the last release, in one run of 200 requests each.
