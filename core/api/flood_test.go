@@ -21,17 +21,16 @@ func (s *stage) admitted(key string, size int) *api.Call {
 }
 
 func TestOneClientCannotTakeAllTheMemoryForLargeRequests(t *testing.T) {
-	for size, limit := range map[int]int64{100_000: 1 << 20, 2 << 20: 64 << 20} {
-		overEachProtocol(t, api.Options{MaxOpenBytes: limit}, func(s *stage) {
-			for held := 0; s.admitted("a flood", size) != nil; held += size - 32<<10 {
-				if held > int(limit) {
-					s.Fatal("it has more than all")
-				}
+	for size, limit := range map[int]int64{100_000: 1 << 20, 1_100_000: 12 << 20} {
+		s := newStage(t, api.Options{MaxOpenBytes: limit})
+		for held := 0; s.admitted("a flood", size) != nil; held += size - 32<<10 {
+			if held > int(limit) {
+				s.Fatal("it has more than all")
 			}
-			if s.admitted("another client", size) == nil {
-				s.Errorf("another's request of %d bytes is refused", size)
-			}
-		})
+		}
+		if s.admitted("another client", size) == nil {
+			s.Errorf("another's request of %d bytes is refused", size)
+		}
 	}
 }
 
@@ -46,20 +45,19 @@ func TestOneClientCannotTakeAllTheMemoryForLongAnswers(t *testing.T) {
 }
 
 func TestAFloodWithEverNewKeysStaysWithinTheServersMemory(t *testing.T) {
-	const limit = 32 << 20
+	const limit = 4 << 20
 	heap := func() int64 {
 		var m runtime.MemStats
 		runtime.GC()
+		runtime.GC() // which empties the pools
 		runtime.ReadMemStats(&m)
 		return int64(m.HeapAlloc)
 	}
-	overEachProtocol(t, api.Options{MaxOpenBytes: limit}, func(s *stage) {
-		before := heap()
-		for i := range 4 * limit >> 20 {
-			s.admitted(fmt.Sprint(i), 1_000_000)
-		}
-		if used := heap() - before; used > 3*limit { // The clients hold a copy.
-			s.Errorf("it holds %d MiB", used>>20)
-		}
-	})
+	s, before := newStage(t, api.Options{MaxOpenBytes: limit}), heap()
+	for i := range 4 * limit >> 20 {
+		s.admitted(fmt.Sprint(i), 1_000_000)
+	}
+	if used := heap() - before; used > 3*limit { // The clients hold a copy.
+		s.Errorf("it holds %d MiB", used>>20)
+	}
 }

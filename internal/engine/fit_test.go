@@ -43,7 +43,7 @@ func TestNoSchemaMakesTheCheckOfAnAnswerDear(t *testing.T) {
 	pattern := func(text string) string { return `{"pattern":"` + text + `"}` }
 	for schema, answer := range map[string]string{
 		chain + "}": `{"a":1,"b":1}`,
-		`{"items":{"not":{"pattern":"^(a|a?a)+$"}}}`:                            many(`"`+strings.Repeat("a", 60)+`b"`, 9999),
+		`{"items":{"not":{"pattern":"^(?=a)(a|a?a)+$"}}}`:                       many(`"`+strings.Repeat("a", 60)+`b"`, 9999),
 		`{"items":{"multipleOf":7}}`:                                            many("1e999999", 100_000),
 		`{"items":{"multipleOf":1e-999}}`:                                       many("1e999", 100_000),
 		`{"items":{"allOf":` + many("{}", 9999) + "}}":                          many("0", 100_000),
