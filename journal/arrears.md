@@ -94,6 +94,8 @@ We built none of these.
 | A tap's processors | The same prediction, over the steps that `core/api` holds back | Anybody can lengthen that queue with garbage, and refusing requests would not shorten it |
 | An outside engine | The same, over requests with no first token | It cannot tell a queue from a slow prefill without the engine's own gauge. And at 90% load, chance alone queues 88 requests once in 10,000, which at 20 a second is over four seconds |
 
+An engine's overload [is refused now](engine-overload.md). For a tap's processors we later [tried another rule](../experiments/admission/unread.patch): refuse while requests lie unread in the kernel for ever longer. A tap was let run a tenth of the time, and offered 1,000 requests a second over HTTPS, in one run each on four busy cores. It refused 24%, but the answers' p99 was 10.9 s, against 10.5 s without. Of that, 8.9 s passed at the clients, which were waiting for connections. A tap cannot refuse a request before its handshake, so we did not keep the rule.
+
 ## A very large unstreamed chat
 
 A third of the tap's time for 4,000 tokens with 20 log-probabilities went to growing slices, and the notes were decoded on
