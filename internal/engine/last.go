@@ -62,9 +62,13 @@ func (p *Pool) barSuspect(m *member, at *crash) {
 func (p *Pool) sparingLast(client tenant.ID, all []candidate) []candidate {
 	stranger := p.crashes.clients[client].answers == 0
 	crashed := func(m *member) bool {
-		return m.inService.Load() == nil && m.excused.Load() &&
-			(m.placed.Bars(suspectOf(client), m.entered) || stranger && m.placed.Bars(anyStranger, m.entered))
+		since := m.entered
+		if m.inService.Load() != nil && time.Since(since) > lately { // This gateway may have yet to notice.
+			since = time.Now().Add(-lately)
+		}
+		return m.excused.Load() && (m.placed.Bars(suspectOf(client), since) || stranger && m.placed.Bars(anyStranger, since))
 	}
+	all = slices.DeleteFunc(all, func(c candidate) bool { return crashed(c.member) })
 	if len(all) == 1 && slices.ContainsFunc(p.members, crashed) {
 		return nil
 	} else if len(all) < 2 || !stranger || !p.outranked(client) {
