@@ -154,6 +154,7 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 		return
 	}
 	if !x.Stream && !e.isSeed {
+		x = new(*x) // A large request is still being retained.
 		x.Accepted = func() { c.noteAccepted(x.Number) }
 	}
 	embeds, unstreamed := link.Embeds(x.Prompt), !x.Stream && !e.isSeed
