@@ -1,12 +1,14 @@
 package accord_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -29,4 +31,28 @@ func TestSavingAnAmendmentEncodesNoEarlierOneAgain(t *testing.T) {
 	if n := testing.AllocsPerRun(10, func() { config.FileOf(c.Accord) }); n > 3*50 {
 		t.Errorf("it takes %v allocations", n)
 	}
+}
+
+func TestSavingAnAmendmentCostsTheSameAfterManyOthers(t *testing.T) {
+	c, costs := nodetest.New(t, nil), []int{}
+	for range 20 {
+		a := c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
+		costs = append(costs, len(config.FileOf(a).Amendments))
+	}
+	var broken error
+	if costs[19] > 2*costs[0] {
+		broken = errors.New("every earlier amendment is written again")
+	}
+	knownbug.Shows(t, broken, "written again")
+}
+
+func TestAStolenKeyCanBeReplacedThoughOnePartyRefuses(t *testing.T) {
+	c := nodetest.New(t, nil)
+	m := &wire.Amendment{Number: 1, From: 5, Terms: *c.Accord.Latest()}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == "checker-0" })].Key[0]++
+	m.Agree(c.Accord, c.Secrets["checker-0"].SigningKey())
+	c.Sign(m, "office-0")
+	_, err := c.Accord.Amend(m)
+	knownbug.Shows(t, err, "the operator did not sign")
 }

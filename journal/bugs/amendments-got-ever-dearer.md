@@ -1,4 +1,4 @@
-# Each amendment cost in proportion to all before it
+# Each amendment cost in proportion to all before it (open in part)
 
 **Found by** an independent test of a deployed site.
 
@@ -8,6 +8,6 @@
 
 **Fix.** An accord keeps its amendment's encoding, and only what is new is compared or checked.
 
-**Cost.** A command still verifies two signatures for each amendment, and a node still rewrites its file. Appending to that could leave it torn.
+**Cost.** A command still verifies two signatures for each amendment, and a node still rewrites its file. Appending to that could leave it torn. So the cost still doubles, by the 380th in one run on shared cores.
 
-**Test.** `TestSavingAnAmendmentEncodesNoEarlierOneAgain`.
+**Test.** `TestSavingAnAmendmentEncodesNoEarlierOneAgain`. `TestSavingAnAmendmentCostsTheSameAfterManyOthers` is expected to fail.
