@@ -21,10 +21,14 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestBuiltInProbesUseTheFieldsThatCustomersDo(t *testing.T) {
+	if longtest.Race() && testing.Short() { // It has one goroutine.
+		longtest.Only(t)
+	}
 	for _, accepts := range [][]wire.Feature{nil, slices.Concat(wire.Features, wire.TaskFeatures)} {
 		a := nodetest.New(t, nil, func(terms *wire.Terms) {
 			terms.Models[0].Accepts, terms.Policy = accepts, accord.DefaultPolicy(time.Hour, 100, time.Minute)
