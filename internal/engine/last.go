@@ -14,10 +14,11 @@ import (
 // must not use the last one until that is back. Neither rule applies to a client that has nobody to make room for.
 
 // anyStranger is the suspect that stands for all clients with no answer yet, who may be one with many keys.
-const anyStranger placement.Suspect = 0
+// Any other has the bit known unless it is such a client, whose crash bars the rest only for a moment.
+const anyStranger, known placement.Suspect = 0, 1
 
 func suspectOf(client tenant.ID) placement.Suspect {
-	return placement.Suspect(binary.BigEndian.Uint16(client[:]) | 1)
+	return placement.Suspect(binary.BigEndian.Uint16(client[:])) | 2 | known
 }
 
 // A regular is the most trusted of a pool's recent clients.
@@ -51,10 +52,12 @@ func (p *Pool) barSuspect(m *member, at *crash) {
 	least := p.crashes.leastTrust(waiting)
 	switch i := slices.IndexFunc(waiting, func(c tenant.ID) bool { return p.crashes.clients[c].trust() == least }); {
 	case i < 0:
-	case p.crashes.clients[waiting[i]].answers == 0:
-		p.placements.Bar(m.placed, anyStranger)
-	default:
+	case p.crashes.clients[waiting[i]].answers > 0:
 		p.placements.Bar(m.placed, suspectOf(waiting[i]))
+	case p.crashes.newcomer.recentStrikes() == 0: // One crash may be bad luck.
+		p.placements.Bar(m.placed, suspectOf(waiting[i])&^known)
+	default:
+		p.placements.Bar(m.placed, anyStranger)
 	}
 }
 
@@ -66,7 +69,9 @@ func (p *Pool) sparingLast(client tenant.ID, all []candidate) []candidate {
 		if m.inService.Load() != nil && time.Since(since) > lately { // This gateway may have yet to notice.
 			since = time.Now().Add(-lately)
 		}
-		return m.excused.Load() && (m.placed.Bars(suspectOf(client), since) || stranger && m.placed.Bars(anyStranger, since))
+		who, at := m.placed.Barred()
+		allNew := who == anyStranger || who&known == 0 && time.Since(at) < placement.SameCrash
+		return at.After(since) && m.excused.Load() && (who|known == suspectOf(client) || stranger && allNew)
 	}
 	all = slices.DeleteFunc(all, func(c candidate) bool { return crashed(c.member) })
 	if len(all) == 1 && slices.ContainsFunc(p.members, crashed) {

@@ -60,3 +60,18 @@ func TestNewClientsHaveBothServersIfTheyCrashNeither(t *testing.T) {
 		}
 	})
 }
+
+func TestOneCrashUnderANewClientDoesNotBarTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, pools := twoServers(t)
+		serveOn(t, pools[0], asking("unlucky", "fatal"), nil)
+		time.Sleep(3 * time.Second)
+		wantAnswer(t, pools[0], asking("new", "Hello"))
+		time.Sleep(loadingTime)
+		for i := range 4 {
+			serveOn(t, pools[0], asking(fmt.Sprint("another key ", i), "fatal"), nil)
+			time.Sleep(3 * time.Second)
+		}
+		wantAnswer(t, pools[0], asking("good", "Hello"))
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tapseal/tapseal/internal/engine/placement"
 )
 
 // Everybody has one key, and begins with the same example. Their calls take turns at two gateways.
@@ -40,4 +42,13 @@ func TestAPublicFirstTurnGivesAStrangerOnlyOneGuess(t *testing.T) {
 			t.Errorf("%d guesses shared a stranger's cache", shared)
 		}
 	})
+}
+
+func TestAChangedLastTurnDoesNotForkALineage(t *testing.T) {
+	var table placement.Table
+	of := func(messages ...string) uint32 { return table.Lineage(nil, asking("", messages...).Prompt) }
+	first := of("a", "Yes?", "b")
+	if of("a", "Yes?", "changed", "And?", "c") != first || of("a", "Yes?", "b", "And?", "a guess") == first {
+		t.Error("it should go on in the changed conversation alone")
+	}
 }

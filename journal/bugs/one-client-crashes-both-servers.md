@@ -6,8 +6,8 @@
 
 **Cause.** A client is confined only from its second crash, and by each gateway alone.
 
-**Fix.** While a pool has a regular client, new ones leave one server alone, the same at every gateway. After a crash, the least trusted client whose request had not begun is kept off the last server, until the other is back. If it is new, so are all new clients. Gateways tell each other 16 bits of its identity.
+**Fix.** While a pool has a regular client, new ones leave one server alone, the same at every gateway. After a crash, the least trusted client whose request had not begun is kept off the last server, until the other is back. If it is new, so are all new clients: for two seconds at their first crash in an hour, and until the restart at later ones. We first barred them all that time, and an independent test showed that one ordinary crash then refused every new client. Gateways tell each other 16 bits of its identity.
 
-**Cost.** With two servers, an ordinary crash can give that client 429 until the restart. Two attacks are left, each until the strikes confine it. A known client can send fatal requests to all servers at once: only keeping every client off part of the fleet would stop that. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
+**Cost.** With two servers, an ordinary crash can give that client 429 until the restart. Three attacks are left, each until the strikes stop it. A second new key can crash the last server once. A known client can send fatal requests to all servers at once: only keeping every client off part of the fleet would stop that. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
 
 **Test.** `TestOneClientCannotCrashBothOfTwoServers` and `TestNewClientsHaveBothServersIfTheyCrashNeither`.

@@ -68,8 +68,8 @@ func (t *Table) Bar(s *Server, who Suspect) {
 	}
 }
 
-// Bars reports whether some gateway has named that suspect since the given time.
-func (s *Server) Bars(who Suspect, since time.Time) bool {
-	b := s.barred.Load()
-	return b != nil && b.who == who && b.at.After(since)
+// Barred returns the suspect that some gateway has named last, and when.
+func (s *Server) Barred() (Suspect, time.Time) {
+	b := cmp.Or(s.barred.Load(), new(bar))
+	return b.who, b.at
 }

@@ -37,48 +37,45 @@ func (t *Table) Lineage(scope, messages []byte) uint32 {
 	if lineage := t.lineageAt(whole); lineage != 0 {
 		return lineage
 	}
-	lineage := t.takeOver(earlier)
-	t.setHead(whole, lineage)
+	lineage, call := t.continued(earlier), ServerID(rand.Uint32())
+	t.set(latestCall(lineage), call)
+	heads := []head{whole}
 	if len(earlier) > 0 {
-		t.setHead(earlier[len(earlier)-1].inverse(), lineage)
+		heads = append(heads, earlier[len(earlier)-1].inverse())
+	}
+	for _, h := range heads {
+		t.set(h[0], ServerID(lineage))
+		t.set(h[1], call)
 	}
 	return lineage
 }
 
-// takeOver returns the lineage of the latest call that some turns continue, and removes its heads. Without one, it
-// returns a new lineage.
-func (t *Table) takeOver(turns []head) uint32 {
+// continued returns the lineage of the latest call that some turns continue, or else a new one.
+func (t *Table) continued(turns []head) uint32 {
 	for i, turn := range slices.Backward(turns) {
-		heads := []head{turn}
-		if i > 0 {
-			heads = append(heads, turns[i-1].inverse())
-		}
-		for _, h := range heads {
-			if lineage := t.lineageAt(h); lineage != 0 {
-				for _, h := range heads {
-					if t.lineageAt(h) == lineage {
-						t.setHead(h, 0)
-					}
-				}
-				return lineage
-			}
+		if lineage := t.lineageAt(turn); lineage != 0 {
+			return lineage
+		} else if lineage := t.lineageAt(turn.inverse()); lineage != 0 && i < len(turns)-1 {
+			return lineage
 		}
 	}
 	return max(rand.Uint32(), 1)
 }
 
-// The table keeps a lineage where it keeps a server for other fingerprints.
+func latestCall(lineage uint32) Fingerprint { return Fingerprint(mix(uint64(lineage))) }
+
+// lineageAt returns the lineage of a head, or 0 unless its latest call left that head. The table keeps the numbers of
+// both where it keeps a server for other fingerprints.
 func (t *Table) lineageAt(h head) uint32 {
-	if id := t.find(h[0]); id == t.find(h[1]) {
-		return uint32(id)
+	if lineage, call := uint32(t.find(h[0])), t.find(h[1]); call != 0 && call == t.find(latestCall(lineage)) {
+		return lineage
 	}
 	return 0
 }
 
-func (t *Table) setHead(h head, lineage uint32) {
-	t.put(h[0], ServerID(lineage))
-	t.put(h[1], ServerID(lineage))
+func (t *Table) set(m Fingerprint, number ServerID) {
+	t.put(m, number)
 	for f := range t.followers {
-		f.tellPlaced(ServerID(lineage), h[:])
+		f.tellPlaced(number, []Fingerprint{m})
 	}
 }
