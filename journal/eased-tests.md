@@ -22,3 +22,5 @@ An independent reading of c5d421db found tests that had been eased, deleted or l
 | The soak called `unproven` a violation | It allows that only past the window, and under a key that its own verifier finds replaced |
 | The twin of the pieces' encoder knew no notes | It has its own rules for them |
 | A fuzzer wanted `Covers` to check who signed a comment | It asks that of `CheckBodies`, and all else of both |
+| Requests on a lost gateway had to fail within 3.5 s, but streams now move | They must all move within that time, none may fail, and each must end 2.5 s later |
+| Since steered streams resume, the soak takes any stream of a storm to have perhaps moved | **Still weaker.** For those, a leaf may be larger than what the client got, and an unfinished exchange may hold less. A client cannot see whether its stream moved |

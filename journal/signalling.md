@@ -178,7 +178,7 @@ In the other direction, into the cluster, Tapseal limits very little: prompts ca
 
 ## Why the lanes' channel stays
 
-We looked again for a way to close it. None of these was built.
+We looked again for a way to close it. Only the second was built.
 
 | Option | What is left, or goes wrong |
 |---|---|
@@ -189,3 +189,6 @@ We looked again for a way to close it. None of these was built.
 | Count the frames' bits against a limit | An honest gateway's frames are as irregular as a cheat's, so any limit that passes one passes the other |
 
 Even with no records at all, the seals must count refusals and cut answers, which the operator chooses. So a reader of the evidence can always be signalled to. The channel reaches only the replicas' keepers and whoever watches their wires.
+
+It can be narrowed, though. In our trial, a gateway under a schedule had rounds of 25 ms, and its tap charged each frame of under 32 KiB six times against its rate. With 30 streams a second at 50 tokens a second, one run each, an honest operator had no own bits either way, and its median first token took 177 ms against 192.
+We did not measure a cheat's rate, and have not adopted it. Frames would then hold several tokens at ordinary paces, which changes what padding hides, and that is untested.

@@ -145,16 +145,22 @@ func TestRequestsOnALostGatewayEndWithinSeconds(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				lost := time.Now()
 				fault(c, gateway)
-				time.Sleep(8 * time.Second)
+				const limit = link.SilenceLimit + 500*time.Millisecond
+				time.Sleep(limit)
+				moved := c.Metric("tap-0", "tap_resumed_total")
+				time.Sleep(8*time.Second - limit)
 				c.Heal()
 				c.Resume(gateway)
 				history := stop()
-				if len(history.Failed()) == 0 {
-					t.Error("no request was on the gateway")
+				if all := c.Metric("tap-0", "tap_resumed_total"); moved == 0 || all != moved {
+					t.Errorf("%v requests left the gateway in time, and %v in all", moved, all)
 				}
-				for _, a := range history.Failed() {
-					if late := a.Ended.Sub(lost); late > link.SilenceLimit+500*time.Millisecond {
-						t.Errorf("a request failed %v after the fault", late)
+				if failed := len(history.Failed()); failed > 0 {
+					t.Errorf("%d requests failed", failed)
+				}
+				for _, a := range history.Whole() { // One that moved takes its two seconds again.
+					if late := a.Ended.Sub(lost); a.Sent.Before(lost) && late > limit+2500*time.Millisecond {
+						t.Errorf("a request ended %v after the fault", late)
 					}
 				}
 				c.WantClean()
