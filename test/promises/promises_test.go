@@ -61,7 +61,8 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked",
 		"connections of the operator's nodes",
 		"whole answers from /v1/responses", "whole answers with reasoning", "whole answers with a tool call",
-		"sizes of pieces compared with what a client got", "dossiers that were verified")
+		"(sizes of pieces compared with what a client got|receipts checked against the schedule)",
+		"dossiers that were verified")
 	return out
 }
 
@@ -131,6 +132,21 @@ func TestPromisesHoldWithBandsOfIdleWork(t *testing.T) {
 	const idle = "--up=--policy=compute.idle."
 	wantKept(t, "--seed=23", "--duration=1m", "--storm=10s", "--up=--accelerators=1", "--up=--policy=compute.budget=1.0",
 		idle+"bands=128", idle+"rows=128", idle+"width=64", idle+"steps=1")
+}
+
+func TestPromisesHoldUnderAReleaseSchedule(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	out := wantKept(t, "--seed=29", "--duration=1m", "--storm=10s", "--up=--release-tick=100ms",
+		"--scenarios=lost-gateway")
+	wantSome(t, out, "receipts checked against the schedule", "calls resumed in scenarios")
+}
+
+// The soak works out each draw for itself, so this checks the samples that traffic and long prompts add.
+func TestPromisesHoldUnderADeclaredVolume(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantKept(t, "--seed=31", "--duration=1m", "--storm=10s", "--volume=2000")
 }
 
 func TestPromisesHoldWhileReservesAreOpened(t *testing.T) {

@@ -69,13 +69,16 @@ func (f *fault) lostGateway() {
 	gateway, tap := f.rig.Role("gateway")[:1], f.rig.Role("tap")[0]
 	f.hold = 6 * time.Second
 	for _, strike := range []func(){func() { f.kill(gateway, syscall.SIGKILL, nil) }, func() { f.pause(gateway) }} {
-		if !f.awaitReady(f.rig.Role("gateway")...) || !f.awaitService(f.ctx) || f.accord.Scheduled() {
+		if !f.awaitReady(f.rig.Role("gateway")...) || !f.awaitService(f.ctx) {
 			return
 		}
 		var open sync.WaitGroup
 		resumed := tap.Metric("tapseal_tap_resumed_total")
 		for i := range 30 {
 			x := steadyCall(f.rng, 0)
+			if i%3 == 0 { // Its text depends on its batches, which the second gateway must retrace.
+				x.body, x.steady = bytes.Replace(x.body, []byte(`"steady"`), []byte(`"nano"`), 1), false
+			}
 			open.Go(func() {
 				if !f.sendTo(f.ctx, f.clients[i%len(f.clients)], f.rig.Links[0], x) && f.ctx.Err() == nil {
 					f.violate("availability", "%v failed, though its link had another gateway", x)
