@@ -43,6 +43,7 @@ var mayDestroy = map[string]string{
 	"handover.Discard":        "the note is spent",
 	"vault.noteRound":         "the marker is an empty file",
 	"vault.outliveEarlier":    "an empty marker, whose work is done",
+	"vault.noticeCovered":     "an empty marker, once the vault has caught up",
 	"logstore.Remove":         "it only passes on a call, whose caller is checked",
 	"store.remove":            "every segment in the file has expired",
 	"store.removeIndex":       "a scan of the file rebuilds its index",
