@@ -6,8 +6,10 @@ One entry for each bug that a check has found: how it showed, its cause, its fix
 
 These are among [the known issues](../../docs/known-issues.md).
 
-- [Checkers that were cut off from a seal pass for its witnesses (open)](cut-off-checkers-pass-for-witnesses.md)
+- [Each amendment cost in proportion to all before it (open in part)](amendments-got-ever-dearer.md)
+- [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
+- [Quiet links can store more than their text (open)](quiet-links-store-more-than-their-text.md)
 - [A roster took a new key that its party did not hold (partly open)](roster-takes-a-key-that-nobody-holds.md)
 
 ## Not bugs, but limits
@@ -29,7 +31,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Adding vaults between the others stopped every link](added-vaults-stop-service.md)
 - [An amendment of `probe` made an earlier period compliant](amended-probe-rate.md)
 - [A mistyped epoch could hold up all later amendments](amendment-put-off-for-ages.md)
-- [Each amendment cost in proportion to all before it](amendments-got-ever-dearer.md)
 - [Large amendments stopped healthy links](amendments-stop-a-link.md)
 - [Three kinds of amendment stopped or throttled the links after "Nothing stops"](amendments-stopped-the-links-unsaid.md)
 - [Replaced keys alone made a bundle that read `ALL MATCH`](bundle-omits-amendments.md)
@@ -526,6 +527,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Above eight answers a second, a frame's size singled out prompts](lone-frames-not-padded.md)
 - [Unearned time divided the answers of one padded length](open-time-divides-padded-lengths.md)
 - [Seals showed prompts' sizes](seals-show-a-prompts-size.md)
+- [The cheat `signal` gave mismatches, though its answers should be true](signal-cheat-mismatches.md)
 - [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
 
 ### Engines, seen from outside
@@ -697,6 +699,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`--save FILE FILE` by root took the file away from the program](save-takes-file-from-its-owner.md)
 - [With no hard links, saving what came through a pipe could lose a line](save-through-a-pipe-without-links.md)
 - [`--save OUT FILE` deleted the proofs of earlier runs](save-to-another-file-drops-proofs.md)
+- [A proof from a site's own console never gained the roster](saved-proof-never-gained-the-roster.md)
 - [Saving in place dropped the file's access control list](saving-drops-the-acl.md)
 - [After a successor accord, `receipt verify --save OUT` could put a damaged proof over a good one](unchecked-proof-displaces-a-saved-one.md)
 
@@ -827,6 +830,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A bypass was counted in the epoch before its own](late-seal-hides-a-sighting.md)
 - [Taps that were added for a later epoch took their share at once](later-taps-dilute-quotas.md)
 - [Leaving the roster turned unaudited time green](leaving-passes-unaudited-time.md)
+- [A lying replica could fill the others' disks, or keep a crashed one out](liar-fills-disks-and-withholds.md)
 - [A loss at an upgrade carried no violation](loss-at-an-upgrade-carried-no-violation.md)
 - [Metrics missed a counter's first event, and every wait of over four seconds](metrics-missed-first-events.md)
 - [New disks forgot an erasure, so a backup brought the text back](new-disks-forgot-an-erasure.md)
