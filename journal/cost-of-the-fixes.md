@@ -12,4 +12,15 @@
 The medians of delay and cores are higher, but within the older commit's range, so these runs neither show a cost nor rule a small one out. Each side's worst run was the one from which the host took most time.
 The extra storage is the further copies of drawn samples. Nothing was tuned. Slow or absent vaults [cost more](two-lost-disks.md#what-it-costs).
 
+The same was repeated for e3af804f, in which [taps sync their records before they release text](bugs/taps-last-second-is-lost.md).
+
+| What the audit adds | c5d421db | e3af804f |
+|---|---|---|
+| Delay at p50, in ms | 9.5, 8.5, 8.2 | 9.9, 9.9, 9.7 |
+| Delay at p99, in ms | 26.3, 13.4, 15.4 | 41.1, 17.4, 21.0 |
+| Cores | 7.3, 6.3, 5.8 | 7.7, 7.8, 7.3 |
+| Bytes stored for each new byte | 0.73, 0.73, 0.73 | 0.74, 0.74, 0.74 |
+
+This shows a cost. By the medians it is 1.4 ms at p50, 5.6 ms at p99 and 1.4 cores, of which taps take half. Each side's first run missed the target of 25 ms. The sync was not measured apart from the other fixes.
+
 The tap grew from 27,000 lines to 28,000, and the documents by 1,000 words. Both limits in the tests were raised.

@@ -24,7 +24,7 @@ known signature. One lying replica could then send it a false checkpoint, and it
 The office can still spoil a witness in that way, but it could as well stop submitting. A witness therefore attests only that the log has grown without changing. Whoever relies on a checkpoint
 must check the majority of replicas too.
 
-**Nothing waits for a witness.** Waiting before a draw would make a fork impossible to audit, but would let an outsider's outage stop the inspection. Each witness has its own goroutine, which
+**No draw waits for a witness,** though [the first seal after a cold start now does](bugs/second-root-beside-cut-off-checkers.md). Waiting before a draw would make a fork impossible to audit, but would let an outsider's outage stop the inspection. Each witness has its own goroutine, which
 submits the latest checkpoint and skips those that it missed. Cosignatures are kept only in memory: after a restart the witness says what size it holds, and cosigns again.
 
 **Libraries.** `sumdb/tlog` makes the tiles and proofs, torchwood parses tile paths, and `transparency-dev/formats` verifies cosignatures. The test builds litewitness with `go install`,
