@@ -10,4 +10,4 @@
 
 **Cost.** They too wait up to 3 s for an office that hangs.
 
-**Test.** `TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory`.
+**Test.** `TestStatusTheReportAndTheWebhookTellOfAWitnessThatHasSeenAnotherHistory`. The first check's witness claimed a later epoch from the start, which [now holds up the first seal](second-root-beside-cut-off-checkers.md). So it was repeated with a witness that comes up six seconds later.
