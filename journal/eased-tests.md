@@ -24,3 +24,18 @@ An independent reading of c5d421db found tests that had been eased, deleted or l
 | A fuzzer wanted `Covers` to check who signed a comment | It asks that of `CheckBodies`, and all else of both |
 | Requests on a lost gateway had to fail within 3.5 s, but streams now move | They must all move within that time, none may fail, and each must end 2.5 s later |
 | Since steered streams resume, the soak takes any stream of a storm to have perhaps moved | **Still weaker.** For those, a leaf may be larger than what the client got, and an unfinished exchange may hold less. A client cannot see whether its stream moved |
+
+## Tests that the fixes changed
+
+An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not read the replacements in `test/replicas`, or a few others. These are weaker, and not yet mended.
+
+| Test | How it is weaker |
+|---|---|
+| A tap that drains behind a balancer | It has `--balanced`, and its late request comes at 4 s, from 10 |
+| Clients with seeds | It declares `serving_percent`. On default terms that honest operator is graded over budget |
+| Retiring an office | It asks the command's guard, not the ledger, and the long test uses `--force` |
+| An answer to what every server rejects | Only for servers that sign as our builds do |
+| A link against the bare engine | It ignores the log-probabilities of tokens with no text, in unstreamed answers too |
+| A hostile exporter, and replies that pass no tap | They want the fact reported, not prevented. The reading found the arguments for both sound |
+
+It also found that [pinned certificates](bugs/false-certificate-frames-the-operator.md) and [withheld embeddings](bugs/lazy-vote-beside-an-absent-checker.md) were rejected for their cost, so those two limits are choices.

@@ -1,0 +1,14 @@
+# Leads that nobody has tried
+
+Two independent readings of the fixes after 5fffa98d gave these, worst first. None has been run, so none is known to be a bug.
+
+1. `oldestHeld`, in `core/tap/padding.go`, reads only the first held record. A renewal can raise that above a later one's, so vaults might prune text that a repeat needs. That would be a missed reveal with no fault, most likely with `hold = 0`.
+2. `evidence.NeedsSpare` lacks withdrawals, so a restore might undo one. Neither `AdmitReveal` nor `StandBy` asks whether a key is withdrawn.
+3. Under a schedule, a tap's slow disk might count as the operator's stalls.
+4. An engine that reports a shortage of memory in unlisted words might convict.
+5. While draws are late, one link that takes no seeds might excuse every accelerator.
+6. Checkers keep only each tap's latest certificate, so a bypass under its last one might be only unproven.
+7. Two checkers that hear late of two seals in a row might leave an honest period unconfirmed. So might a replica that overstates each epoch's age, after one sighting.
+8. After a cold start with a node gone for good, it may be impossible to retire that node and seal again.
+9. With one checker lazy and another gone, verdicts wait, which might stop the links.
+10. A checker never forgets that a link had a proxy.
