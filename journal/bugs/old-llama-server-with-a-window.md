@@ -18,3 +18,5 @@
 **Cost.** They read every prompt in full, as does our build behind a proxy that drops `Tapseal-Run`. One with recurrent layers is refused too.
 
 **Test.** `TestALlamaServerThatDropsTokensOutsideItsWindowIsNotUsed` and `TestAnotherBuildOfLlamaServerGetsNoCache`.
+
+**A doubt.** The check also refused a sound server behind a test's proxy, which repeats stored answers and drops headers. Which of those misleads it is not traced.
