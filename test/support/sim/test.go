@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,9 +20,6 @@ import (
 
 // LastTimeout is how long after its process a goroutine may live, if only a timeout ends it.
 const LastTimeout = time.Minute
-
-// stuckAfter is how long, in real time, the fake clock may stand still.
-const stuckAfter = time.Minute
 
 // Test runs a test on a fake clock, in parallel with other tests. It fails if a goroutine outlives the test.
 //
@@ -38,21 +34,11 @@ func Test(t *testing.T, test func(t *testing.T)) {
 		defer oneAtATime.Unlock()
 	}
 	var beats atomic.Int64
-	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
-	defer watch.Stop()
+	done := make(chan struct{})
 	defer close(done)
 	go func() {
-		for seen := int64(-1); ; {
-			select {
-			case <-done:
-				return
-			case <-watch.C:
-			}
-			now := beats.Load()
-			if now == seen {
-				panic(fmt.Sprintf("%s: the fake clock has stopped. These goroutines keep it from moving:\n\n%s", t.Name(), busyGoroutines()))
-			}
-			seen = now
+		if stacks, stuck := watch(&beats, done, stuckAfter, spinAfter); stuck {
+			panic(fmt.Sprintf("%s: the fake clock has stopped. These goroutines keep it from moving:\n\n%s", t.Name(), stacks))
 		}
 	}()
 	synctest.Test(t, func(t *testing.T) {
@@ -104,16 +90,3 @@ var tuneRuntime = sync.OnceFunc(func() {
 		runtime.GOMAXPROCS(1)
 	}
 })
-
-// busyGoroutines returns the stacks of the goroutines, in any bubble, that are not waiting in a way that lets time pass.
-func busyGoroutines() string {
-	all := make([]byte, 256<<20)
-	var busy []string
-	for stack := range strings.SplitSeq(string(all[:runtime.Stack(all, true)]), "\n\n") {
-		state, _, _ := strings.Cut(stack, "\n")
-		if strings.Contains(state, "synctest bubble") && !strings.Contains(state, "durable") {
-			busy = append(busy, stack)
-		}
-	}
-	return strings.Join(busy, "\n\n")
-}
