@@ -8,7 +8,7 @@ func NeedsSpare(f wire.Fact, role wire.Role) bool {
 	switch f := f.(type) {
 	case *wire.Order, *Note, CaseFact:
 		return role == wire.Office
-	case *Probe, *Incident, *Exhibit:
+	case *Probe, *Incident, *Exhibit, *Withdrawal:
 		return true
 	case *ProbeReport:
 		return len(f.Doubts) > 0

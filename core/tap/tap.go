@@ -213,8 +213,10 @@ func (t *tap) openLanes(ctx context.Context) {
 		}
 		opened, err := t.openLane(ctx, client)
 		if err != nil {
-			t.noLane.Store(&laneRefusal{err, time.Now()})
-			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
+			last := t.noLane.Swap(&laneRefusal{err, time.Now()})
+			if last == nil || last.err.Error() != err.Error() {
+				t.self.Log.Warn("no lane yet; refusing requests", "err", err)
+			}
 			time.Sleep(250 * time.Millisecond)
 			continue
 		}

@@ -29,3 +29,9 @@ func surveyEvidence(ctx context.Context, self *node.Self) (lines []Line) {
 	}
 	return lines
 }
+
+// isWithdrawn reports whether two replicas say that a tap's key is withdrawn.
+func isWithdrawn(ctx context.Context, self *node.Self, tap string) bool {
+	yes, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, ledger.AskWithdrawn+tap)
+	return len(yes) >= 2
+}

@@ -23,6 +23,10 @@ const (
 	AskArchiving = "archiving"
 	// AskWorksWithout, followed by another replica's name, has the replica try whether it could be in a majority without that one.
 	AskWorksWithout = "works-without "
+	// AskWithdrawn, followed by a tap's name, gets yes if the operator has withdrawn that tap's latest key.
+	AskWithdrawn = "withdrawn "
+	// AskAwaitsReveals gets yes if the replica is sound, but takes no records because reveals are overdue.
+	AskAwaitsReveals = "awaits-reveals"
 )
 
 // WorksWithin is how long a replica tries, when it is asked [AskWorksWithout].

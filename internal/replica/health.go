@@ -83,6 +83,10 @@ func (h *health) answer(question string) bool {
 	if other, ok := strings.CutPrefix(question, ledger.AskWorksWithout); ok {
 		return h.worksWithout(other)
 	}
+	if name, ok := strings.CutPrefix(question, ledger.AskWithdrawn); ok {
+		tap, _ := h.self.Accord().Node(name)
+		return h.local().KeyWithdrawn(tap)
+	}
 	switch question {
 	case ledger.AskEvidenceKept:
 		return h.losses.reported() == 0

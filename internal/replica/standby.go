@@ -16,6 +16,9 @@ import (
 // replica holds. The tap believes only what a majority tells it.
 func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, error) {
 	state, tap := s.local(), rpc.Caller(ctx).Name
+	if state.KeyWithdrawn(rpc.Caller(ctx)) { // It could say that a sample is given up, or put the deadline off.
+		return nil, toStatus(rejected(rules.ErrWithdrawn))
+	}
 	s.observer.Called(tap, s.uptime())
 	if err := s.guard.checkReady(); err != nil {
 		return nil, toStatus(err)

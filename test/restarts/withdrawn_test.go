@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -74,5 +76,84 @@ func TestAWithdrawalUndoesNoComplaint(t *testing.T) {
 			t.Fatal(err)
 		}
 		bubble.Eventually(t, "the conviction", func() bool { return hasFinding(c, evidence.ReceiptMissing) })
+	})
+}
+
+func TestARestoreUndoesNoWithdrawal(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=20s")
+		c.WaitAnswer("tap-0", short)
+		var restores []func()
+		for _, name := range c.Names("replica") {
+			restores = append(restores, c.Backup(name))
+		}
+		if err := withdraw(t, c, c.Secrets(evidence.Operator).SigningKey()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		for _, restore := range restores {
+			restore()
+		}
+		c.Restart("replica", "tap")
+		c.WaitAnswer("tap-1", short)
+		c.WaitSealed(1)
+		if c.Post("tap-0", short).Status == http.StatusOK {
+			t.Error("the key is in force again")
+		}
+	})
+}
+
+func TestAWithdrawnKeyNeitherOpensASampleNorGivesOneUp(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=5s")
+		c.WaitAnswer("tap-1", short)
+		if err := withdraw(t, c, c.Secrets(evidence.Operator).SigningKey()); err != nil {
+			t.Fatal(err)
+		}
+		c.Stop("vault")
+		bubble.Eventually(t, "a draw", func() bool { return c.Progress().Drawn > 0 })
+		thief := c.As("tap-0")
+		results, err := quorum.New(thief).Reveal(t.Context(), 1, quorum.Opening{Blob: []byte("not the sample")})
+		if err != nil || results[0] == nil {
+			t.Errorf("a false opening got %v, %v", results, err)
+		}
+		if _, err := replicapb.NewReplicaClient(thief.RPC.Dial("replica-0")).StandBy(t.Context(), new(replicapb.Data)); err == nil {
+			t.Error("the key still runs the deadlines")
+		}
+		c.Restart("vault")
+		if sum := c.Settle(); sum.Challenges == 0 || sum.Match != sum.Challenges {
+			t.Errorf("the verdicts are %+v", sum)
+		}
+	})
+}
+
+// With its only tap out of force a cheat puts off its samples, as it could by switching the tap off.
+func TestAWithdrawalSavesNoCheatAndIsSaidOnce(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=5s", "--cheat=other-model=1")
+		c.WaitAnswer("tap-0", short)
+		if err := withdraw(t, c, c.Secrets(evidence.Operator).SigningKey()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(40 * time.Second)
+		for _, line := range c.Status() {
+			if want := map[string]string{"tap-0": "withdrawn", "replica-0": "reveals are overdue"}[line.Name]; !strings.Contains(line.Detail, want) {
+				t.Errorf("status says %+v", line)
+			}
+		}
+		if err := c.Ready("tap-0"); err == nil || !strings.Contains(err.Error(), "withdrawn") {
+			t.Errorf("its /readyz says %v", err)
+		}
+		if n := strings.Count(c.Log("tap-0"), "withdrawn"); n == 0 || n > 4 {
+			t.Errorf("the tap's log has it %d times", n)
+		}
+		c.WaitSealed(c.Amend(c.NewKey("tap-0")))
+		c.WaitAnswer("tap-0", short)
+		if first := c.WaitClosed(1)[0]; first.Verdicts().Mismatch == 0 {
+			t.Errorf("the first epoch is %+v", first)
+		}
 	})
 }

@@ -239,10 +239,15 @@ type placement struct {
 	shape    shard.Shape
 	vaults   []*vaultQueue
 	large    bool // the segment is of a large request, and goes by those vaults' second queues
+
+	leastQuorum int
 }
 
+// quorum returns how many shards confirm a write.
+func (p placement) quorum() int { return max(p.shape.Quorum(), p.leastQuorum) }
+
 // usable reports whether a quorum of the placement's vaults is storing shards. Vaults that are nearly full count too.
-func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
+func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.quorum() }
 
 // choose looks for a placement, going around the ring from position first, and returns it with its number of
 // healthy vaults. A vault counts as healthy if it has at least the given health. The search stops at the first
@@ -282,7 +287,7 @@ func (c *Client) placeFrom(first int) placement {
 		if prompt >= r.codes.Usual.Quorum() {
 			return r.coded(p)
 		}
-		if !r.racked() && prompt >= r.codes.Sturdiest.Quorum() { // That is cheaper than the twin which it would get.
+		if !r.racked() && !p.hasStandIns() && prompt >= r.codes.Sturdiest.Quorum() { // That is cheaper than the twin which it would get.
 			p.shape = r.codes.On(prompt)
 			return p
 		}
@@ -475,7 +480,7 @@ func (s *stripe) note(index int, outcome shardOutcome) (confirmed, possible bool
 			lasting++
 		}
 	}
-	quorum := s.placement.shape.Quorum()
+	quorum := s.placement.quorum()
 	return synced >= quorum && lasting >= s.placement.shape.Data, left >= quorum
 }
 

@@ -187,8 +187,7 @@ func (r *ring) insteadOf(original placement) (p placement, ok bool) {
 	if !ok && !(original.large && r.racked()) {
 		p, ok = r.aroundLateness(original)
 	}
-	p.shape = r.codes.Sturdiest
-	return p, ok
+	return r.sturdiest(p), ok
 }
 
 // aroundLateness returns a placement that has a quorum of prompt vaults, if the original lacks one.

@@ -309,7 +309,7 @@ func (s *stripe) refusals() (refused, quorumLeft bool) {
 			left++
 		}
 	}
-	return refused, left >= s.placement.shape.Quorum()
+	return refused, left >= s.placement.quorum()
 }
 
 // placementOf returns the vaults of a tenant's packs. Gateways choose alike while they see the same vaults fail.

@@ -37,8 +37,24 @@ func (r *ring) coded(p placement) placement {
 	// Data of a sturdy code can refill more empty folders than the usual code could spare, if their disks came back.
 	refilled := countFunc(p.vaults, func(v *vaultQueue) bool { return v.refilled.Load() })
 	tooMany := r.codes.Usual.Parity < refilled && refilled <= r.codes.Sturdiest.Parity
-	if tooMany || countFunc(p.vaults, func(v *vaultQueue) bool { return v.standsIn.Load() }) > 0 {
-		p.shape = r.codes.Sturdiest
+	if tooMany || p.hasStandIns() {
+		return r.sturdiest(p)
+	}
+	return p
+}
+
+// hasStandIns reports whether some of the vaults run on folders that their old disks may yet replace.
+func (p placement) hasStandIns() bool {
+	return slices.ContainsFunc(p.vaults, func(v *vaultQueue) bool { return v.standsIn.Load() })
+}
+
+// sturdiest gives a placement the ring's sturdiest code. If that cannot be read without the stand-ins, it goes on down
+// to plain copies. It keeps that code's quorum, on which readers and repair rely.
+func (r *ring) sturdiest(p placement) placement {
+	p.shape, p.leastQuorum = r.codes.Sturdiest, r.codes.Sturdiest.Quorum()
+	lasting := countFunc(p.vaults, func(v *vaultQueue) bool { return v.answering() && !v.standsIn.Load() })
+	if p.hasStandIns() && 0 < lasting && lasting < p.shape.Data {
+		p.shape = shard.Shape{Data: lasting, Parity: p.shape.Width() - lasting}
 	}
 	return p
 }
@@ -76,7 +92,7 @@ func (v *vaultQueue) answering() bool {
 
 // answering reports whether a quorum of the placement's vaults is.
 func (p placement) answering() bool {
-	return countFunc(p.vaults, (*vaultQueue).answering) >= p.shape.Quorum()
+	return countFunc(p.vaults, (*vaultQueue).answering) >= p.quorum()
 }
 
 // silent is false of a vault that is working through a backlog, which larger shards would only lengthen.
@@ -93,5 +109,8 @@ func (r *ring) aroundSilence(p placement) (_ placement, ok bool) {
 	}
 	other, answering := r.chooseFunc(int(p.recorded.First), r.codes.Usual.Width(), (*vaultQueue).answering)
 	other.shape, other.large = r.codes.On(answering), p.large
-	return other, answering >= other.shape.Quorum()
+	if other.hasStandIns() {
+		other = r.sturdiest(other)
+	}
+	return other, answering >= other.quorum()
 }

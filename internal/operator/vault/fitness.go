@@ -62,7 +62,7 @@ func (v *Vault) checkKeys(extents []shard.Extent) {
 // An empty or old folder may only mean that the disk is not mounted. If the vault can rebuild its shards, that does no harm. If it
 // cannot, the remedy is to put the old disks back, and whatever had been confirmed on their stand-ins would be lost
 // instead. So it waits until it can, or the lost data has been pruned, or somebody removes [provisionalMarker]. If
-// that data is only held, and gateways have a code that can do without the stand-ins, it asks for that code instead.
+// that data is only held, and some vault has kept its disk, it asks instead for a code that can do without the stand-ins.
 //
 // A vault cannot tell by itself that its folder is old, so every vault starts as provisional, and first waits to be vetted.
 // Having caught up once proves little, since whoever knows of the earlier data may start later. So a vault stays provisional until

@@ -25,6 +25,11 @@ func (s State) Withdrawn(st wire.Statement) bool {
 	return false
 }
 
+// KeyWithdrawn reports whether a node's key is such a key.
+func (s State) KeyWithdrawn(n wire.Node) bool {
+	return s.HasSaved((&evidence.Withdrawal{Tap: n.Name, TapKey: n.Key}).Key())
+}
+
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
 func (s State) MustEnd(id wire.LaneID) bool {
 	tap, _ := s.Accord.Node(id.Tap)

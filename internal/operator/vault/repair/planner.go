@@ -369,9 +369,9 @@ func (p *Planner) noteShort(item *repairItem) {
 	for recipe, limit := range item.users {
 		audited = audited && p.committed.isAudited(recipe, limit)
 	}
-	s, rings := &p.state, p.conditions.Rings
+	s := &p.state
 	stuck, missing := item.stuck(), item.missing > 0 && item.certain()
-	if audited && item.lacking < rings.Codes(rings.Current()).Sturdiest.Parity {
+	if audited && item.lacking < item.header.Shape.Width() {
 		s.HeldShort = s.HeldShort || stuck || missing
 	} else {
 		s.Stuck, s.Missing = s.Stuck || stuck, s.Missing || missing

@@ -47,8 +47,8 @@ type State struct {
 	// that some block which may be needed has too few shards, although most peers answer. Missing means that one which was
 	// confirmed for certain has too few, whatever the others hold.
 	Tried, Stuck, Missing bool
-	// HeldShort stands in for those two if the block has been audited, and a write of the sturdiest code could spare all
-	// the vaults that lack it. PeerHeldShort means that a peer says so.
+	// HeldShort stands in for those two if the block has been audited, and some vault still has a shard of it. A write can
+	// then spare all those that lack it. PeerHeldShort means that a peer says so.
 	HeldShort, PeerHeldShort bool
 	PeerCovered              bool // some peer's disk may cover the shards that it lacks
 	// SourcesUnchecked means that the vault has yet to read its recipes, and that no peer has read them either.

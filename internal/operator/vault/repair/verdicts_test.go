@@ -103,7 +103,7 @@ func TestLostDataStopsWritesOnlyUntilItIsAudited(t *testing.T) {
 		audited uint64
 		shards  int
 		stops   bool
-	}{{4, 5, true}, {5, 5, false}, {5, 3, true}} { // No code could do without six stand-ins.
+	}{{4, 5, true}, {5, 5, false}, {5, 1, false}, {5, 0, true}} { // No code could do without nine stand-ins.
 		p, held := New("a", emptyStore{}), map[string]shard.Shard{}
 		for i, name := range letters[1:][:c.shards] {
 			s := header
