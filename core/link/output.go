@@ -311,8 +311,9 @@ func (v *Validator) Check(p *Piece) error {
 	return nil
 }
 
-// LogprobsEnd returns where the last note of log-probabilities ends, or begins if it is cut off.
+// LogprobsEnd returns where the last whole note of log-probabilities ends, or 0.
 func LogprobsEnd(text []byte) int {
+	text = text[:bytes.LastIndexByte(text, noteEnd)+1]
 	start := bytes.LastIndexByte(text, Logprobs.Marker())
 	if start < 0 {
 		return 0

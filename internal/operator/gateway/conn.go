@@ -90,6 +90,7 @@ type exchange struct {
 	whole      bool // all of its request has arrived
 	ended      bool // it has had its last piece
 	isSeed     bool // nobody is waiting for its answer
+	divided    bool // see divide.go
 
 	// These are for a stream that a release schedule holds to its pace.
 	perMetadata time.Duration // how long each byte of its metadata may take; 0 for any other exchange
@@ -234,6 +235,9 @@ func (c *conn) addLocked(e *exchange, p *link.Piece) {
 			c.flushTimer.Reset(smallFrameDelay)
 		}
 		c.next = append(c.next, link.Piece{Exchange: p.Exchange})
+	}
+	if e.divided && e.ended && !p.Finish.Complete() { // Taps let no unstreamed output end so, and no client needs it.
+		c.next[e.pieceIndex] = link.Piece{Exchange: p.Exchange}
 	}
 	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
 		c.next[e.pieceIndex].Server = c.self.Name

@@ -54,6 +54,9 @@ func divideLogprobs(whole link.Piece) (pieces []link.Piece) {
 func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []link.Piece) {
 	whole := *p
 	whole.Text, whole.Metadata = slices.Clone(p.Text), slices.Clone(p.Metadata)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e.divided = true
 	go func() {
 		for pieces := divide(whole); len(pieces) > 0; {
 			pieces = c.addNext(e, pieces)

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -23,6 +25,49 @@ func TestLogProbabilitiesAreDividedEvenlyOrNotAtAll(t *testing.T) {
 		}
 		if len(pieces) != want || !bytes.Equal(joined.Text, text) {
 			t.Errorf("with %d bytes of content, there are %d pieces of %d bytes", content, len(pieces), len(joined.Text))
+		}
+	}
+}
+
+func TestLogProbabilitiesAreDividedValidlyWhereverAChoiceEnds(t *testing.T) {
+	note := link.AppendNote(nil, link.LogprobsNote([]link.Logprob{{Token: make([]byte, 600), Value: -1}}))
+	notes := bytes.Repeat(note, 100)
+	for second := range 40 {
+		text := link.AppendNote(slices.Concat(notes, []byte("first")), link.EndNote(wire.Stop))
+		text = slices.Concat(text, notes, bytes.Repeat([]byte("second"), second))
+		pieces := divideLogprobs(link.Piece{Profile: wire.Hash{1}, Text: text, Finish: wire.Stop})
+		validator := link.NewValidator(&link.Request{MaxTokens: 1 << 15, Prompt: []byte(link.TaskStart)}, 0)
+		for _, p := range pieces {
+			if err := validator.Check(&p); err != nil || len(pieces) != 2 {
+				t.Fatalf("with %d words in the second choice, there are %d pieces: %v", second, len(pieces), err)
+			}
+		}
+	}
+}
+
+// A piece waits for its flush whenever the vaults are slow.
+func TestADividedAnswerEndsValidlyWhileAPieceWaitsForItsFlush(t *testing.T) {
+	note := link.AppendNote(nil, link.LogprobsNote([]link.Logprob{{Token: make([]byte, 600), Value: -1}}))
+	for name, end := range map[string]func(*conn){
+		"its client leaves":   func(c *conn) { c.cancel(1) },
+		"the vaults are full": (*conn).endAll,
+	} {
+		for flushed := range 2 {
+			c, e := newConn(&gateway{self: new(node.Self)}, nil, nil), &exchange{cancel: func() {}, divided: true}
+			c.open[1] = e
+			whole := link.Piece{Exchange: 1, Profile: wire.Hash{1}, Text: bytes.Repeat(note, 500), Finish: wire.Stop}
+			validator := link.NewValidator(&link.Request{MaxTokens: 1 << 15, Prompt: []byte(link.TaskStart)}, 0)
+			pieces := c.addNext(e, divideLogprobs(whole))
+			for range flushed {
+				validator.Check(&c.next[0])
+				c.next = nil
+				pieces = c.addNext(e, pieces)
+			}
+			end(c)
+			left := c.addNext(e, pieces)
+			if err := validator.Check(&c.next[0]); err != nil || left != nil || c.next[0].Finish == wire.Open {
+				t.Errorf("%s after %d pieces, and it ends as %v: %v", name, flushed, c.next[0].Finish, err)
+			}
 		}
 	}
 }
