@@ -375,8 +375,8 @@ func (x *exchange) leastDelivered(bytes uint64) uint64 {
 func (s *session) oldestHeld() uint64 {
 	oldest := uint64(math.MaxUint64)
 	for _, c := range s.conns {
-		if held := c.padding.held; len(held) > 0 {
-			oldest = min(oldest, held[0].oldest)
+		for _, h := range c.padding.held {
+			oldest = min(oldest, h.oldest)
 		}
 	}
 	return oldest
