@@ -182,7 +182,8 @@ func (s *session) runTicks(ctx context.Context) {
 }
 
 // releaseCommitted hands over the ticks whose records are committed, and returns the others, which must wait for the next
-// tick. The operator might have made them late, by keeping the replicas busy, so each counts as a stall.
+// tick. The operator might have made them late, by keeping the replicas busy, so each counts as a stall,
+// unless it waits only for the tap's own disk.
 func (s *session) releaseCommitted(committing []*commit) []*commit {
 	for err := s.writer.Err(); len(committing) > 0; committing = committing[1:] {
 		if m := committing[0]; s.writer.IsSafe(m.end) {
@@ -196,7 +197,8 @@ func (s *session) releaseCommitted(committing []*commit) []*commit {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	late := len(committing)
+	_, committed := s.writer.Sizes()
+	late := len(slices.DeleteFunc(slices.Clone(committing), func(m *commit) bool { return m.end <= committed }))
 	if s.writer.Err() != nil { // All that anybody can still choose is whether the wait ends at this tick.
 		late = min(late, 1)
 	}
