@@ -40,7 +40,17 @@ func (p *prober) earliestStart(ctx context.Context, epoch uint64) time.Time {
 	if len(ages) < 2 { // One may lie.
 		return time.Time{}
 	}
-	return asked.Add(-slices.Max(ages))
+	return asked.Add(-greatestAge(ages, len(replicas)))
+}
+
+// greatestAge returns the most that an epoch's age can be, by the ages that some of the replicas give. A majority saw
+// it begin. If two of those must be among these, the greatest is left out, since it may be a lie.
+func greatestAge(ages []time.Duration, replicas int) time.Duration {
+	slices.Sort(ages)
+	if minority := (replicas - 1) / 2; len(ages)-minority >= 2 {
+		return ages[len(ages)-2]
+	}
+	return ages[len(ages)-1]
 }
 
 // hasSighting reports whether [probeCounters.openSince] has any sighting to place.
