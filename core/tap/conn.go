@@ -110,13 +110,15 @@ func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Lim
 	go func() { drop(c.send(live)) }()
 	go func() {
 		drop(c.receive(live))
-		c.committing <- c.disconnect()
+		end := c.disconnect()
+		if c.heard.Load() != 0 {
+			s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+		}
+		c.committing <- end
 		close(c.committing)
 	}()
 	c.releaseAll(ctx)
-	if c.heard.Load() != 0 {
-		s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
-	} else if ctx.Err() == nil {
+	if c.heard.Load() == 0 && ctx.Err() == nil {
 		refusals.Do(func() { // not every time, since the tap tries again several times a second
 			s.self.Log.Warn("a gateway hangs up before it says anything; if this goes on, its accord may lack this tap's key", "gateway", gateway)
 		})

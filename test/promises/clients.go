@@ -68,6 +68,8 @@ type exchange struct {
 	resumable                   bool          // it may move to another gateway after some text
 	timeout                     time.Duration // when the client hangs up
 
+	mayHaveMoved func() bool // see moves.go
+
 	sent      time.Time
 	request   []byte // in canonical form
 	got       verify.Response
@@ -144,7 +146,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	}
 	x.request, _ = r.accord.Request(x.path, x.body)
 	x.got = verify.NewResponse(x.path, x.body)
-	x.sent = time.Now()
+	x.sent, x.mayHaveMoved = time.Now(), r.watchMoves(x)
 	ending := "unanswered"
 	if response, err := client.Do(request); err == nil {
 		ending = r.receive(x, response)
@@ -165,6 +167,13 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	}
 	if x.steady && !r.repeats.agree(x.body, answer{text: x.got.Bytes, ending: x.ending}) {
 		r.violate("resumed", "%v got %d bytes, which are not those of the same request before", x, len(x.got.Bytes))
+	}
+	if x.ending.Complete() { // Any other call may yet move, until its tap sees that the client has gone.
+		moved := x.mayHaveMoved()
+		x.mayHaveMoved = func() bool { return moved }
+		if moved {
+			r.count("whole answers that may have moved", 1)
+		}
 	}
 	if x.receipt != "" {
 		r.answers.add(x)
@@ -268,13 +277,12 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	if r.accord.Scheduled() && !r.checkScheduled(x, &receipt) {
 		return
 	}
-	x.resumable = x.resumable || x.stream && x.sent.UnixNano() < r.movesUntil.Load()
 	fresh := receipt.Size(len(x.got.Bytes) - x.receipted)
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.
 	onePiece := !x.stream && x.path != verify.EmbeddingsPath
 	size := pieceSize{bytes: receipt.Size(0), exact: x.everyRelease || onePiece, text: len(x.got.Bytes)}
 	if size.exact {
-		size.bytes, size.exact = fresh, !x.resumable // A second gateway's piece may also have text that the client had.
+		size.bytes, size.exact = fresh, !x.mayHaveMoved() // A second gateway's piece may repeat some text.
 	}
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending

@@ -35,11 +35,11 @@ type answers struct {
 }
 
 type answer struct {
-	request   verify.Hash
-	text      []byte
-	ending    verify.Ending
-	resumable bool // these two are as in exchange
-	path      string
+	request      verify.Hash
+	text         []byte
+	ending       verify.Ending
+	mayHaveMoved func() bool // these two are as in exchange
+	path         string
 }
 
 func (a *answers) add(x *exchange) {
@@ -51,7 +51,7 @@ func (a *answers) add(x *exchange) {
 	if len(a.bySalt)%100 == 0 {
 		a.receipts = append(a.receipts, "")
 	}
-	a.bySalt[x.salt] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending, x.resumable, x.path}
+	a.bySalt[x.salt] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending, x.mayHaveMoved, x.path}
 	a.receipts[len(a.receipts)-1] = x.receipt
 	a.noteFurthest(x)
 }
@@ -206,7 +206,7 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 			r.count("openings compared with what a client sent and got", 1)
 			r.count("openings compared with a call to "+got.path, 1)
 			// Of a resumed call's exchanges, only one need have all of its text.
-			partial := got.resumable && !o.Ending.Complete()
+			partial := got.mayHaveMoved() && !o.Ending.Complete()
 			if partial && !c.ByByte && len(o.Text) < len(got.text) {
 				r.count("openings of an exchange whose call was resumed", 1)
 			}

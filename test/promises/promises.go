@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -101,7 +100,7 @@ type run struct {
 	served       [taps]latest    // when the last request that each link answered whole was sent
 	failed       latest          // when the last request was sent that failed through no fault of its client
 	exchanging   atomic.Int64    // how many exchanges are open
-	movesUntil   atomic.Int64    // a stream that is sent before this Unix time may lose its gateway to a fault
+	endings      endings         // of the taps' connections
 	quiet        atomic.Bool     // a scenario has suspended the ordinary load
 	majorityLost atomic.Bool     // a majority of the replicas' disks has been wiped, so the office must raise its alarm
 	outages      []time.Duration // that the standing must show
@@ -194,9 +193,7 @@ func (r *run) startLoad(ctx context.Context) (stop func()) {
 // disturb injects faults, and checks the calm after them. It reports whether the run can go on.
 func (r *run) disturb(ctx context.Context, faults func()) bool {
 	began, changes := time.Now(), r.total(clockChanges)
-	r.movesUntil.Store(math.MaxInt64)
 	faults()
-	r.movesUntil.Store(time.Now().Add(10 * time.Second).UnixNano())
 	if r.total(clockChanges) == changes {
 		r.noteOutages(began)
 	}
