@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -248,25 +249,58 @@ type rosterEnactCmd struct {
 	rosterDirFlag
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
+	NewKey   string `type:"existingfile" placeholder:"FILE" help:"Your new register.key, if the edition brings it in and it was not made here with \"keys new --replacing\"."`
 	Force    bool   `help:"Sign even if a site that leaves may have been over its budget for compute since the proposal."`
+}
+
+// checkHolds refuses a new key for the office that it is not known to hold. Its holder would sign all later editions.
+func (c rosterEnactCmd) checkHolds(key wire.Key) error {
+	if c.NewKey != "" {
+		secrets, err := config.LoadSecrets(c.NewKey)
+		if err == nil && secrets.Public() != key {
+			err = fmt.Errorf("the office's key in %s is not that of %s", c.Proposal, c.NewKey)
+		}
+		return err
+	}
+	if keys := filepath.Dir(site.Dir(c.Dir).Key(accord.RegisterName)); key != accord.NextKey(keys, accord.RegisterName) {
+		return fmt.Errorf(`the office's key in %s is not the one that "tapseal keys new --replacing %s" last made: `+
+			"if it is yours, name its .key file with --new-key", c.Proposal, keys)
+	}
+	return nil
 }
 
 // checkLeaving keeps an operator from holding its proposal back, and training meanwhile. The proposal has the date
 // after which a site's compute no longer counts.
 func (c rosterEnactCmd) checkLeaving(ctx context.Context, roster evidence.Roster, e *evidence.Edition) error {
-	folder := ClientFlags{Dir: c.Dir}
 	for i, was := range roster.Draft().Sites {
 		s := e.Sites[i]
 		if !s.HasLeft() || s.Left.Equal(was.Left) || c.Force {
 			continue
 		}
-		v := *register.ReadSite(ctx, folder.registerConfig(slog.New(slog.DiscardHandler), nil), s)
-		if a, err := config.LoadAccord(site.Dir(c.Dir).Site(s.Name).Accord()); v.Accord == nil && err == nil {
-			v.Accord = a // Even with no key to ask with, that says whether the site has a budget.
+		err := c.checkMayLeave(ctx, s)
+		if errors.Is(err, register.ErrUnjudged) {
+			fmt.Printf("Signing waits until %s has archived the epoch in which it leaves, unless you add --force.\n", s.Name)
+			if !c.Sign {
+				continue
+			}
 		}
-		if err := v.CheckMayLeave(s); err != nil {
-			return errors.Join(fmt.Errorf("%w; to let it leave all the same, add --force", err), v.Err)
+		for began := time.Now(); errors.Is(err, register.ErrUnjudged) && sleep.For(ctx, time.Second+time.Since(began)/30); {
+			err = c.checkMayLeave(ctx, s)
 		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c rosterEnactCmd) checkMayLeave(ctx context.Context, s evidence.Site) error {
+	v := *register.ReadSite(ctx, ClientFlags{Dir: c.Dir}.registerConfig(slog.New(slog.DiscardHandler), nil), s)
+	if a, err := config.LoadAccord(site.Dir(c.Dir).Site(s.Name).Accord()); v.Accord == nil && err == nil {
+		v.Accord = a // Even with no key to ask with, that says whether the site has a budget.
+	}
+	if err := v.CheckMayLeave(s); err != nil {
+		return errors.Join(fmt.Errorf("%w; to let it leave all the same, add --force", err), v.Err)
 	}
 	return nil
 }
@@ -295,9 +329,10 @@ func (c rosterEnactCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys, present := filepath.Dir(site.Dir(c.Dir).Key(accord.RegisterName)), roster.Signers(&e).Office
-	if made := cmp.Or(accord.NextKey(keys, accord.RegisterName), e.Office); e.Office != present && e.Office != made {
-		return fmt.Errorf(`the office's key in %s is not the one that "tapseal keys new --replacing %s" last made`, c.Proposal, keys)
+	if e.Office != roster.Signers(&e).Office {
+		if err := c.checkHolds(e.Office); err != nil {
+			return err
+		}
 	}
 	e.OfficeSignature = e.Sign(key) // Without --sign, this never leaves the process.
 	next, err := roster.With(e)

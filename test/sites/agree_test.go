@@ -2,6 +2,7 @@ package sites
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"strings"
@@ -51,6 +52,17 @@ func closeLink(c *bubble.Cluster) (last uint64, reopen func()) {
 	return last, reopen
 }
 
+// waitProbed waits until a period has the receipts that it needs to pass. Probes come at random, so one in twenty
+// periods of a few seconds has too few.
+func waitProbed(t *testing.T, c *bubble.Cluster, from time.Time) {
+	t.Helper()
+	bubble.Eventually(t, "two checkers' receipts", func() bool {
+		time.Sleep(time.Second)
+		links := c.StandingBetween(from, time.Time{}).Claims.Coverage.Links
+		return len(links) > 0 && links[0].Receipts > 0
+	})
+}
+
 func (p *provider) leave(site int, last uint64) {
 	p.publish(func(e *evidence.Edition) {
 		e.Sites[site].Left, e.Sites[site].LastEpoch = time.Now().Truncate(time.Second), last
@@ -58,7 +70,17 @@ func (p *provider) leave(site int, last uint64) {
 	time.Sleep(2 * time.Second)
 }
 
-func (p *provider) checkMayLeave() error {
+// checkMayLeave waits for the answer, as "roster enact" does.
+func (p *provider) checkMayLeave() (err error) {
+	bubble.Eventually(p.t, "the epoch in which the site leaves", func() bool {
+		time.Sleep(time.Second / 2)
+		err = p.checkMayLeaveNow()
+		return !errors.Is(err, register.ErrUnjudged)
+	})
+	return err
+}
+
+func (p *provider) checkMayLeaveNow() error {
 	r := p.newRegister()
 	r.Read(p.t.Context())
 	roster, views := r.Sites()
@@ -126,6 +148,7 @@ func TestAPeriodAfterASitesLastEpochLacksItButWarnsOfItsViolation(t *testing.T) 
 		last, _ := closeLink(p.sites[1])
 		span := recount.Span{From: time.Now()}
 		p.sites[0].Chat(150)
+		waitProbed(t, p.sites[0], span.From)
 		p.sites[0].Settle()
 		p.leave(1, last)
 		j := p.agreed(span)
@@ -226,7 +249,7 @@ func TestEveryReaderJudgesEachPeriodOfAFaultyHistoryAlike(t *testing.T) {
 		p := newProvider(t, []string{"--epoch=2s"})
 		c, marks := p.sites[0], []time.Time{{}}
 		for _, happens := range []func(){
-			func() {},
+			func() { waitProbed(t, c, time.Time{}) },
 			func() { c.Crash("replica-1", "checker-0"); c.Restart("replica-1", "checker-0") },
 			func() { cheatOnce(c) },
 			func() { c.Kill("tap"); time.Sleep(15 * time.Second); c.Restart("tap") },

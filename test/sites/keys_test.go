@@ -1,7 +1,6 @@
 package sites
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -68,9 +66,14 @@ func TestARosterTakesNoKeyThatItsPartyDidNotMake(t *testing.T) {
 
 func TestAnOfficeThatHasMadeNoNewKeyEnactsNone(t *testing.T) {
 	f := newRosterFolder(t)
-	var broken error
-	if f.enact("--office="+f.newKey("register")) == "" {
-		broken = errors.New("a stranger's key was enacted")
+	f.want("--new-key", "--office="+f.newKey("register"))
+
+	elsewhere, proposal := t.TempDir(), filepath.Join(t.TempDir(), "proposal")
+	harness.Must(t, "keys", "new", "--dir", elsewhere, "register")
+	harness.Must(t, "roster", "propose", "--dir", f.dir, "--out", proposal, "--office", elsewhere+"/register.pub")
+	enact := []string{"roster", "enact", "--dir", f.dir, proposal, "--sign", "--new-key"}
+	if harness.Run(t, append(enact, f.dir+"/keys/register.key")...).Exit == 0 {
+		t.Fatal("another key's file was taken for it")
 	}
-	knownbug.Shows(t, broken, "a stranger's key")
+	harness.Must(t, append(enact, elsewhere+"/register.key")...)
 }

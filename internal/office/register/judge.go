@@ -1,6 +1,7 @@
 package register
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -216,6 +217,9 @@ func (d departure) wasLongBefore(epoch uint64) bool {
 	return p.Compute.Declared() && !e.Unverified && d.site.Left.Sub(e.Time) > usual
 }
 
+// ErrUnjudged means that it is too soon to say whether a site may leave.
+var ErrUnjudged = errors.New("the epoch in which it leaves has yet to be judged")
+
 // CheckMayLeave returns an error unless the site is known to have kept to any budget for compute since the date on
 // which its entry has it leave.
 func (v *View) CheckMayLeave(s evidence.Site) error {
@@ -224,10 +228,14 @@ func (v *View) CheckMayLeave(s evidence.Site) error {
 		return fmt.Errorf("%s cannot be read, so it may have been over its budget for compute since this proposal", s.Name)
 	}
 	counted := departure{View: v, site: s}.lastEpoch()
+	judged := slices.ContainsFunc(v.Epochs, func(e *evidence.Summary) bool { return e.Time.After(s.Left) && e.Archived() })
 	s.Left = v.present(time.Now())
 	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
 		return fmt.Errorf("%s was over its budget for compute in epoch %d, after this proposal: have it proposed again",
 			s.Name, last)
+	}
+	if accounted && !judged && counted == s.LastEpoch { // Otherwise its record already ends in doubt.
+		return fmt.Errorf("%s: %w", s.Name, ErrUnjudged)
 	}
 	return nil
 }
