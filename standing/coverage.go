@@ -76,7 +76,7 @@ type LinkCoverage struct {
 
 	declared, unrecorded time.Duration // how long in the period the accord had the link, and how much of that was not recorded
 	expected             float64       // how many probes each checker should have sent while it was recorded, by the terms of that time
-	before               []CoverageGap // the link's own gaps within a [wire.Policy.BudgetWindow] before the period
+	before               []CoverageGap // the link's silences within a [wire.Policy.BudgetWindow] before the period
 }
 
 // ReportedProbes is one checker's own statement about its probes of one link. Nobody else has confirmed it.
@@ -243,7 +243,7 @@ func measureLink(a *wire.Accord, tap string, timeline Timeline, p Period) LinkCo
 		keep--
 	}
 	for _, g := range l.Gaps[:keep] {
-		if g.Cause == LinkSilent && -g.at.To < g.policy.BudgetWindow.Duration {
+		if g.Cause != InspectionDown && -g.at.To < g.policy.BudgetWindow.Duration {
 			l.before = append(l.before, g)
 		}
 	}

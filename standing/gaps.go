@@ -104,9 +104,11 @@ func (c *CoverageClaim) gapDoubts() (doubts []string) {
 				downNow = g.length()
 			}
 		}
-		if gaps := l.wholeGaps(LinkSilent); l.overBudget(gaps, l.before...) {
+		own := slices.DeleteFunc(slices.Clone(l.before), func(g CoverageGap) bool { return g.Cause != LinkSilent })
+		if gaps := l.wholeGaps(LinkSilent); l.overBudget(gaps, own...) {
 			over, budget = append(over, l.Tap), gaps[len(gaps)-1].policy.GapBudget.Duration
-		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) {
+		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) ||
+			l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp), l.before...) {
 			oftenDown = true
 		}
 	}
