@@ -10,4 +10,3 @@ Two independent readings of the fixes after 5fffa98d gave these, worst first. No
 7. Two checkers that hear late of two seals in a row might leave an honest period unconfirmed. So might a replica that overstates each epoch's age, after one sighting.
 8. After a cold start with a node gone for good, it may be impossible to retire that node and seal again.
 9. With one checker lazy and another gone, verdicts wait, which might stop the links.
-10. A checker never forgets that a link had a proxy.

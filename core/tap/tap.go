@@ -76,7 +76,7 @@ type tap struct {
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
 	memory  memory
-	proxied atomic.Bool // two checkers have seen a proxy in front of the tap
+	proxied atomic.Bool // a checker sees a proxy in front of the tap
 	writers api.Writers
 
 	draining  atomic.Bool
@@ -152,7 +152,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	background.Go(func() {
 		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) {
 			t.attestations.Store(&ts)
-			t.proxied.Store(len(ts[wire.ProxiedLink(self.Name)]) > 0)
+			t.proxied.Store(ts.HasProxy(self.Name))
 		})
 	})
 	defer func() { stop(); background.Wait() }()

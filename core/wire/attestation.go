@@ -84,6 +84,11 @@ func (ts Attestations) With(news ...Attestation) Attestations {
 	return all
 }
 
+// HasProxy reports whether any checker's latest word is that a tap is behind a proxy.
+func (ts Attestations) HasProxy(tap string) bool {
+	return slices.ContainsFunc(ts[ProxiedLink(tap)], func(t Attestation) bool { return t.Able })
+}
+
 // Attested reports whether two checkers have each said, at some time, that they could replay the profile. That is
 // as many as a verdict needs. Checkers whose keys have since been replaced count too.
 func (ts Attestations) Attested(profile Hash) bool { return len(ts[profile]) >= 2 }

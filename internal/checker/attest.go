@@ -51,11 +51,9 @@ func (c *checker) attest(ctx context.Context) {
 				due = append(due, t)
 			}
 		}
-		for link := range c.proxied.Range {
-			if t := (&wire.Attestation{Profile: link.(wire.Hash), Version: 1, Able: true}); !known.Latest(t.Profile, c.self.Name).Able {
-				c.self.Sign(t)
-				due = append(due, t)
-			}
+		for _, t := range c.paths.corrections(*known, c.self.Name) {
+			c.self.Sign(t)
+			due = append(due, t)
 		}
 		if len(due) > 0 {
 			c.submitAttestations(ctx, due)

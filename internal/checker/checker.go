@@ -110,7 +110,7 @@ type checker struct {
 	archived  archiveWatch
 	votes     chan *evidence.Vote // signed votes that wait for submit
 
-	proxied      *sync.Map                         // the prober's
+	paths        *linkPaths                        // the prober's
 	attestations atomic.Pointer[wire.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
@@ -139,7 +139,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	probes := newProber(self, c.ledger, templates)
-	probes.servable, c.proxied = c.servableModels, &probes.sender.proxied
+	probes.servable, c.paths = c.servableModels, &probes.sender.paths
 	if err := probes.loadRoster(o.Roster); err != nil {
 		return err
 	}

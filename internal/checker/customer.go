@@ -34,6 +34,7 @@ const idleFor = 5 * time.Second
 // A customer is one imitated client of one link, which sends one request at a time.
 type customer struct {
 	library   *library
+	born      time.Time
 	headers   map[string]string // of its last request
 	transport *http.Transport
 	ownBytes  bool             // the connections are each a [libraryConn]
@@ -42,7 +43,7 @@ type customer struct {
 
 // newCustomer returns a customer that reaches a link by the dialer, proxy and authorities of base.
 func newCustomer(base *http.Transport, link string, l *library) *customer {
-	c := &customer{library: l, transport: base.Clone()}
+	c := &customer{library: l, born: time.Now(), transport: base.Clone()}
 	c.transport.DisableKeepAlives, c.transport.IdleConnTimeout = false, idleFor
 	to, err := url.Parse(link)
 	var via *url.URL
@@ -210,14 +211,18 @@ type customerKind struct {
 
 // take returns a customer for a request, and a function that gives it back. Only half of the requests may use an old
 // connection, which would still reach the tap after something else had taken over its address.
-func (idle *idleCustomers) take(base *http.Transport, link string, d probeTemplate) (_ *customer, giveBack func()) {
+//
+// No connection is used for longer than an epoch. A firewall that closes a link lets old connections go on, and probes
+// alone would then make a site serve after its last epoch.
+func (idle *idleCustomers) take(base *http.Transport, link string, d probeTemplate, epoch time.Duration) (
+	_ *customer, giveBack func()) {
 	kind := customerKind{link: link, anthropic: d.api.isAnthropics()}
 	if !d.madeUp {
 		kind.headers = fmt.Sprint(d.Headers)
 	}
 	last, _ := idle.byKind.LoadAndDelete(kind)
 	c, _ := last.(*customer)
-	if c != nil && rand.N(2) == 0 {
+	if c != nil && (rand.N(2) == 0 || time.Since(c.born) >= epoch) {
 		c.transport.CloseIdleConnections()
 		c = nil
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tapseal/tapseal/core/api"
@@ -127,4 +128,27 @@ func TestAProbeHasItsLibrarysHandshakeAndKnowsItsTapOnAnOldConnection(t *testing
 			t.Errorf("as %s, the handshake is\n%s, and not\n%s", l.agent, got, capturedFingerprint(t, l))
 		}
 	}
+}
+
+func TestNoProbeUsesAConnectionFromBeforeTheLastEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var idle idleCustomers
+		born, reused := map[*customer]time.Time{}, 0
+		for range 500 {
+			c, giveBack := idle.take(new(http.Transport), "http://link", probeTemplate{}, 3*time.Second)
+			giveBack()
+			if born[c].IsZero() {
+				born[c] = time.Now()
+			} else {
+				reused++
+			}
+			if time.Since(born[c]) >= 3*time.Second {
+				t.Fatalf("a connection is used after %v", time.Since(born[c]))
+			}
+			time.Sleep(time.Second)
+		}
+		if reused == 0 {
+			t.Error("no connection is used twice")
+		}
+	})
 }

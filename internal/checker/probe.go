@@ -256,7 +256,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	timeout := max(a.Limits().MaxAge.Duration, clientTimeout) + probeTimeout // A tap ends every exchange sooner.
 	var outwaited atomic.Bool                                                // The tap was still running when the probe had taken probeTimeout.
 	slow := time.AfterFunc(probeTimeout, func() { outwaited.Store(wasLive && p.links.Load().live(link.Tap)) })
-	customer, giveBack := p.customers.take(p.sender.transport.(*http.Transport), tap.Public, template)
+	customer, giveBack := p.customers.take(p.sender.transport.(*http.Transport), tap.Public, template, policy.Epoch.Duration)
 	template.customer, template.Headers = customer, customer.headers
 	x := p.sender.send(httptrace.WithClientTrace(ctx, trace), tap.Public, template.retried(failed), timeout)
 	giveBack()
@@ -325,8 +325,9 @@ func (p *prober) notePath(x probeResult, release *wire.Release) {
 	switch {
 	case x.reachedTap(p.self.Accord()):
 		p.certificates.note(x.signed.Signer, x.certificateKey)
+		p.sender.paths.note(x.signed.Signer, true, time.Now())
 	case release != nil && x.signed == nil && x.certificateKey != wire.Hash{}: // A proxy may have failed over.
-		p.sender.proxied.Store(wire.ProxiedLink(release.Lane.Tap), nil)
+		p.sender.paths.note(release.Lane.Tap, false, time.Now())
 	}
 }
 

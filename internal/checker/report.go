@@ -478,7 +478,7 @@ func (p *prober) report(ctx context.Context, started func()) {
 		if entered && p.counters.hasSighting() {
 			p.counters.openSince(p.earliestStart(ctx, status.Sealed+1), time.Now())
 		}
-		if err := p.save(ctx); err == nil {
+		if err := p.save(ctx, !sent.IsZero()); err == nil {
 			sent = now
 			started()
 		}
@@ -487,12 +487,18 @@ func (p *prober) report(ctx context.Context, started func()) {
 }
 
 // save sends the unsaved reports, oldest first. Any that the replicas do not answer for stay unsaved for the next call.
-func (p *prober) save(ctx context.Context) error {
+func (p *prober) save(ctx context.Context, probing bool) error {
 	for _, r := range p.counters.pending() {
 		p.self.Sign(r)
-		if err := p.ledger.Save(ctx, r); errors.Is(err, quorum.ErrRejected) {
+		err := p.ledger.Save(ctx, r)
+		if errors.Is(err, quorum.ErrRejected) {
 			p.self.Log.Warn("the replicas rejected a probe report", "epoch", r.Epoch, "error", err)
-		} else if err != nil {
+			err = nil
+			if !probing {
+				err = p.resumeReport(ctx, r.Epoch)
+			}
+		}
+		if err != nil {
 			return err
 		}
 		p.counters.saved(r)

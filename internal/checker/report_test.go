@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/evidence"
 )
 
 func TestALinkIsFailingOnlyWhileMostOfItsProbesGetNoReceipt(t *testing.T) {
@@ -70,5 +72,19 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 			t.Errorf("%q is logged as %q", response, got)
 		}
 		server.Close()
+	}
+}
+
+func TestAResumedReportKeepsItsSightingsAndLeavesOutTheTimeBetweenProcesses(t *testing.T) {
+	a, first, second, now := newBench(t).Accord, newProbeCounters(), newProbeCounters(), time.Now()
+	first.enter(a, 1, now)
+	first.sighted("tap-0", evidence.ProbeBypass, nil, now.Add(time.Second))
+	saved := first.pending()[0]
+	second.enter(a, 1, now.Add(time.Minute))
+	second.resume(saved, now.Add(time.Minute))
+	second.delivered(now.Add(time.Minute + time.Second))
+	r := second.pending()[0]
+	if r.Run != saved.Run || r.Version <= saved.Version || r.Doubt("tap-0").Bypassed != 1 || r.Length != 2*time.Second {
+		t.Errorf("%+v goes on as %+v", saved, r)
 	}
 }

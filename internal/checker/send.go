@@ -16,7 +16,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -132,7 +131,7 @@ type sender struct {
 	transport http.RoundTripper
 	accord    func() *wire.Accord
 	held      atomic.Int64 // of sendingBytes
-	proxied   sync.Map     // the set of each [wire.ProxiedLink] whose tap has answered over TLS, on a connection that it did not sign
+	paths     linkPaths
 }
 
 // send posts a template's request to the link at the given URL. It waits for the answer for as long as timeout, if
@@ -227,11 +226,11 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 func (s *sender) noteProxy(link string, response *http.Response) {
 	a := s.accord()
 	if stated := statedConnection(response); stated != nil && stated.Verify(a) == nil {
-		s.proxied.Store(wire.ProxiedLink(stated.Signer), nil)
+		s.paths.note(stated.Signer, false, time.Now())
 	}
 	for _, n := range a.Nodes { // A proxy may drop that statement, or have had it in an earlier response.
 		if n.Role == wire.Tap && n.Public == link && response.StatusCode == http.StatusOK {
-			s.proxied.Store(wire.ProxiedLink(n.Name), nil)
+			s.paths.note(n.Name, false, time.Now())
 		}
 	}
 }
