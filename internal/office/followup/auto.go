@@ -70,19 +70,23 @@ func (w *watcher) round(ctx context.Context, oldest uint64) error {
 	return errors.Join(unread, err)
 }
 
-// orderSuspects orders the reserves that the violations call for, beginning with the earliest violation.
-func (w *watcher) orderSuspects(ctx context.Context, l *Listing) error {
-	var chosen []*Reserve
+// choose returns the reserves that the violations call for, beginning with the earliest violation.
+func (w *watcher) choose(l *Listing) (chosen []*Reserve) {
 	for _, failedIn := range slices.Sorted(maps.Keys(w.counted)) {
 		for _, link := range suspects(w.counted[failedIn]) {
 			for i := range l.Reserves {
-				r, room := &l.Reserves[i], 2*(l.Waiting+len(chosen)) < l.Quota
+				r, room := &l.Reserves[i], l.Waiting+len(chosen) < l.Quota/2
 				if room && r.Link == link && r.Epoch <= failedIn && r.State == Held && !slices.Contains(chosen, r) {
 					chosen = append(chosen, r)
 				}
 			}
 		}
 	}
+	return chosen
+}
+
+func (w *watcher) orderSuspects(ctx context.Context, l *Listing) error {
+	chosen := w.choose(l)
 	refusals, err := w.order(ctx, l, chosen) // Only the next seal can lift a refusal.
 	for _, r := range chosen {
 		if r.State == Ordered {
