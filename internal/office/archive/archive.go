@@ -18,6 +18,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,7 @@ type document struct {
 	check func(context.Context, []byte) error // errUnsound condemns the bytes, and any other error says nothing of them
 }
 
-// An archiver fills a folder. The atomic fields are metrics, and the rest belongs to the goroutine that calls pass.
+// An archiver fills a folder. The atomic fields are metrics, and all others but listed belong to the goroutine that calls pass.
 type archiver struct {
 	self   *node.Self
 	ledger *ledger.Client
@@ -63,6 +64,10 @@ type archiver struct {
 	reread  string               // the last file that was read again, in the order of names
 	trouble map[string]trouble   // for each file that could not be judged at the last attempt
 	frozen  uint64               // the last epoch that is known to take no more votes
+
+	late map[uint64]*lateVotes
+
+	listed sync.Map // the set of epochs in which late votes have just been listed
 
 	missing, unsound atomic.Int64
 }
@@ -81,11 +86,20 @@ func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint6
 		func() float64 { return float64(a.missing.Load()) })
 	self.Gauge("archive_unsound_objects", "Objects in the archive that are not the evidence that their names say.",
 		func() float64 { return float64(a.unsound.Load()) })
-	for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(self.Policy().Epoch.Duration/2, maxPause) {
+	a.late = map[uint64]*lateVotes{}
+	var following sync.WaitGroup
+	defer following.Wait()
+	for _, replica := range self.Accord().Names(wire.Replica) {
+		following.Go(func() { a.followLateVotes(ctx, replica) })
+	}
+	for ; ctx.Err() == nil; a.pause(ctx) {
 		// Ask the replicas in turn, so that no single one can hold the archive back.
 		a.ledger.AskAnother()
 		archived, statusErr := a.ledger.LastArchived(ctx) // It is proved, so a liar cannot have a bundle stored before it is final.
 		a.frozen = max(a.frozen, min(archived, accepted()))
+		if statusErr == nil {
+			statusErr = a.countLateVotes(ctx)
+		}
 		documents, err := a.documents()
 		if err == nil {
 			err = a.pass(ctx, documents)
@@ -94,6 +108,11 @@ func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint6
 			self.Log.Error("cannot archive; retrying", "missing", a.missing.Load(), "error", err)
 		}
 	}
+}
+
+// pause waits for the time between passes, and reports whether ctx has outlasted it.
+func (a *archiver) pause(ctx context.Context) bool {
+	return sleep.For(ctx, min(a.self.Policy().Epoch.Duration/2, maxPause))
 }
 
 // documents returns all that the archive should hold by now: the accord as it stands, and then the bundles, oldest first.
@@ -117,25 +136,26 @@ func (a *archiver) documents() ([]document, error) {
 	}}
 	for epoch := uint64(1); epoch <= a.frozen; epoch++ {
 		documents = append(documents, document{
-			name:  fmt.Sprintf("epoch-%010d.bundle", epoch),
-			fetch: func(ctx context.Context) ([]byte, error) { return a.fetchBundle(ctx, epoch) },
-			check: func(ctx context.Context, data []byte) error { return a.checkBundle(ctx, epoch, data) },
+			name:  bundleName(epoch),
+			fetch: func(ctx context.Context) ([]byte, error) { return encoded(a.ledger.FinalBundle(ctx, epoch)) },
+			check: func(ctx context.Context, data []byte) error { return a.checkBundle(ctx, epoch, 0, data) },
 		})
 	}
-	return documents, nil
+	return append(documents, a.lateDocuments()...), nil
 }
 
-func (a *archiver) fetchBundle(ctx context.Context, epoch uint64) ([]byte, error) {
-	bundle, err := a.ledger.FinalBundle(ctx, epoch)
+func bundleName(epoch uint64) string { return fmt.Sprintf("epoch-%010d.bundle", epoch) }
+
+func encoded(bundle *evidence.Bundle, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
 	return wire.Marshal(bundle), nil
 }
 
-// checkBundle verifies a bundle as "tapseal verify" does, and checks that it has the epoch's published root. Sound bundles of
-// one epoch need not be the same bytes, since each replica signs its own.
-func (a *archiver) checkBundle(ctx context.Context, epoch uint64, data []byte) error {
+// checkBundle verifies a bundle as "tapseal verify" does, and checks that it has the epoch's published root, and at least
+// so many votes. Sound bundles of one epoch need not be the same bytes, since each replica signs its own.
+func (a *archiver) checkBundle(ctx context.Context, epoch uint64, votes int, data []byte) error {
 	published, err := a.ledger.Seal(ctx, epoch)
 	if err != nil {
 		return err
@@ -150,6 +170,9 @@ func (a *archiver) checkBundle(ctx context.Context, epoch uint64, data []byte) e
 	}
 	if seal := &bundle.Published.Seal; seal.Root() != published.Seal.Root() {
 		return fmt.Errorf("%w: it has the root %s, of epoch %d", errUnsound, seal.Root(), seal.Epoch)
+	}
+	if has := ledger.VotesIn(&bundle); has < votes {
+		return fmt.Errorf("%w: it has only %d votes", errUnsound, has)
 	}
 	return nil
 }
