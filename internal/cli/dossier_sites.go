@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -109,9 +110,9 @@ func (c verifyCmd) showSites(d *register.Dossier, j *register.Judgement) error {
 	verdict := "COMPLETE: the evidence is sound, and is all that each site's replicas held for this period"
 	for _, s := range j.BySite {
 		a = cmp.Or(a, s.Accord)
-		if s.Silent {
-			verdict = "INCOMPLETE: the evidence is sound, but lacks some of the sites as they were"
-		}
+	}
+	if len(j.Lacking) > 0 {
+		verdict = "INCOMPLETE: the evidence is sound, but lacks whatever " + evidence.ListNames(j.Lacking) + " held"
 	}
 	if a == nil {
 		return fmt.Errorf("%s has no site's evidence for its period: %w", c.File, errUnconfirmed)

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,7 @@ import (
 )
 
 // Its file is the very one that an honest exporter writes if the site was switched off when it left.
-func TestAHostileExporterCannotLeaveOutASiteThatHasLeftUnremarked(t *testing.T) {
+func TestADossierWithoutASiteThatHasLeftIsNotComplete(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := newProvider(t, cheating)
@@ -19,10 +20,14 @@ func TestAHostileExporterCannotLeaveOutASiteThatHasLeftUnremarked(t *testing.T) 
 		span := recount.Span{From: time.Now().UTC().Truncate(time.Second)}
 		p.sites[0].Chat(10)
 		p.sites[0].Settle()
-		s, _ := p.export(span)
+		s, parts := p.export(span)
+		if j := must(p.verify(s, parts...)); len(j.Lacking) > 0 {
+			t.Errorf("the whole dossier lacks %v", j.Lacking)
+		}
 		s.Sites[0] = register.Checkpoint{}
 		j, err := p.verify(s)
-		if name := s.Roster.Latest().Sites[0].Name; err != nil || !strings.Contains(strings.Join(j.Cautions, " "), "no evidence of "+name) {
+		if name := s.Roster.Latest().Sites[0].Name; err != nil || !slices.Equal(j.Lacking, []string{name}) ||
+			!strings.Contains(strings.Join(j.Cautions, " "), "no evidence of "+name) {
 			t.Errorf("the dossier gives %+v: %v", j, err)
 		}
 	})

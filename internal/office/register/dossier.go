@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/parallel"
@@ -160,6 +161,12 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 			unshown = append(unshown, name)
 		}
 	}
+	for _, s := range j.BySite {
+		if s.Silent {
+			j.Lacking = append(j.Lacking, s.Name)
+		}
+	}
+	j.Lacking = slices.Sorted(slices.Values(append(j.Lacking, unshown...)))
 	if len(unshown) > 0 {
 		j.Cautions = append(j.Cautions, "It has no evidence of "+evidence.ListNames(unshown)+", which had left before this period "+
 			"by the roster. Only both parties' signatures say that nothing was served there since.")

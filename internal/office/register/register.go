@@ -199,6 +199,8 @@ type Judgement struct {
 	Digest wire.Hash `json:"edition_digest"`
 	// Cautions say what a reader might wrongly take the judgement to cover.
 	Cautions []string `json:"cautions,omitempty"`
+	// Lacking names, for a dossier, the sites whose evidence it lacks, even if they had left. It is complete without any.
+	Lacking []string `json:"lacking,omitempty"`
 
 	Roster evidence.Roster  `json:"-"`
 	Views  map[string]*View `json:"-"` // of the period's sites, by name
