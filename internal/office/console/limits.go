@@ -28,29 +28,55 @@ const (
 	freeGuesses = 20          // wrong tokens from one address, and then one a minute, before it is slowed
 	guessDelay  = time.Second // what each of its tokens then waits
 
-	complaintRate = 100             // complaints a second; counted apart, so that lookups cannot crowd them out
-	replicaCalls  = 4               // how many lookups may be at the replicas at once
-	queueTimeout  = 5 * time.Second // how long a lookup waits to be one of those
+	complaintRate    = 100             // complaints a second; counted apart, so that lookups cannot crowd them out
+	modestComplaints = 4               // at once, from one address
+	replicaCalls     = 4               // how many lookups may be at the replicas at once
+	queueTimeout     = 5 * time.Second // how long a lookup waits to be one of those
 )
 
 var errBusy = &refusal{http.StatusTooManyRequests, "Too many requests at once. Try again in a second."}
+
+const callerSlots = 1024
+
+// A sharedLimiter is a token bucket for all callers. It keeps its lower half for the modest ones, who ask for no more than
+// an equal share of its rate. So no lasting flood, from any number of addresses, can keep them out.
+type sharedLimiter struct {
+	*rate.Limiter
+	shares [callerSlots]*rate.Limiter
+}
+
+// A modest caller may spend modestBurst at once.
+func newSharedLimiter(perSecond, modestBurst int) *sharedLimiter {
+	s := &sharedLimiter{Limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)}
+	for i := range s.shares {
+		s.shares[i] = rate.NewLimiter(s.Limit()/callerSlots, modestBurst)
+	}
+	return s
+}
+
+func (s *sharedLimiter) allow(now time.Time, slot uint64, cost int) bool {
+	left := s.TokensAt(now) - float64(cost)
+	modest := s.shares[slot].AllowN(now, cost) // Even a request that is refused spends that.
+	return (modest || 2*left >= float64(s.Burst())) && s.AllowN(now, cost)
+}
 
 // publicLimits are the token buckets of the public routes. They are safe for concurrent use.
 type publicLimits struct {
 	// Addresses share a fixed number of buckets, so that no number of callers can use up memory. The seed keeps an
 	// attacker from choosing whose bucket it shares.
-	callers, guessers [1024]*rate.Limiter
+	callers, guessers [callerSlots]*rate.Limiter
 	seed              maphash.Seed
 
-	total, complaints, hints *rate.Limiter
-	calls                    chan struct{} // holds one element for each lookup at the replicas
-	now                      func() time.Time
+	total, complaints *sharedLimiter
+	hints             *rate.Limiter
+	calls             chan struct{} // holds one element for each lookup at the replicas
+	now               func() time.Time
 }
 
 func newPublicLimits() *publicLimits {
 	l := &publicLimits{
 		seed: maphash.MakeSeed(), now: time.Now, calls: make(chan struct{}, replicaCalls),
-		total: rate.NewLimiter(totalRate, 2*totalRate), complaints: rate.NewLimiter(complaintRate, complaintRate),
+		total: newSharedLimiter(totalRate, 2*maxLookups), complaints: newSharedLimiter(complaintRate, modestComplaints),
 		hints: rate.NewLimiter(hintRate, hintRate),
 	}
 	for i := range l.callers {
@@ -62,7 +88,11 @@ func newPublicLimits() *publicLimits {
 
 // allow charges work to the caller, and then to everyone. A caller who is over its own limit costs the others nothing.
 func (l *publicLimits) allow(r *http.Request, cost int) bool {
-	return l.allowCaller(r, cost) && l.total.AllowN(l.now(), cost)
+	return l.allowCaller(r, cost) && l.total.allow(l.now(), l.slot(r.RemoteAddr), cost)
+}
+
+func (l *publicLimits) allowComplaint(r *http.Request) bool {
+	return l.complaints.allow(l.now(), l.slot(r.RemoteAddr), 1)
 }
 
 func (l *publicLimits) allowCaller(r *http.Request, cost int) bool {

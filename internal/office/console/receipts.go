@@ -64,7 +64,7 @@ func (q *query) complain() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !q.console.public.complaints.Allow() {
+	if !q.console.public.allowComplaint(q.Request) {
 		return nil, errBusy
 	}
 	status, err := q.console.ledger.Complain(q.Context(), release)
