@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"crypto/sha256"
-	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
@@ -18,17 +17,32 @@ const (
 // so that it outlives the office's disk. It is not evidence: it is in no bundle, and no verdict or standing depends on it.
 type Note struct {
 	Ciphertext []byte
+	Deletes    wire.Hash // if there is no ciphertext, the Ref of the note that this one replaces
 	wire.Signed
 }
 
 func (*Note) Kind() string { return "note" }
 
+// IsDeletion reports whether n only takes another note's place, so that no copy of that can come back.
+func (n *Note) IsDeletion() bool { return len(n.Ciphertext) == 0 }
+
+// Ref returns the hash of the ciphertext that the note has, or that it deletes.
+func (n *Note) Ref() wire.Hash {
+	if n.IsDeletion() {
+		return n.Deletes
+	}
+	return sha256.Sum256(n.Ciphertext)
+}
+
 // Key returns the note's key, which follows from its content.
-func (n *Note) Key() string { return fmt.Sprintf("note/%x", sha256.Sum256(n.Ciphertext)) }
+func (n *Note) Key() string { return "note/" + n.Ref().String() }
 
 func (n *Note) Body(c *canon.Coder) {
 	c.Bytes(&n.Ciphertext)
 	c.Require(len(n.Ciphertext) <= MaxNoteSize, "the note is too long")
+	if n.IsDeletion() {
+		n.Deletes.Code(c)
+	}
 }
 
 // Verify checks that the office signed the note, with any key that it has had.

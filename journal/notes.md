@@ -39,4 +39,4 @@ A sign-in that has only begun is kept in the browser's cookie, so strangers cann
 
 ## What is not done
 
-Notes cannot be deleted, even if one holds something that it should not. People do not sign their own notes, so the office's engineer could write in anybody's name. The provider cannot end a session early.
+Notes could not be deleted [at first](bugs/note-cannot-be-deleted.md). People do not sign their own notes, so the office's engineer could write in anybody's name. The provider cannot end a session early.

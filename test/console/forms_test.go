@@ -117,6 +117,13 @@ func TestTheFormsRecordWhatTheInspectorMeant(t *testing.T) {
 			t.Errorf("the form %q made the notes %+v", id, notes)
 		}
 	})
+	b.step("a note can be deleted", func(*testing.T) {
+		b.script(`$("a[href$=deletion]").click()`)
+		b.sees("It cannot be brought back")
+		b.script(`$("#deletion-author").value = "Bo"`)
+		b.resubmit("deletion")
+		b.sees("Deleted the note")
+	})
 }
 
 func TestOpenPagesFollowTheLossAndReturnOfTheMajority(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
-// A Note is one person's private remark on a case or a finding. It is never changed or deleted.
+// A Note is one person's private remark on a case or a finding. It is never changed.
 type Note struct {
 	Finding      string    `json:"finding"` // the finding's ID, or "case/" and the case's name
 	Time         time.Time `json:"time"`    // by the office's clock
@@ -27,6 +27,9 @@ type Note struct {
 
 	// ID is the same each time that a form, or a program, sends this note. It may be empty.
 	ID string `json:"id,omitempty"`
+
+	// Ref names the stored note, for [Notebook.Delete].
+	Ref wire.Hash `json:"ref"`
 }
 
 const maxID = 64

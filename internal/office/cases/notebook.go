@@ -3,7 +3,8 @@ package cases
 import (
 	"context"
 	"crypto/cipher"
-	"crypto/sha256"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -18,16 +19,19 @@ import (
 const (
 	readEvery    = 2 * time.Second
 	repeatWithin = 30 * time.Second // the same words after longer than this are a new note, unless they have its ID
+
+	traceID = "deletion" // the ID of each note that records one
 )
 
 // A Notebook is the office's copy of all the notes. It is safe for concurrent use.
 type Notebook struct {
-	self    *node.Self
-	ledger  *ledger.Client
-	ciphers []cipher.AEAD
+	self     *node.Self
+	ledger   *ledger.Client
+	ciphers  []cipher.AEAD
+	vouching evidence.Vouching
 
 	mu         sync.Mutex
-	seen       map[wire.Hash]bool // the hash of each note's ciphertext
+	seen       map[wire.Hash]bool // by Ref; true if the note is counted as unreadable
 	notes      []Note             // oldest first
 	unread     []string           // the replicas whose notes have not all been read since the office started
 	unreadable int                // notes that the office signed, but cannot decrypt
@@ -48,10 +52,13 @@ func (b *Notebook) Run(ctx context.Context) {
 	for _, replica := range b.self.Accord().Names(wire.Replica) {
 		readers.Go(func() {
 			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []evidence.Note) {
-				b.insert(page...)
 				if len(page) == 0 {
 					b.markRead(replica)
 				}
+				b.insert(slices.DeleteFunc(page, func(n evidence.Note) bool { // A replaced key must delete nothing.
+					replaced := evidence.RestsOnReplacedKeys(b.self.Accord(), math.MaxUint64, &n)
+					return n.IsDeletion() && !b.vouching.Offer(replica, replaced)
+				})...)
 			})
 		})
 	}
@@ -69,12 +76,15 @@ func (b *Notebook) insert(page ...evidence.Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range page {
-		hash := wire.Hash(sha256.Sum256(page[i].Ciphertext))
-		if b.seen[hash] {
+		ref := page[i].Ref()
+		if page[i].IsDeletion() {
+			b.forget(ref)
+		}
+		if _, seen := b.seen[ref]; seen {
 			continue
 		}
-		b.seen[hash] = true
 		n, err := b.decrypt(&page[i])
+		n.Ref, b.seen[ref] = ref, err != nil
 		if err != nil {
 			if b.unreadable == 0 {
 				b.self.Log.Warn("some of the inspectors' notes cannot be read", "error", err)
@@ -87,9 +97,24 @@ func (b *Notebook) insert(page ...evidence.Note) {
 	slices.SortStableFunc(b.notes, func(x, y Note) int { return x.Time.Compare(y.Time) })
 }
 
+// forget drops a note, even if it has yet to be read. The caller holds b.mu.
+func (b *Notebook) forget(ref wire.Hash) {
+	if b.seen[ref] {
+		b.unreadable--
+	}
+	b.seen[ref], b.notes = false, slices.DeleteFunc(b.notes, func(n Note) bool { return n.Ref == ref })
+}
+
 // Add saves a note, and returns it as it was stored. The commit point is the sync at the last replica of a majority. An
 // [InvalidError] means that nothing was saved. After any other error the note may still appear, and it is safe to add it again.
 func (b *Notebook) Add(ctx context.Context, n Note) (Note, error) {
+	if n.ID == traceID {
+		return n, InvalidError("That id is reserved.")
+	}
+	return b.add(ctx, n)
+}
+
+func (b *Notebook) add(ctx context.Context, n Note) (Note, error) {
 	if err := n.tidy(); err != nil {
 		return n, err
 	}
@@ -98,7 +123,51 @@ func (b *Notebook) Add(ctx context.Context, n Note) (Note, error) {
 		return n, err
 	}
 	b.insert(*stored)
+	n.Ref = stored.Ref()
 	return n, nil
+}
+
+// Delete replaces a note, and any repeats of it, with one that says who deleted it. It returns that one, whose author and
+// time are those of by. After an error it is safe to call it again.
+func (b *Notebook) Delete(ctx context.Context, ref wire.Hash, by evidence.Remark) (Note, error) {
+	copies := b.copiesOf(ref)
+	if len(copies) == 0 {
+		return Note{}, InvalidError("There is no such note. It may have been deleted already.")
+	}
+	gone := copies[len(copies)-1]
+	if gone.ID == traceID {
+		return Note{}, InvalidError("The record of a deletion cannot be deleted.")
+	}
+	trace, err := b.add(ctx, Note{
+		Finding: gone.Finding, Time: by.Time, Author: by.Author, Verified: by.Verified, ID: traceID,
+		Text: fmt.Sprintf("Deleted the note %.8s, of %s UTC.", ref, gone.Time.Format(time.DateTime)),
+	})
+	for i := 0; i < len(copies) && err == nil; i++ {
+		deletion := &evidence.Note{Deletes: copies[i].Ref}
+		b.self.Sign(deletion)
+		err = b.ledger.Save(ctx, deletion)
+		if err == nil {
+			b.insert(*deletion)
+		}
+	}
+	return trace, err
+}
+
+// copiesOf returns the notes with the same words as one, and that one last.
+func (b *Notebook) copiesOf(ref wire.Hash) (copies []Note) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	i := slices.IndexFunc(b.notes, func(n Note) bool { return n.Ref == ref })
+	if i < 0 {
+		return nil
+	}
+	one := b.notes[i]
+	for _, n := range b.notes {
+		if n.Ref != ref && n.ID != traceID && n.Finding == one.Finding && n.Author == one.Author && n.Text == one.Text {
+			copies = append(copies, n)
+		}
+	}
+	return append(copies, one)
 }
 
 // On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
@@ -110,7 +179,7 @@ func (b *Notebook) On(prefix string) []Note {
 	sent, latest := map[Note]bool{}, map[string]Note{} // those with an ID, less their time; each author's last
 	for _, n := range b.notes {
 		timeless := n
-		timeless.Time = time.Time{}
+		timeless.Time, timeless.Ref = time.Time{}, wire.Hash{}
 		if strings.HasPrefix(n.Finding, prefix) && !sent[timeless] && !n.repeats(latest[n.Author]) {
 			notes, latest[n.Author] = append(notes, n), n
 		}
@@ -121,7 +190,7 @@ func (b *Notebook) On(prefix string) []Note {
 
 func (n Note) repeats(earlier Note) bool {
 	apart := n.Time.Sub(earlier.Time)
-	earlier.Time, earlier.ID = n.Time, n.ID
+	earlier.Time, earlier.ID, earlier.Ref = n.Time, n.ID, n.Ref
 	return n == earlier && apart <= repeatWithin
 }
 

@@ -88,7 +88,9 @@ func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
 		selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
 		c.Sign(selfSigned, "replica-0")
 		altered.Ciphertext = selfSigned.Ciphertext
-		stored := wire.Marshal(b.encrypt(genuine))
+		encrypted := b.encrypt(genuine)
+		stored := wire.Marshal(encrypted)
+		genuine.Ref = encrypted.Ref()
 		forgers := []*replica{{notes: [][]byte{wire.Marshal(selfSigned)}}, {notes: [][]byte{wire.Marshal(altered)}}}
 		hider, honest := new(replica), &replica{notes: [][]byte{stored, stored}}
 		serve(t, c, forgers[0], forgers[1], hider, honest)
@@ -219,4 +221,32 @@ func FuzzNote(f *testing.F) {
 			t.Error("a forgery")
 		}
 	})
+}
+
+func TestAReplacedKeyAndOneReplicaCannotDeleteANote(t *testing.T) {
+	for holders, left := range map[int]int{1: 1, 2: 0} { // Two have it only if it was made while the key was in force.
+		sim.Test(t, func(t *testing.T) {
+			c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
+			stored := NewNotebook(c.Self("office-0")).encrypt(remark("genuine"))
+			deletion := &evidence.Note{Deletes: stored.Ref()}
+			c.Sign(deletion, "office-0")
+			next := c.Secrets["office-0"]
+			next.Signing = accord.NewSecret()
+			c.Amend(func(terms *wire.Terms) {
+				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })].Key = next.Public()
+			})
+			c.Secrets["office-0"] = next
+			replicas := []*replica{{}, {}, {}, {notes: [][]byte{wire.Marshal(stored)}}}
+			for _, r := range replicas[:holders] {
+				r.notes = [][]byte{wire.Marshal(deletion)}
+			}
+			serve(t, c, replicas...)
+			b := NewNotebook(c.Self("office-0"))
+			run(t, b)
+			nodetest.Eventually(t, "every replica to be read", func() bool { return len(b.Missing().Unread) == 0 })
+			if got := b.On(""); len(got) != left {
+				t.Errorf("%d replicas list the deletion, and the notes are %+v", holders, got)
+			}
+		})
+	}
 }

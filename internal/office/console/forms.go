@@ -73,7 +73,7 @@ func (q *query) remark(d draft) evidence.Remark {
 // A form is what the template "form" is given. Problem says why the draft in it was not saved.
 type form struct {
 	draft
-	Kind, Action  string // Kind is "question", "closure" or "note"
+	Kind, Action  string // Kind is "question", "closure", "note" or "deletion"
 	User, Problem string
 }
 
@@ -102,6 +102,7 @@ type action func(*query, draft) (answer any, page string, _ error)
 func (c *console) formRoutes(private *http.ServeMux) {
 	private.HandleFunc("POST /follow-ups", c.submitFollowUp)
 	private.Handle("POST "+apiPrefix+"/follow-ups", c.api((*query).postFollowUp))
+	private.Handle("GET /notes/{ref}/deletion", c.page("deletion", (*query).deletionForm))
 	for _, route := range []struct {
 		path, kind string
 		save       action
@@ -109,6 +110,7 @@ func (c *console) formRoutes(private *http.ServeMux) {
 		{"/cases", "question", (*query).openCase},
 		{"/cases/{name}/closure", "closure", (*query).closeCase},
 		{"/notes", "note", (*query).saveNote},
+		{"/notes/{ref}/deletion", "deletion", (*query).deleteNote},
 	} {
 		private.Handle("POST "+route.path, c.submit(route.kind, route.save))
 		private.Handle("POST "+apiPrefix+route.path, c.api(func(q *query) (any, error) {

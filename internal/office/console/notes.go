@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/office/cases"
 )
 
@@ -51,4 +52,19 @@ func (q *query) saveNote(d draft) (_ any, page string, _ error) {
 		Acknowledges: d.Acknowledges, Text: r.Text, ID: d.ID,
 	})
 	return n, page + "#notes", q.unconfirmed(err)
+}
+
+func (q *query) deleteNote(d draft) (_ any, page string, _ error) {
+	var ref wire.Hash
+	_ = ref.UnmarshalText([]byte(q.PathValue("ref"))) // Any but a note's is refused.
+	trace, err := q.console.notes.Delete(q.Context(), ref, q.remark(d))
+	page = "/findings/" + trace.Finding
+	if name, ok := strings.CutPrefix(trace.Finding, casePrefix); ok {
+		page = casePage(name)
+	}
+	return trace, page + "#notes", q.unconfirmed(err)
+}
+
+func (q *query) deletionForm() (any, error) {
+	return form{Kind: "deletion", Action: q.URL.EscapedPath(), User: q.console.user(q.Request)}, nil
 }

@@ -62,6 +62,7 @@ var titles = map[string]string{
 	"guide":         "How to read this",
 	"login":         "Sign in",
 	"error":         "This cannot be shown",
+	"deletion":      "Delete a note",
 	"unsaved":       "Not confirmed",
 	"where":         "Where the failures are",
 	"link":          "Link",
