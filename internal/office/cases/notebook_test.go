@@ -224,8 +224,8 @@ func FuzzNote(f *testing.F) {
 }
 
 func TestAReplacedKeyAndOneReplicaCannotDeleteANote(t *testing.T) {
-	for holders, left := range map[int]int{1: 1, 2: 0} { // Two have it only if it was made while the key was in force.
-		sim.Test(t, func(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		for holders, left := range map[int]int{1: 1, 2: 0} { // Two have it only if it was made while the key was in force.
 			c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 			stored := NewNotebook(c.Self("office-0")).encrypt(remark("genuine"))
 			deletion := &evidence.Note{Deletes: stored.Ref()}
@@ -247,6 +247,6 @@ func TestAReplacedKeyAndOneReplicaCannotDeleteANote(t *testing.T) {
 			if got := b.On(""); len(got) != left {
 				t.Errorf("%d replicas list the deletion, and the notes are %+v", holders, got)
 			}
-		})
-	}
+		}
+	})
 }
