@@ -85,8 +85,15 @@ func (c *Client) opening(ctx context.Context, reveal *wire.Reveal, limit uint32,
 // cursor for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []wire.Fact, cursor uint64, err error) {
-	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, IsIncident)
+	all, err := c.IncidentsWhile(ctx, after, always)
 	return all.Facts, all.Cursor, err
+}
+
+func always() bool { return true }
+
+// IncidentsWhile is like [Client.Incidents], but stops after any page at which more returns false.
+func (c *Client) IncidentsWhile(ctx context.Context, after uint64, more func() bool) (quorum.Page[wire.Fact], error) {
+	return c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, IsIncident, more)
 }
 
 // IsIncident reports whether a fact is of a kind that [Client.Incidents] lists.
@@ -107,7 +114,8 @@ func (c *Client) Findings(ctx context.Context) ([]*evidence.Finding, error) {
 
 // list returns the verified facts of a listing that follow a cursor, and the cursor after them. It is an error if
 // a replica lists one that is not wanted.
-func (c *Client) list(ctx context.Context, method quorum.Listing, epochs EpochRange, after uint64, wanted func(wire.Fact) bool) (all quorum.Page[wire.Fact], _ error) {
+func (c *Client) list(ctx context.Context, method quorum.Listing, epochs EpochRange, after uint64,
+	wanted func(wire.Fact) bool, more func() bool) (all quorum.Page[wire.Fact], _ error) {
 	for {
 		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (quorum.Page[wire.Fact], error) {
 			return c.factsPage(ctx, r, method, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through}, wanted)
@@ -116,7 +124,7 @@ func (c *Client) list(ctx context.Context, method quorum.Listing, epochs EpochRa
 			return quorum.Page[wire.Fact]{}, err
 		}
 		all, after = quorum.Page[wire.Fact]{Facts: append(all.Facts, p.Facts...), Cursor: p.Cursor, Last: p.Last}, p.Cursor
-		if p.Last {
+		if p.Last || !more() {
 			return all, nil
 		}
 	}

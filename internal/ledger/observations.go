@@ -57,11 +57,19 @@ func (r EpochRange) hasObservation(f wire.Fact) bool {
 // for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again. An observation that is replaced during the call may be listed twice.
 func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
-	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.hasObservation)
+	cursor, _, err := c.AddObservations(ctx, &o, epochs, after, always)
+	return o, cursor, err
+}
+
+// AddObservations is like [Client.Observations], but adds them to o, and stops after any page at which more returns
+// false. It reports whether it reached the end.
+func (c *Client) AddObservations(ctx context.Context, o *Observations, epochs EpochRange, after uint64,
+	more func() bool) (cursor uint64, whole bool, _ error) {
+	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.hasObservation, more)
 	for _, f := range all.Facts {
 		o.Add(f)
 	}
-	return o, all.Cursor, err
+	return all.Cursor, all.Last, err
 }
 
 // ProbeReports returns the latest probe report of each checker that has made one. The operator's nodes may not ask.

@@ -14,6 +14,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -47,11 +48,13 @@ type history struct {
 	summaries    [][]byte          // likewise
 	observations [][][]byte        // likewise
 
-	mu      sync.Mutex
-	bundles map[uint64][]byte // each is made when it is first needed
-	fetched map[uint64]bool   // the bundles that a reader has asked for
-	oldest  uint64            // the earliest epoch whose observations a reader has asked for
-	slow    time.Duration     // how long a bundle takes to send
+	mu       sync.Mutex
+	bundles  map[uint64][]byte // each is made when it is first needed
+	fetched  map[uint64]bool   // the bundles that a reader has asked for
+	oldest   uint64            // the earliest epoch whose observations a reader has asked for
+	slow     time.Duration     // how long a bundle takes to send
+	runs     map[string]uint64 // how often each replica has restarted
+	slowPage time.Duration     // how long a full page of observations takes to send
 }
 
 type tree []tlog.Hash
@@ -64,7 +67,7 @@ func (t tree) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
 }
 
 func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) *history {
-	h := &history{mismatch: mismatch, bundles: map[uint64][]byte{}, seals: []*wire.Published{nil}, summaries: [][]byte{nil}, observations: [][][]byte{nil}}
+	h := &history{mismatch: mismatch, runs: map[string]uint64{}, bundles: map[uint64][]byte{}, seals: []*wire.Published{nil}, summaries: [][]byte{nil}, observations: [][][]byte{nil}}
 	h.Cluster = nodetest.New(t, nodetest.Counts{wire.Replica: 4, wire.Tap: links}, func(t *wire.Terms) {
 		t.Policy = accord.DefaultPolicy(time.Hour, samples, 10*time.Minute)
 		t.Policy.Probe.Duration = time.Hour
@@ -242,8 +245,22 @@ type watcher struct {
 	name string
 }
 
-// Observations has an epoch for its cursor. It ends a listing with the open epoch's, which are new each time.
-func (h watcher) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+// Observations starts again if the cursor is from before a restart.
+func (h watcher) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	h.mu.Lock()
+	run, slow := h.runs[h.name]<<32, h.slowPage
+	h.mu.Unlock()
+	req.After = max(req.After, run) - run
+	reply, err := h.observationsAfter(req)
+	reply.Cursor += run
+	if !ledger.IsLastPage(reply.Facts) {
+		sleep.For(ctx, slow)
+	}
+	return reply, err
+}
+
+// observationsAfter has an epoch for its cursor. It ends a listing with the open epoch's, which are new each time.
+func (h watcher) observationsAfter(req *pb.Cursor) (*pb.Facts, error) {
 	if req.Date != nil {
 		epoch := min(uint64(max(time.UnixMicro(*req.Date).Sub(h.began), 0)/time.Hour)+1, h.last())
 		return &pb.Facts{Facts: [][]byte{h.timesheet(epoch)}}, nil

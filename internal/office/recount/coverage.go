@@ -33,9 +33,19 @@ type Observed struct {
 
 // observe returns the last observations, merged with all that have been written since.
 func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
+	in := ledger.EpochRange{Skip: max(last.Skipped, last.Omitted.Last)}
+	all := &relisting{began: time.Now(), timed: in.Skip}
+	if n := countTimed(last.Timeline); n > 0 {
+		all.timed = max(in.Skip, last.Timeline[n-1].Epoch)
+	}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		in := ledger.EpochRange{Skip: max(last.Skipped, last.Omitted.Last)}
-		l.observations, l.cursor, err = r.ledger.Pinned(l.replica).Observations(ctx, in, last.cursors[l.replica])
+		replica := r.ledger.Pinned(l.replica)
+		l.cursor, l.whole, err = replica.AddObservations(ctx, &l.observations, in, last.cursors[l.replica], all.mustGoOn)
+		all.note(l)
+		if !l.whole && err == nil { // Its watches come only at the end.
+			present := ledger.EpochRange{Skip: all.lastTimed()}
+			_, _, err = replica.AddObservations(ctx, &l.observations, present, 0, func() bool { return true })
+		}
 		return err
 	})
 	if err != nil {

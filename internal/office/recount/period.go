@@ -36,7 +36,7 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		if err := r.listIncidents(ctx, 0, l); err != nil {
+		if err := r.listIncidents(ctx, 0, l, new(relisting)); err != nil {
 			return err
 		}
 		l.archived, err = r.ledger.Pinned(l.replica).LastArchived(ctx)

@@ -170,17 +170,16 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 }
 
 // listIncidents lists one replica's incidents and statements after a cursor.
-func (r *Reader) listIncidents(ctx context.Context, cursor uint64, l *listing) (err error) {
-	l.incidents, l.cursor, err = r.ledger.Pinned(l.replica).Incidents(ctx, cursor)
-	if err == nil {
-		r.cache.noteLate(l)
-	}
+func (r *Reader) listIncidents(ctx context.Context, cursor uint64, l *listing, all *relisting) error {
+	listed, err := r.ledger.Pinned(l.replica).IncidentsWhile(ctx, cursor, all.mustGoOn)
+	l.incidents, l.cursor, l.whole = listed.Facts, listed.Cursor, listed.Last
+	r.cache.noteLate(l)
 	return err
 }
 
 // listNews lists the incidents and the epochs that may have changed at one replica since a reading.
-func (r *Reader) listNews(ctx context.Context, last *Reading, l *listing) (err error) {
-	if err := r.listIncidents(ctx, last.cursors[l.replica], l); err != nil {
+func (r *Reader) listNews(ctx context.Context, last *Reading, l *listing, all *relisting) (err error) {
+	if err := r.listIncidents(ctx, last.cursors[l.replica], l, all); err != nil {
 		return err
 	}
 	replica, final := r.ledger.Pinned(l.replica), last.Range.Skip+uint64(last.Archived)
@@ -208,11 +207,13 @@ func (r *Reader) next(ctx context.Context, last *Reading) (*Reading, error) {
 		last = new(*last)
 		last.Archived = int(first - last.Range.Skip - 1)
 	}
+	all := &relisting{began: started}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
-		if err := r.listNews(ctx, last, l); err != nil {
+		if err := r.listNews(ctx, last, l, all); err != nil {
 			return err
 		}
 		l.links, _ = r.ledger.Pinned(l.replica).Links(rpc.Repeated(ctx)) // No claim depends on them.
+		all.note(l)
 		return nil
 	})
 	if err != nil {

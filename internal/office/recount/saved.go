@@ -22,7 +22,7 @@ func (r *Reader) orSaved(ctx context.Context, last *Reading, failure error) (*Re
 	ctx = ledger.SavedOnly(ctx)
 	asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	listings, err := r.survey(asking, func(ctx context.Context, l *listing) error { return r.listNews(ctx, last, l) })
+	listings, err := r.survey(asking, func(ctx context.Context, l *listing) error { return r.listNews(ctx, last, l, new(relisting)) })
 	if err != nil {
 		return nil, failure
 	}

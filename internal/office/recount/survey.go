@@ -22,6 +22,7 @@ type listing struct {
 	incidents []wire.Fact
 	links     []quorum.Link
 	cursor    uint64 // where the next listing of incidents or observations resumes
+	whole     bool   // that cursor is at the end; see relist.go
 	archived  uint64
 	failed    []uint64 // epochs
 
