@@ -8,6 +8,6 @@
 
 **Fix.** Where capacity is declared, a site counts through every epoch before its leaving whose compute is in doubt for any reason. It also counts through any long time with no seal before then. And an unproven bypass counts as serving, as a proven one did.
 
-**Cost.** A site whose idle work stops before the proposal leaves those periods unconfirmed. Up to one epoch before the proposal is still not judged.
+**Cost.** A site whose idle work stops before the proposal leaves those periods unconfirmed.
 
 **Test.** `TestLeavingPassesNoTimeInWhichTrainingWasNotLookedFor`, in `test/sites`, and `TestLeavingErasesNoBypassThoughItIsUnproven`.

@@ -14,6 +14,7 @@ func TestLeavingPassesNoTimeInWhichTrainingWasNotLookedFor(t *testing.T) {
 	longUnderRace(t)
 	for name, dark := range map[string]func(*bubble.Cluster){
 		"with no tap":     func(c *bubble.Cluster) { c.Stop("tap"); time.Sleep(100 * time.Second) },
+		"with no verdict": func(c *bubble.Cluster) { c.Kill("checker-0", "checker-1"); time.Sleep(100 * time.Second) },
 		"with no replica": func(c *bubble.Cluster) { c.Kill(c.Names()...); time.Sleep(5 * time.Minute) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -203,6 +203,11 @@ func (d departure) lastEpoch() uint64 {
 			last = max(last, doubt.LastEpoch)
 		}
 	}
+	for _, e := range epochs {
+		if !e.Closed() && d.wasLongBefore(e.Epoch) { // It has no account to doubt.
+			last = max(last, e.Epoch)
+		}
+	}
 	if n := len(epochs); n > 0 && (later >= 0 || !d.known.Ended) && d.wasLongBefore(epochs[n-1].Epoch) {
 		last = max(last, epochs[n-1].Epoch+1) // Nothing was sealed meanwhile.
 	}
@@ -228,6 +233,9 @@ func (v *View) CheckMayLeave(s evidence.Site) error {
 		return fmt.Errorf("%s cannot be read, so it may have been over its budget for compute since this proposal", s.Name)
 	}
 	counted := departure{View: v, site: s}.lastEpoch()
+	if e := v.Epoch(counted); counted > s.LastEpoch && e != nil && !e.Closed() {
+		return fmt.Errorf("the verdicts of %s are overdue, so its compute in epoch %d is unknown", s.Name, counted)
+	}
 	judged := slices.ContainsFunc(v.Epochs, func(e *evidence.Summary) bool { return e.Time.After(s.Left) && e.Archived() })
 	s.Left = v.present(time.Now())
 	if last := (departure{View: v, site: s}).lastEpoch(); last > counted {
