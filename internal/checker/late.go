@@ -16,6 +16,11 @@ import (
 // An epoch begins when the last one is cut, but a checker hears of it only once that is sealed, which an outage can put off
 // for any time. What it saw meanwhile is in the last epoch's report. This file puts it in the new one's too.
 
+// sightingReach is in how many later epochs a sighting can lie, of those that two replicas have since said were open.
+// Only one epoch can be cut and not sealed, and one more allows for a sighting made while they were asked. Without a
+// limit, a replica that overstated every epoch's age would leave all of them in doubt.
+const sightingReach = 3
+
 // earliestStart returns a time at which an epoch had not begun, or the zero time if the replicas do not say.
 func (p *prober) earliestStart(ctx context.Context, epoch uint64) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, 2*quorum.PollHold)
@@ -65,7 +70,11 @@ func (c *probeCounters) openSince(began, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, tap := range c.open.taps {
-		if l := c.link(tap); !l.sighted.After(began) {
+		l := c.link(tap)
+		if !began.IsZero() {
+			l.openedSince++
+		}
+		if !l.sighted.After(began) || l.openedSince > sightingReach {
 			l.sighted = time.Time{}
 		} else if d := c.open.Doubt(tap); d.Bypassed == 0 && d.Odd == 0 {
 			c.open.doubt(tap, func(d *evidence.LinkDoubt) { d.Odd = 1 })

@@ -21,3 +21,17 @@ func TestASightingCountsInAnEpochThatHadBegunUnheard(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatOverstatesEveryEpochsAgeCannotMakeOneSightingLast(t *testing.T) {
+	a, start, c := newBench(t).Accord, time.Now(), newProbeCounters()
+	c.enter(a, 1, start)
+	c.sighted("tap-0", evidence.ProbeOdd, c.open, start.Add(time.Second))
+	for epoch := uint64(2); epoch < 10; epoch++ {
+		now := start.Add(time.Duration(epoch) * time.Minute)
+		c.enter(a, epoch, now)
+		c.openSince(start, now)
+		if doubted := c.open.Doubt("tap-0").Odd > 0; doubted != (epoch <= 1+sightingReach) {
+			t.Errorf("epoch %d has the sighting of epoch 1: %t", epoch, doubted)
+		}
+	}
+}

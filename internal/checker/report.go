@@ -59,7 +59,8 @@ type linkHistory struct {
 	firstFault time.Time     // when the first of those ended
 	drain      drain
 
-	sighted time.Time // of the last probe that may have got output with no valid receipt; see late.go
+	sighted     time.Time // of the last probe that may have got output with no valid receipt; see late.go
+	openedSince int       // see sightingReach
 
 	refusalsLeft int     // see refusalsPerReceipt
 	refused      bool    // the link's quota has refused a probe since the last receipt
@@ -252,7 +253,7 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 func (c *probeCounters) sighted(tap string, outcome evidence.ProbeOutcome, whenSent *report, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.link(tap).sighted = now
+	c.link(tap).sighted, c.link(tap).openedSince = now, 0
 	count := func(d *evidence.LinkDoubt) {
 		if outcome == evidence.ProbeBypass {
 			raise(&d.Bypassed)
