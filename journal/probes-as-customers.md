@@ -14,6 +14,6 @@ Options are added to a request only if the tap's own parser and check of feature
 
 **What it costs.** One more library, in the checker alone. While a tap runs, something that takes over only new connections is seen a probe or two later.
 
-**What no design removes.** The source is public, so made-up text and tokens can always be recognised; that needs a secret file. A front can also bypass only what no probe imitates: another library or version, images, a customer that it knows, or the hundredth request of a connection. At one probe a minute, one in about 40 uses an old connection.
+**What no design removes.** The source is public, so made-up text and tokens can always be recognised; that needs a secret file. A front can also bypass only what no probe imitates: another library or version, a customer that it knows, or the hundredth request of a connection. At one probe a minute, one in about 40 uses an old connection.
 
 **Test.** `TestAFrontCannotPickOutProbes`, in `test/coverage`. `TestAProbeHasItsLibrarysHandshakeAndKnowsItsTapOnAnOldConnection` and `TestBuiltInProbesUseTheFieldsThatCustomersDo`, in `internal/checker`.

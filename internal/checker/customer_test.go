@@ -36,7 +36,8 @@ func TestBuiltInProbesUseTheFieldsThatCustomersDo(t *testing.T) {
 		}).Accord
 		m, unseen := &a.Latest().Models[0], map[string]bool{}
 		for field := range strings.FieldsSeq(`"temperature" "seed" "top_p" "stop" "system" "assistant" "instructions" "tools"
-			"tool_choice" "input_schema" "response_format" "logit_bias" "max_completion_tokens" "max_tokens":1024`) {
+			"tool_choice" "input_schema" "response_format" "logit_bias" "max_completion_tokens" "max_tokens":1024
+			"image_url" "input_image" "media_type"`) {
 			unseen[field] = true
 		}
 		for range 10_000 {

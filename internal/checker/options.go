@@ -1,7 +1,11 @@
 package checker
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/json"
+	"image"
+	"image/png"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +17,8 @@ import (
 // This file gives made-up probes the fields that customers use. A front could otherwise send every request with a
 // temperature, or with tools, around the tap.
 //
-// Each option is some members of a request, in the spelling of one API or more. WORD stands for a random word.
+// Each option is some members of a request, in the spelling of one API or more. WORD stands for a random word,
+// and IMAGE for a random picture.
 
 // settings go with each other, and with anything else.
 var settings = []string{
@@ -38,6 +43,24 @@ var tasks = []string{
 	`"response_format":{"type":"json_object"}`,
 	`"response_format":{"type":"json_schema","json_schema":{"name":"WORD","schema":` + probeSchema + `}}`,
 	`"text":{"format":{"type":"json_schema","name":"WORD","schema":` + probeSchema + `}}`,
+	`"messages":[{"role":"user","content":[{"type":"text","text":"Is this a WORD?"},` +
+		`{"type":"image_url","image_url":{"url":"data:image/png;base64,IMAGE"}}]}]`,
+	`"messages":[{"role":"user","content":[{"type":"text","text":"Is this a WORD?"},` +
+		`{"type":"image","source":{"type":"base64","media_type":"image/png","data":"IMAGE"}}]}]`,
+	`"input":[{"role":"user","content":[{"type":"input_text","text":"Is this a WORD?"},` +
+		`{"type":"input_image","image_url":"data:image/png;base64,IMAGE"}]}]`,
+}
+
+// randomImage returns a PNG of grey stripes, in base64.
+func randomImage() string {
+	const side = 64
+	picture := image.NewGray(image.Rect(0, 0, side, side))
+	for row := range slices.Chunk(picture.Pix, side) {
+		copy(row, bytes.Repeat([]byte{byte(rand.Uint32())}, side))
+	}
+	var encoded bytes.Buffer
+	_ = png.Encode(&encoded, picture) // cannot fail
+	return base64.StdEncoding.EncodeToString(encoded.Bytes())
 }
 
 // bulkyTasks multiply an answer's size, so they are only for the shortest. Others would strain a quota.
@@ -47,7 +70,11 @@ var bulkyTasks = []string{`"n":2`, `"logprobs":true`, `"logprobs":0`, `"logprobs
 func (api probeAPI) addOptions(request map[string]any, m *wire.Model, short bool) {
 	add := func(option string) {
 		var members map[string]json.RawMessage
-		json.Unmarshal([]byte("{"+strings.ReplaceAll(option, "WORD", randomWords(1))+"}"), &members)
+		option = strings.ReplaceAll(option, "WORD", randomWords(1))
+		if before, after, found := strings.Cut(option, "IMAGE"); found {
+			option = before + randomImage() + after
+		}
+		json.Unmarshal([]byte("{"+option+"}"), &members)
 		tried := maps.Clone(request)
 		for name, value := range members {
 			tried[name] = value
