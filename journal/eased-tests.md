@@ -38,4 +38,4 @@ An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not r
 | A link against the bare engine | It ignores the log-probabilities of tokens with no text, in unstreamed answers too |
 | A hostile exporter, and replies that pass no tap | They want the fact reported, not prevented. The reading found the arguments for both sound. The first now also wants the dossier to be incomplete |
 
-It also found that [pinned certificates](bugs/false-certificate-frames-the-operator.md) and [withheld embeddings](bugs/lazy-vote-beside-an-absent-checker.md) were rejected for their cost, so those two limits are choices.
+It also found that [pinned certificates](bugs/false-certificate-frames-the-operator.md) and [withheld embeddings](bugs/lazy-vote-beside-an-absent-checker.md) were rejected for their cost, so those two are known issues, with tests.

@@ -6,7 +6,6 @@ Two independent readings of the fixes after 5fffa98d gave these, worst first. No
 3. Under a schedule, a tap's slow disk might count as the operator's stalls.
 4. An engine that reports a shortage of memory in unlisted words might convict.
 5. While draws are late, one link that takes no seeds might excuse every accelerator.
-6. Checkers keep only each tap's latest certificate, so a bypass under its last one might be only unproven.
-7. Two checkers that hear late of two seals in a row might leave an honest period unconfirmed. So might a replica that overstates each epoch's age, after one sighting.
+7. Two checkers that hear late of two seals in a row might leave an honest period unconfirmed.
 8. After a cold start with a node gone for good, it may be impossible to retire that node and seal again.
 9. With one checker lazy and another gone, verdicts wait, which might stop the links.

@@ -135,16 +135,19 @@ func (w witness) Save(_ context.Context, s *pb.Submission) (*pb.Results, error) 
 }
 
 func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
+	const replacedCertificate = "a stolen certificate, once it is replaced"
 	for name, c := range map[string]struct {
 		link      string
 		certified bool // whoever answers has a certificate for the link
+		served    bool // a probe has seen the tap serve that certificate
 		want      evidence.ProbeOutcome
 	}{
-		"anybody, over HTTP":       {"http://example.com:80", false, evidence.ProbeUnproven},
-		"an impostor, over TLS":    {"https://example.com:443", false, evidence.ProbeDark}, // and only once it has gone
-		"a false certificate":      {"https://example.com:443", true, evidence.ProbeUnproven},
-		"the operator, over TLS":   {"https://example.com:443", true, evidence.ProbeBypass},
-		"the operator, rehearsing": {"http://127.0.0.1:80", false, evidence.ProbeBypass},
+		"anybody, over HTTP":       {"http://example.com:80", false, false, evidence.ProbeUnproven},
+		"an impostor, over TLS":    {"https://example.com:443", false, false, evidence.ProbeDark}, // and only once it has gone
+		"a false certificate":      {"https://example.com:443", true, false, evidence.ProbeUnproven},
+		replacedCertificate:        {"https://example.com:443", true, true, evidence.ProbeUnproven},
+		"the operator, over TLS":   {"https://example.com:443", true, true, evidence.ProbeBypass},
+		"the operator, rehearsing": {"http://127.0.0.1:80", false, false, evidence.ProbeBypass},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := nodetest.New(t, nil, func(terms *wire.Terms) {
@@ -186,11 +189,14 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			if c.certified {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
 			}
-			if c.certified && c.want == evidence.ProbeBypass {
+			if c.served {
 				isTap.Store(true)
 				p.probe(t.Context(), quorum.Link{Tap: "tap-0"})
 				isTap.Store(false)
 				p.certificates = loadTapCertificates(self) // as after a restart
+			}
+			if name == replacedCertificate {
+				p.certificates.note("tap-0", wire.Hash{1})
 			}
 			if c.want == evidence.ProbeDark {
 				p.counters.count("tap-0", probeForm{}, true, time.Second, time.Now())

@@ -18,4 +18,6 @@
 
 **Cost.** The same goes for a bypass behind a proxy that has always ended TLS, and for a checker that has lost its disk and not reached a tap since.
 
+**Two more designs, not built.** A checker could keep a tap's earlier keys too, but whoever stole one could then frame an operator that has replaced it. Or taps, and the operator for its proxies, could declare their keys in the ledger. That would convict only a cheat who uses a declared key, when any other gives it "unconfirmed". No design can promise more: checkers and tap see the very same bytes whether an undeclared key is the operator's or a forger's. The careless cheat is a known issue, with `TestABypassUnderTheOperatorsOwnProxyIsProved`.
+
 **Test.** `TestAThirdPartyOnThePathCannotFrameTheOperator`, in `internal/checker`.
