@@ -25,7 +25,7 @@ type AccordFile struct {
 	Loss       *wire.Loss        `toml:"loss,omitempty"`
 	Amendments []signedAmendment `toml:"amendment,omitempty"`
 
-	// PredecessorAmendments are those of the accord that ended, as from [EncodeAmendment]. They are only in the file that is
+	// PredecessorAmendments are those of the accord that ended, as for [AmendmentIn]. They are only in the file that is
 	// handed out after a loss, for the hosts that lost theirs.
 	PredecessorAmendments []string `toml:"predecessor_amendments,omitempty"`
 }
@@ -54,7 +54,7 @@ func LoadAccord(path string) (*wire.Accord, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for i, text := range f.Amendments {
-		data, err := amendmentIn(text.Signed)
+		data, err := AmendmentIn(text.Signed)
 		if err == nil {
 			a, err = a.AmendEncoded(data)
 		}
@@ -91,22 +91,8 @@ func FileOf(a *wire.Accord) AccordFile {
 	return f
 }
 
-// EncodeAmendment returns an amendment as one line of text.
-func EncodeAmendment(m *wire.Amendment) string {
-	return base64.StdEncoding.EncodeToString(wire.Marshal(m))
-}
-
-// DecodeAmendment reverses EncodeAmendment. It does not verify the amendment.
-func DecodeAmendment(text string) (*wire.Amendment, error) {
-	data, err := amendmentIn(text)
-	if err != nil {
-		return nil, err
-	}
-	m := new(wire.Amendment)
-	return m, wire.Unmarshal(data, m)
-}
-
-func amendmentIn(text string) ([]byte, error) {
+// AmendmentIn returns the encoded amendment that a text holds.
+func AmendmentIn(text string) ([]byte, error) {
 	return base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), "")) // Mail may wrap and indent it.
 }
 

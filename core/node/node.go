@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/rpc"
@@ -36,6 +38,8 @@ type Self struct {
 	Drain    time.Duration // how long exchanges in progress may continue once the node is asked to stop
 	Linger   time.Duration // how much of Drain a tap serves even if it is idle
 	Balanced bool          // it then closes its port
+
+	Checks singleflight.Group // lets all of its calls share one check of a slow server
 
 	accord   atomic.Pointer[wire.Accord]
 	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of

@@ -18,20 +18,17 @@ package quorum
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -78,14 +75,11 @@ const (
 	CheckEvery = 400 * time.Millisecond
 	// After StuckAfter the client also asks the next replica, even if this one passes its checks.
 	StuckAfter = 5 * time.Second
-	// A wary client begins its next call with another replica, if this one took slowAfter.
-	slowAfter = CheckEvery
 
-	// RetryDelay separates further attempts, once every replica has been asked.
+	// RetryDelay is the least time between further attempts, once every replica has been asked. See retryAfter.
 	RetryDelay = 50 * time.Millisecond
 	// A call fails once no replica has passed a check for GiveUpAfter, and in any case after CallTimeout.
-	// That and StuckAfter are longer for a call that carries much: see load.go.
-	// A command waits as long for any other node whose answer it needs.
+	// That and StuckAfter are longer if it carries much (load.go). A command waits as long for any other node.
 	GiveUpAfter = 10 * time.Second
 	CallTimeout = time.Minute
 )
@@ -93,12 +87,13 @@ const (
 // A Client calls the replicas on behalf of one node. It is safe for concurrent use.
 type Client struct {
 	Self      *node.Self
-	Replicas  []string            // nil for one of the operator's nodes; see servers
-	Preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
-	Passed    atomic.Uint32       // how many servers after that one were silent, when a second answer was last needed
-	Uploads   *semaphore.Weighted // limits the bytes of openings in flight to MaxUploads
-	Wary      bool                // the client does not stay with a slow replica
-	Checked   *sync.Map           // from a factID to its verification; if nil, a fact is verified each time
+	Replicas  []string             // nil for one of the operator's nodes; see servers
+	Preferred atomic.Uint32        // modulo the number of servers, the index of the one that answered last
+	Passed    atomic.Uint32        // how many servers after that one were silent, when a second answer was last needed
+	Uploads   *semaphore.Weighted  // limits the bytes of openings in flight to MaxUploads
+	Wary      func() time.Duration // if set, it replaces StuckAfter, and the client does not stay with a slow replica
+
+	Cached func(*wire.Accord, []byte, func(*wire.Accord) error) error // if set, it does the work of Verify
 
 	refused atomic.Pointer[wire.LaneClaim] // see OpenLane
 }
@@ -112,15 +107,6 @@ func New(self *node.Self) *Client {
 	}
 	c.Preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
 	return c
-}
-
-// FailoverAfter returns how long one replica may keep the client from asking another. For a wary client that is a small
-// part of the policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
-func (c *Client) FailoverAfter() time.Duration {
-	if !c.Wary {
-		return StuckAfter
-	}
-	return min(StuckAfter, max(c.Self.Policy().Grace.Duration/4, PollHold+PollHold/4))
 }
 
 // Servers returns the nodes that the client asks: the replicas, or else the taps, of which an amendment may add more.
@@ -144,22 +130,15 @@ func (c *Client) askNeighbour() {
 
 // Pinned returns a client that asks only the named replica, and only once for each call.
 func (c *Client) Pinned(replica string) *Client {
-	return &Client{Self: c.Self, Replicas: []string{replica}, Uploads: c.Uploads, Checked: c.Checked}
-}
-
-// A factID identifies the inputs of a verification: an encoded fact, and the accord with its amendments.
-type factID struct {
-	hash   wire.Hash
-	accord *wire.Accord
+	return &Client{Self: c.Self, Replicas: []string{replica}, Uploads: c.Uploads, Cached: c.Cached}
 }
 
 // Verify returns the result of check, which must verify the fact that data encodes.
 func (c *Client) Verify(a *wire.Accord, data []byte, check func(*wire.Accord) error) error {
-	if c.Checked == nil {
+	if c.Cached == nil {
 		return check(a)
 	}
-	once, _ := c.Checked.LoadOrStore(factID{sha256.Sum256(data), a}, sync.OnceValue(func() error { return check(a) }))
-	return once.(func() error)()
+	return c.Cached(a, data, check)
 }
 
 // A Server is the connection to one replica or tap. Only a tap answers the calls of its relay.
@@ -190,29 +169,34 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		err     error
 	}
 	var (
-		servers   = c.Servers()
-		n         = len(servers)
-		answers   = make(chan answer, n)
-		stalls    = make(chan struct{})
-		busy      = make([]bool, n)
-		errs      = make([]error, n)
-		refusedBy = map[codes.Code]int{} // for each kind of refusal, the last replica that gave it
-		preferred = c.Preferred.Load()
-		next      = int(preferred % uint32(n))
-		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
-		askNext   = time.NewTimer(0)
-		timeout   = time.NewTimer(CallTimeout)
-		began     = time.Now()
+		servers    = c.Servers()
+		n          = len(servers)
+		answers    = make(chan answer, n)
+		stalls     = make(chan struct{})
+		busy       = make([]bool, n)
+		errs       = make([]error, n)
+		refusedBy  = map[codes.Code]int{} // for each kind of refusal, the last replica that gave it
+		preferred  = c.Preferred.Load()
+		next       = int(preferred % uint32(n))
+		lastAlive  atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
+		askNext    = time.NewTimer(0)
+		timeout    = time.NewTimer(CallTimeout)
+		began      = time.Now()
+		retryAt    time.Time
+		stuckAfter = StuckAfter
 	)
 	defer askNext.Stop()
 	defer timeout.Stop()
 	lastAlive.Store(new(time.Now()))
+	if c.Wary != nil {
+		stuckAfter = c.Wary()
+	}
 	ask := func(i int) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		conn := measuredConn{c.Self.RPC.Dial(servers[i])}
 		r := Server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, replicapb.NewReplicaClient(c.forChecks(ctx, servers[i])), c.FailoverAfter(), &lastAlive, stalls)
+		go monitor(ctx, c.checkOf(ctx, servers[i]), stuckAfter, &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}
@@ -251,7 +235,7 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 			}
 			if a.err == nil || refusal != nil {
 				c.Preferred.CompareAndSwap(preferred, uint32(a.replica)) // A slow answer must not undo AskAnother.
-				if c.Wary && time.Since(began) > slowAfter {
+				if c.Wary != nil && time.Since(began) > CheckEvery {
 					c.AskAnother()
 				}
 				return a.value, refusal
@@ -267,12 +251,18 @@ func Call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		switch {
 		case asked < min(n, FewTaps):
 			askNext.Reset(0)
-		case time.Since(*lastAlive.Load()) < GiveUpAfter:
-			askNext.Reset(RetryDelay)
-		default:
+		case time.Since(*lastAlive.Load()) >= GiveUpAfter:
 			return none, unavailable(caller, errs)
+		case time.Until(retryAt) <= 0:
+			retryAt = time.Now().Add(retryAfter(began))
+			askNext.Reset(time.Until(retryAt))
 		}
 	}
+}
+
+// retryAfter returns the pause before another attempt. It grows, or servers that fail from overload would get more work.
+func retryAfter(began time.Time) time.Duration {
+	return min(max(RetryDelay, time.Since(began)/4), CheckEvery)
 }
 
 type longPollKey struct{}
@@ -282,18 +272,13 @@ func LongPoll(ctx context.Context) context.Context {
 	return context.WithValue(ctx, longPollKey{}, true)
 }
 
-// checkKey is the gRPC metadata that marks monitor's calls.
-const checkKey = "tapseal-check"
-
-// IsCheck reports whether the call of Status being served asks only if the server can answer others. Its reply is not read.
-func IsCheck(call context.Context) bool {
-	return len(metadata.ValueFromIncomingContext(call, checkKey)) > 0
-}
+// CheckKey is the gRPC metadata of a call of Status that asks only if the server can answer others. Its reply is not read.
+const CheckKey = "tapseal-check"
 
 // monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
 // passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
 // for timeout.
-func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
+func monitor(ctx context.Context, ask check, timeout time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
 	stuck, wait := time.After(timeout), CheckEvery
 	began, carried := time.Now(), ctx.Value(loadKey{}).(*load)
 	if ctx.Value(longPollKey{}) != nil {
@@ -303,10 +288,8 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 		select {
 		case <-time.After(wait):
 			behind := min(rpc.FairTime(carried.size()), rpc.AnswerTimeout) // A check shares the link with the bytes.
-			if passesCheck(ctx, r, CheckEvery+behind, lastAlive) {
+			if passesCheck(ask, CheckEvery+behind, lastAlive) || ctx.Err() != nil {
 				continue
-			} else if ctx.Err() != nil {
-				return
 			}
 		case <-stuck:
 			if left := timeout + rpc.FairTime(carried.size()) - time.Since(began); left > 0 {
@@ -325,14 +308,10 @@ func monitor(ctx context.Context, r replicapb.ReplicaClient, timeout time.Durati
 
 // passesCheck reports whether a replica passes a check within a limit. A later pass still counts in lastAlive, so that
 // a call is not given up while all the replicas are merely slow.
-func passesCheck(
-	ctx context.Context, r replicapb.ReplicaClient, limit time.Duration, lastAlive *atomic.Pointer[time.Time],
-) bool {
+func passesCheck(ask check, limit time.Duration, lastAlive *atomic.Pointer[time.Time]) bool {
 	passed := make(chan bool, 1)
 	go func() {
-		check, cancel := context.WithTimeout(ctx, max(limit, rpc.AnswerTimeout))
-		defer cancel()
-		_, err := r.Status(metadata.AppendToOutgoingContext(check, checkKey, "yes"), &replicapb.StatusRequest{})
+		err := ask(max(limit, rpc.AnswerTimeout))
 		if err == nil {
 			lastAlive.Store(new(time.Now()))
 		}
@@ -368,9 +347,9 @@ func PermanentError(err error) error {
 
 // Retry calls do until it returns anything but ErrUnavailable, or until ctx ends.
 func Retry[T any](ctx context.Context, do func() (T, error)) (T, error) {
-	for {
+	for began := time.Now(); ; {
 		value, err := do()
-		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, RetryDelay) {
+		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, retryAfter(began)) {
 			return value, err
 		}
 	}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,9 +84,7 @@ func (s Status) Message() *replicapb.Progress {
 }
 
 func statusOf(p *replicapb.Progress) Status {
-	if p == nil {
-		return Status{}
-	}
+	p = cmp.Or(p, new(replicapb.Progress))
 	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Released}
 }
 

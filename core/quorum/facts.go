@@ -107,7 +107,7 @@ func (c *Client) save(caller context.Context, facts [][]byte) ([]error, error) {
 			err = fmt.Errorf("%w: %w", errContested, err)
 		}
 		mu.Unlock()
-		if stuck && (len(c.Replicas) == 1 || time.Since(started) > GiveUpAfter || !sleep.For(ctx, RetryDelay)) {
+		if stuck && (len(c.Replicas) == 1 || time.Since(started) > GiveUpAfter || !sleep.For(ctx, retryAfter(started))) {
 			return nil, err
 		}
 	}

@@ -82,10 +82,11 @@ func (c *Client) Follow(
 		}
 	})
 	gossip.Go(func() {
-		for sleep.Beat(ctx, PollHold) {
-			silent := time.Since(*answered.Load()) >= gossipAfter
-			onBeat(ctx, silent)
-			if silent {
+		for asked := (time.Time{}); sleep.Beat(ctx, PollHold); {
+			silence := time.Since(*answered.Load())
+			onBeat(ctx, silence >= gossipAfter)
+			if silence >= gossipAfter && time.Since(asked) >= min(silence/2, StuckAfter) { // Each takes several handshakes.
+				asked = time.Now()
 				reached := self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 				if !reached && self.RPC.KeyReplaced(ctx) {
 					replaced.Do(func() { self.Log.Error("the other nodes refuse this node's key", "reason", KeyReplacedAdvice) })
@@ -109,21 +110,19 @@ func (c *Client) Follow(
 // retirement. One replica's word is not enough to make a tap exit, or a checker count its probes in the wrong epoch, so it
 // takes what two of a majority say. After a failure, the next status brings another attempt.
 func (c *Client) FollowProgress(ctx context.Context, status Status) {
-	progress := status.Progress()
-	awaited := c.Self.Awaits(progress)
-	if !awaited && progress.Sealed+1 == c.Self.Epoch() {
+	awaited := c.Self.Awaits(status.Progress())
+	if !awaited && status.Sealed+1 == c.Self.Epoch() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, PollHold)
+	ctx, cancel := context.WithTimeout(ctx, StuckAfter)
 	defer cancel()
 	agreed, err := c.AgreedStatus(ctx)
 	if err != nil {
 		return
 	}
-	progress = agreed.Progress()
-	c.Self.SetSealed(progress.Sealed)
+	c.Self.SetSealed(agreed.Sealed)
 	if awaited {
-		c.Self.Advance(progress)
+		c.Self.Advance(agreed.Progress())
 	}
 }
 

@@ -35,20 +35,15 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 	})
 }
 
-// OpenLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
-// earlier ones. If another process with the same key claims that number too, OpenLane tries the next,
+// ClaimLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
+// earlier ones. If another process with the same key claims that number too, ClaimLane tries the next,
 // so no two processes ever get the same lane. It retries through any outage, until ctx ends.
 //
 // It takes only a majority's word, so that a liar cannot give it a lane that has been used.
 //
 // A claim that is refused may still have been saved by some replica, and then spreads. So the next call makes the same claim again.
 // Another would leave an empty lane behind, which counts as a restart.
-func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
-	claim, err := c.claimLane(ctx)
-	return claim.Lane, err
-}
-
-func (c *Client) claimLane(ctx context.Context) (wire.LaneClaim, error) {
+func (c *Client) ClaimLane(ctx context.Context) (wire.LaneClaim, error) {
 	for claim := c.refused.Swap(nil); ; claim = nil {
 		var err error
 		if claim == nil {

@@ -4,9 +4,13 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // A load is how many bytes the largest attempt of a call is known to carry. The call's timers allow for that.
@@ -31,29 +35,28 @@ func (c measuredConn) Invoke(ctx context.Context, method string, request, reply 
 	return c.ClientConnInterface.Invoke(ctx, method, request, reply, o...)
 }
 
-// A checkConn carries the checks of one attempt. Behind much data on the same connection they would time out, so they then
-// get one of their own.
-type checkConn struct {
-	grpc.ClientConnInterface
-	apart func() *grpc.ClientConn
-}
+// A check asks a server whether it can answer others.
+type check func(timeout time.Duration) error
 
-// forChecks returns the connection for the checks of an attempt that ends with ctx.
-func (c *Client) forChecks(ctx context.Context, server string) checkConn {
-	if c.Replicas == nil { // Within the site links are fast, and a tap allows few connections.
-		return checkConn{ClientConnInterface: c.Self.RPC.Dial(server)}
-	}
-	return checkConn{c.Self.RPC.Dial(server), sync.OnceValue(func() *grpc.ClientConn {
+// checkOf returns the check for an attempt that ends with ctx. A node's calls share the one that is under way, or a slow
+// server would get ever more. But behind much data a check would time out, so it then gets a connection of its own.
+func (c *Client) checkOf(ctx context.Context, server string) check {
+	apart := sync.OnceValue(func() *grpc.ClientConn {
 		conn := c.Self.RPC.DialNew(server)
 		context.AfterFunc(ctx, func() { conn.Close() })
 		return conn
-	})}
-}
-
-func (c checkConn) Invoke(ctx context.Context, method string, request, reply any, o ...grpc.CallOption) error {
-	const much = 512 << 10
-	if l, ok := ctx.Value(loadKey{}).(*load); ok && l.size() > much && c.apart != nil {
-		return c.apart().Invoke(ctx, method, request, reply, o...)
+	})
+	return func(timeout time.Duration) (err error) {
+		ask := func(conn *grpc.ClientConn) (any, error) {
+			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), CheckKey, "yes"), timeout)
+			defer cancel()
+			return replicapb.NewReplicaClient(conn).Status(ctx, new(replicapb.StatusRequest))
+		}
+		if ctx.Value(loadKey{}).(*load).size() > 512<<10 && c.Replicas != nil { // Within the site links are fast.
+			_, err = ask(apart())
+		} else {
+			_, err, _ = c.Self.Checks.Do(server, func() (any, error) { return ask(c.Self.RPC.Dial(server)) })
+		}
+		return err
 	}
-	return c.ClientConnInterface.Invoke(ctx, method, request, reply, o...)
 }

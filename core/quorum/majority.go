@@ -27,7 +27,7 @@ func AskEach[T any](ctx context.Context, replicas []string, ask func(replica str
 			for {
 				value, err := ask(replica)
 				again := errors.Is(err, ErrUnavailable) && time.Since(started) < GiveUpAfter
-				if !again || len(replicas) == 1 || !sleep.For(ctx, RetryDelay) {
+				if !again || len(replicas) == 1 || !sleep.For(ctx, retryAfter(started)) {
 					answers <- Answer[T]{value, err}
 					return
 				}

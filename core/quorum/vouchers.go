@@ -18,10 +18,10 @@ type VouchedLane struct {
 	Claim    wire.LaneClaim
 }
 
-// OpenVouchedLane is like [Client.OpenLane], and also has replicas vouch for the lane. If they do not, the next call makes
+// OpenVouchedLane is like [Client.ClaimLane], and also has replicas vouch for the lane. If they do not, the next call makes
 // the same claim again.
 func (c *Client) OpenVouchedLane(ctx context.Context) (VouchedLane, error) {
-	claim, err := c.claimLane(ctx)
+	claim, err := c.ClaimLane(ctx)
 	if err != nil {
 		return VouchedLane{}, err
 	}
@@ -36,9 +36,8 @@ func (c *Client) OpenVouchedLane(ctx context.Context) (VouchedLane, error) {
 func (c *Client) vouchers(ctx context.Context, claim *wire.LaneClaim) (vouchers []wire.Signed, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, GiveUpAfter)
 	defer cancel()
-	answers := make(chan wire.Signed, len(c.Replicas))
-	for _, name := range c.Replicas {
-		ask := func(ctx context.Context, r replicapb.ReplicaClient) (v wire.Voucher, _ error) {
+	answers := AskEach(ctx, c.Replicas, func(name string) (wire.Voucher, error) {
+		return Call(ctx, c.Pinned(name), func(ctx context.Context, r replicapb.ReplicaClient) (v wire.Voucher, _ error) {
 			reply, err := r.Vouch(ctx, &replicapb.Data{Data: wire.Marshal(claim)})
 			if err != nil {
 				return v, err
@@ -48,20 +47,14 @@ func (c *Client) vouchers(ctx context.Context, claim *wire.LaneClaim) (vouchers 
 				return v, fmt.Errorf("%s vouches for something else", name)
 			}
 			return v, v.Verify(c.Self.Accord())
+		})
+	})
+	for left := len(c.Replicas); len(vouchers) < wire.Vouchers; left-- {
+		if left == 0 {
+			return nil, fmt.Errorf("too few replicas vouch for lane %s", claim.Lane)
 		}
-		go func() {
-			v, err := Retry(ctx, func() (wire.Voucher, error) { return Call(ctx, c.Pinned(name), ask) })
-			if err == nil {
-				answers <- v.Signed
-			}
-		}()
-	}
-	for len(vouchers) < wire.Vouchers {
-		select {
-		case v := <-answers:
-			vouchers = append(vouchers, v)
-		case <-ctx.Done():
-			return nil, fmt.Errorf("too few replicas vouch for lane %s: %w", claim.Lane, ctx.Err())
+		if a := <-answers; a.Err == nil {
+			vouchers = append(vouchers, a.Value.Signed)
 		}
 	}
 	slices.SortFunc(vouchers, func(a, b wire.Signed) int { return cmp.Compare(a.Signer, b.Signer) })

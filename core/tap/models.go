@@ -58,7 +58,9 @@ type sightings struct {
 
 // with returns the sightings after a check that began at s.at, and took so long. seen is false if it got no answer.
 func (all sightings) with(s sighting, took time.Duration, seen bool) sightings {
-	all.tried = s.at.Add(min(took, sealCheckTimeout)) // If it took longer, the pause came during the check.
+	if end := s.at.Add(min(took, sealCheckTimeout)); end.After(all.tried) { // If it took longer, a pause may have come.
+		all.tried = end
+	}
 	if seen && s.sealed != all.latest.sealed {
 		all.previous = all.latest
 	}

@@ -30,11 +30,37 @@ type sealCheck struct {
 	mu    sync.Mutex
 	lanes []*releasedLane // those that no seal has closed yet; guarded by mu
 
-	next uint64     // the next epoch to check
-	last *wire.Seal // the latest that was checked, or nil
-	seen sightings
+	next    uint64     // the next epoch to check
+	last    *wire.Seal // the latest that was checked, or nil
+	seen    sightings
+	asking  slowCall[quorum.Status]
+	askedAt time.Time
+	reading slowCall[*wire.Published]
 
 	unsealed func(epoch uint64) (time.Time, bool) // as [relay.Relay.Unsealed], or nil to ask in every round
+}
+
+// A slowCall lets a call outlast the check that began it. Otherwise a tap would never hear from slow replicas.
+type slowCall[T any] struct{ answer chan quorum.Answer[T] } // nil between calls
+
+// await begins a call, unless one is under way, and waits for its result until ctx ends.
+func (s *slowCall[T]) await(ctx context.Context, call func(context.Context) (T, error)) (none T, _ error) {
+	if s.answer == nil {
+		s.answer = make(chan quorum.Answer[T], 1)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorum.GiveUpAfter)
+			defer cancel()
+			value, err := call(ctx)
+			s.answer <- quorum.Answer[T]{Value: value, Err: err}
+		}()
+	}
+	select {
+	case a := <-s.answer:
+		s.answer = nil
+		return a.Value, a.Err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }
 
 // A releasedLane is one of this process's lanes. The tap keeps at most one "promise" about it: that the records which it
@@ -48,6 +74,7 @@ type releasedLane struct {
 	by       uint64        // ...by this epoch; 0 if nothing is promised
 	served   time.Duration // for how long the lane has grown since the promise
 	seen     uint64        // what committed returned at the last check
+	asked    uint64        // likewise, before the status was last asked for
 }
 
 // An unsealedError says that a published seal leaves out released records. The seal is the evidence.
@@ -154,7 +181,8 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 			c.next = max(status.Published, 1)
 		}
 		for ; c.next <= status.Published; c.next++ {
-			published, err := source.Seal(ctx, c.next)
+			next := func(ctx context.Context) (*wire.Published, error) { return source.Seal(ctx, c.next) }
+			published, err := c.reading.await(ctx, next)
 			if err != nil {
 				break
 			}
@@ -166,7 +194,7 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 		}
 		for _, l := range lanes {
 			if l.by == 0 {
-				l.promised, l.by = l.seen, max(status.Sealed+2, c.next)
+				l.promised, l.by = l.asked, max(status.Sealed+2, c.next)
 			}
 		}
 	}
@@ -186,7 +214,16 @@ func (c *sealCheck) status(ctx context.Context, s sealSource, lanes []*releasedL
 		}
 	}
 	began := time.Now()
-	status, err := s.Status(ctx)
+	if c.asking.answer == nil {
+		c.askedAt = began
+		for _, l := range lanes {
+			l.asked = l.seen
+		}
+	}
+	status, err := c.asking.await(ctx, s.Status)
+	if err == nil {
+		began = c.askedAt
+	}
 	return status, began, err
 }
 

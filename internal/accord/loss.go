@@ -17,7 +17,7 @@ import (
 func SaveLoss(path string, ended, successor *wire.Accord, l *wire.Loss) error {
 	f := config.AccordFile{Terms: *successor.Latest(), Loss: l}
 	for _, m := range ended.Amendments() {
-		f.PredecessorAmendments = append(f.PredecessorAmendments, config.EncodeAmendment(&m))
+		f.PredecessorAmendments = append(f.PredecessorAmendments, EncodeAmendment(&m))
 	}
 	return config.Replace(path, f, 0o644)
 }
@@ -44,7 +44,7 @@ func LoadLoss(path string, a *wire.Accord) (ended, successor *wire.Accord, l *wi
 func withAmendments(a *wire.Accord, encoded []string) (*wire.Accord, error) {
 	var amendments []wire.Amendment
 	for _, text := range encoded {
-		m, err := config.DecodeAmendment(text)
+		m, err := DecodeAmendment(text)
 		if err != nil {
 			return nil, err
 		}

@@ -91,7 +91,7 @@ func (c accordProposeCmd) runForSites(ctx context.Context) error {
 			fmt.Println("It has these terms already.")
 			return nil
 		} else if err == nil {
-			proposals = fmt.Appendf(proposals, "%s: %s\n", name, config.EncodeAmendment(m))
+			proposals = fmt.Appendf(proposals, "%s: %s\n", name, accord.EncodeAmendment(m))
 		}
 		return err
 	})
@@ -124,7 +124,7 @@ func (c accordEnactCmd) runForSites(ctx context.Context) error {
 		if !slices.ContainsFunc(roster.Latest().Sites, func(s evidence.Site) bool { return s.Name == name && !s.HasLeft() }) {
 			return fmt.Errorf("%s amends %s, which is not in the roster", c.Proposal, name)
 		}
-		if proposals[name], err = config.DecodeAmendment(encoded[i+1]); err != nil {
+		if proposals[name], err = accord.DecodeAmendment(encoded[i+1]); err != nil {
 			return fmt.Errorf("%s: %s: %w", c.Proposal, name, err)
 		}
 	}

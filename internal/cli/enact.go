@@ -39,7 +39,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m, err := config.DecodeAmendment(text)
+	m, err := accord.DecodeAmendment(text)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Proposal, err)
 	}

@@ -107,7 +107,11 @@ func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
 		return err
 	})
 	check("records", lanewriter.UnsealedFile, func(_ string, data []byte) error {
-		if n := lanewriter.Unreadable(data); n > 0 {
+		n := int64(len(data))
+		for _, length := range lanewriter.Entries(data) {
+			n -= length
+		}
+		if n > 0 {
 			return fmt.Errorf("its last %d bytes cannot be read", n)
 		}
 		return nil

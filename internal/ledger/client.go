@@ -9,11 +9,14 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Client calls the replicas on behalf of one node. It is safe for concurrent use.
@@ -26,8 +29,20 @@ func New(self *node.Self) *Client { return &Client{quorum.New(self)} }
 // otherwise make late.
 func NewWary(self *node.Self) *Client {
 	c := New(self)
-	c.Wary = true
+	c.Wary = c.failoverAfter
 	return c
+}
+
+// failoverAfter returns how long one replica may keep a wary client from asking another. That is a small part of the
+// policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
+func (c *Client) failoverAfter() time.Duration {
+	return min(quorum.StuckAfter, max(c.Self.Policy().Grace.Duration/4, quorum.PollHold+quorum.PollHold/4))
+}
+
+// OpenLane is like [quorum.Client.ClaimLane], for a drill or a test that plays a tap.
+func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
+	claim, err := c.ClaimLane(ctx)
+	return claim.Lane, err
 }
 
 // Pinned returns a client that asks only the named replica, and only once for each call.
@@ -36,7 +51,16 @@ func (c *Client) Pinned(replica string) *Client { return &Client{c.Client.Pinned
 // VerifyingOnce returns a client that verifies each distinct fact only once, even if it is pinned to several
 // replicas that all list that fact. It remembers every fact that it sees, so use it for one task and then drop it.
 func (c *Client) VerifyingOnce() *Client {
-	once := &quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads, Checked: new(sync.Map)}
+	once := &quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads}
+	type inputs struct {
+		fact   wire.Hash
+		accord *wire.Accord
+	}
+	var results sync.Map
+	once.Cached = func(a *wire.Accord, data []byte, check func(*wire.Accord) error) error {
+		result, _ := results.LoadOrStore(inputs{sha256.Sum256(data), a}, sync.OnceValue(func() error { return check(a) }))
+		return result.(func() error)()
+	}
 	once.Preferred.Store(c.Preferred.Load())
 	return &Client{once}
 }

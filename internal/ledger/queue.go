@@ -48,7 +48,10 @@ type revealID struct {
 func (c *Client) Unvoted() *Queue {
 	own := &Client{&quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads, Wary: c.Wary}}
 	own.Preferred.Store(c.Preferred.Load())
-	turn := c.FailoverAfter()
+	turn := quorum.StuckAfter
+	if c.Wary != nil {
+		turn = c.Wary()
+	}
 	return &Queue{
 		client: own, turn: turn, turnEnds: time.Now().Add(turn),
 		cursors: map[string]uint64{}, recent: map[revealID]bool{},

@@ -101,7 +101,7 @@ func TestASlowReplicaCannotUseUpACheckersGrace(t *testing.T) {
 		c := nodetest.New(t, nil, func(t *wire.Terms) { t.Policy.Grace.Duration = 5 * time.Second })
 		facts := published(c, time.Second, "replica-0", "replica-1")
 		client, began := serve(t, c, &fake{facts: facts, delay: 4 * time.Second}, &fake{facts: facts}, nil), time.Now()
-		client.Wary = true
+		client.Wary = client.failoverAfter
 		if _, err := client.Seal(t.Context(), 1); err != nil || time.Since(began) > 2*time.Second || client.Unvoted().turn > 2*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}

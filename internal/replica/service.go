@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -155,7 +156,7 @@ func (s *service) longPoll(ctx context.Context, state rules.State, done func(rul
 }
 
 func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	if quorum.IsCheck(ctx) {
+	if len(metadata.ValueFromIncomingContext(ctx, quorum.CheckKey)) > 0 {
 		return new(pb.Progress), toStatus(s.copier.checkInTouch(ctx))
 	}
 	read := s.copier.polling(req.Known == nil && !rpc.IsRepeated(ctx))

@@ -231,7 +231,7 @@ func TestStatusNamesANodeThatLacksAnAmendment(t *testing.T) {
 
 func TestAMovedTapLeavesAtOnceHoweverLongItWouldDrain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--taps=1")
+		c := start(t, "--taps=1", "--policy=probe=1000h") // A probe that is under way would rightly get a second to end.
 		exited := make(chan struct{}, 8)
 		c.Stop("tap-0")
 		c.Adjust("tap-0", func(self *node.Self) { self.Drain, self.Linger = 50*time.Second, 10*time.Second })

@@ -121,7 +121,7 @@ func (c *observer) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) {
 		sum = c.countVotes(1, epoch)
 		return !slices.ContainsFunc(checkers, func(i int) bool { return sum.votes[i] < sum.challenges })
 	})
-	return sum
+	return c.countVotes(1, epoch) // A reading waits for the verdicts only of the votes that came before it.
 }
 
 // verdictDelays follows n epochs that are yet to be published. It returns, in ascending order, the time from each epoch's

@@ -320,9 +320,9 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 		t.Errorf("the office is shown %+v", shown)
 	}
 	wantFailure(t, 2, "as [office]", "accord", "enact", proposal, "--sign", "--as=gateway-0", "--dir", desk)
-	altered := must(config.DecodeAmendment(string(must(os.ReadFile(proposal)))))
+	altered := must(accord.DecodeAmendment(string(must(os.ReadFile(proposal)))))
 	altered.Terms.Policy.Samples = 2000
-	wantFailure(t, 2, "the operator did not sign", "accord", "enact", write(proposal, config.EncodeAmendment(altered)), "--sign", "--dir", desk)
+	wantFailure(t, 2, "the operator did not sign", "accord", "enact", write(proposal, accord.EncodeAmendment(altered)), "--sign", "--dir", desk)
 	if fetched := c.accord("fetch"); fetched.Exit != 0 || strings.Contains(fetched.Stdout, "amended") {
 		t.Errorf("after all that, fetch gives %+v", fetched)
 	}

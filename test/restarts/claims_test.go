@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -28,7 +29,7 @@ func TestALinkGoesOnRecordingOnceItsNextLaneIsClaimedAndNotUsed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=silence=3s")
 		c.Chat(1)
-		if _, err := quorum.New(c.As("tap-0")).OpenLane(t.Context()); err != nil {
+		if _, err := ledger.New(c.As("tap-0")).OpenLane(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(6 * time.Second)

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -46,7 +46,7 @@ func TestAStolenKeyStopsOnlyItsOwnLinkAndOnlyUntilItIsReplaced(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=3s")
 		thief := c.As("tap-0")
 		go func() {
-			for client := quorum.New(thief); sleep.For(t.Context(), time.Second); {
+			for client := ledger.New(thief); sleep.For(t.Context(), time.Second); {
 				ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 				if id, err := client.OpenLane(ctx); err == nil {
 					lanewriter.New(ctx, thief, id).Append([]wire.Record{{Kind: wire.HeartbeatRecord}}, wire.Counters{Oldest: 1})

@@ -52,7 +52,7 @@ func TestAWithdrawnTapKeyConvictsNobody(t *testing.T) {
 		time.Sleep(time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := quorum.New(c.As("tap-0")).OpenLane(ctx)
+		_, err := ledger.New(c.As("tap-0")).OpenLane(ctx)
 		if status := c.Post("tap-0", short).Status; err == nil || status == http.StatusOK {
 			t.Errorf("the key still opens a lane (%v), or commits to its old one (%d)", err, status)
 		}
@@ -115,7 +115,7 @@ func TestAWithdrawnKeyNeitherOpensASampleNorGivesOneUp(t *testing.T) {
 		c.Stop("vault")
 		bubble.Eventually(t, "a draw", func() bool { return c.Progress().Drawn > 0 })
 		thief := c.As("tap-0")
-		results, err := quorum.New(thief).Reveal(t.Context(), 1, quorum.Opening{Blob: []byte("not the sample")})
+		results, err := ledger.New(thief).Reveal(t.Context(), 1, quorum.Opening{Blob: []byte("not the sample")})
 		if err != nil || results[0] == nil {
 			t.Errorf("a false opening got %v, %v", results, err)
 		}

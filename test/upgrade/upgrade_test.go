@@ -16,7 +16,7 @@ func TestAClusterOfAnEarlierReleaseGoesOnAndLosesNothing(t *testing.T) {
 	if len(files) == 0 {
 		t.Fatal("there is no recorded cluster:", err)
 	}
-	running := make(chan struct{}, 3) // so that each new release does not crowd the cores further
+	running := make(chan struct{}, 2) // Each takes most of a core even while it is idle, and the gate gives them four.
 	for _, file := range files {
 		release := strings.TrimSuffix(filepath.Base(file), ".tar.gz")
 		t.Run(release, func(t *testing.T) {

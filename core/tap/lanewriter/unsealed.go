@@ -184,7 +184,7 @@ func (u *Unsealed) read(wanted *pb.WantedRecords) (head, records []byte) {
 		}
 		data, _ := u.content(r)
 		size := r.from
-		for e := range entries(data) {
+		for e := range Entries(data) {
 			size += e.count()
 			if size > next {
 				head, records, next = e.head, append(records, e.records...), size

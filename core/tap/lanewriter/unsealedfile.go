@@ -52,8 +52,8 @@ func appendEntry(data []byte, e *entry) []byte {
 	return data
 }
 
-// entries yields each entry with its length, up to the first that is torn or damaged.
-func entries(data []byte) iter.Seq2[*entry, int64] {
+// Entries yields each entry of an [UnsealedFile] with its length, up to the first that is torn or damaged.
+func Entries(data []byte) iter.Seq2[*entry, int64] {
 	return func(yield func(*entry, int64) bool) {
 		for len(data) >= entryHeader {
 			e, end := new(entry), entryHeader+int64(binary.BigEndian.Uint32(data))
@@ -84,7 +84,7 @@ func LoadUnsealed(self *node.Self) *Unsealed {
 		return u
 	}
 	var offset int64
-	for e, length := range entries(data) {
+	for e, length := range Entries(data) {
 		if s := e.start; s != nil && s.claim.Lane.Tap == self.Name && s.claim.Verify(self.Accord()) == nil {
 			u.runs = append(u.runs, &run{runStart: *s, size: s.from, offset: offset})
 		} else if s != nil || len(u.runs) == 0 { // The folder was another tap's, or another accord's.
