@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -63,6 +64,9 @@ func (t *target) withCacheSalt(d *dialect, body, salt []byte) []byte {
 	}
 	if llama && (len(salt) > 0 || !t.ourBuild) { // Given a salt, our build ignores this.
 		members = fmt.Appendf(members, `"cache_prompt":%t,`, t.computed != nil && d.path == "")
+	}
+	if llama && !t.ourBuild && t.computed != nil { // A proxy's stored answer would have an earlier request's count.
+		members = fmt.Appendf(members, `"user":%q,`, rand.Text())
 	}
 	return slices.Insert(body, len("{"), members...)
 }

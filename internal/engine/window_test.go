@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -38,6 +39,26 @@ func TestALlamaServerThatDropsTokensOutsideItsWindowIsNotUsed(t *testing.T) {
 		if err := inference.Vet(t.Context(), s.Replayer(m), m); !errors.Is(err, c.want) {
 			t.Errorf("with %s, got %v", name, err)
 		}
+	}
+}
+
+func TestAProxyThatRepeatsStoredAnswersIsNotTakenForAWindow(t *testing.T) {
+	var stored sync.Map
+	var cached atomic.Bool
+	s, m := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		n := 20
+		if bytes.Contains(body, []byte(`"cache_prompt":true`)) && cached.Swap(true) {
+			n = 1
+		}
+		first, _ := stored.LoadOrStore(string(body), n)
+		fmt.Fprintf(w, "%sdata: {\"timings\":{\"prompt_n\":%d}}\n\n%s", hello, first, ending("stop", 1))
+	}), declared(LlamaCpp)
+	if err := s.addKnownAnswer(t.Context(), m, wire.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
+		t.Fatal(err)
+	}
+	if err := inference.Vet(t.Context(), s.Replayer(m), m); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -19,4 +19,4 @@
 
 **Test.** `TestALlamaServerThatDropsTokensOutsideItsWindowIsNotUsed` and `TestAnotherBuildOfLlamaServerGetsNoCache`.
 
-**A doubt.** The check also refused a sound server behind a test's proxy, which repeats stored answers and drops headers. Which of those misleads it is not traced.
+The check at first [refused a sound server behind a proxy](window-check-misled-by-a-proxy.md).
