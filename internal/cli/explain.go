@@ -56,6 +56,8 @@ func (c explainCmd) Run(ctx context.Context, builtIn BuiltIn) error {
 	e, err := explain.Challenge(ctx, self, c.Epoch, c.Index, func(m *wire.Model, url string) (inference.Replayer, error) {
 		if builtIn != nil && builtIn(m) != nil {
 			return builtIn(m), nil
+		} else if c.Engine == "" && url == "" {
+			return nil, errors.New("no server was named")
 		}
 		server, err := connect(cmp.Or(c.Engine, url), c.EngineKeyFile, c.Timeout)
 		if err != nil {

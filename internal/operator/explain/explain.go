@@ -54,7 +54,7 @@ type Explanation struct {
 	Committed, Replayed string `json:"-"` // a little of each text from there on
 }
 
-// Engines returns the engine on which to replay a model. url is that of a server which answered, or "" if it was built in.
+// Engines returns the engine on which to replay a model. url is that of a server which answered and may be used, or "".
 type Engines func(m *wire.Model, url string) (inference.Replayer, error)
 
 // Challenge explains a challenge. self must have a vault's key.
@@ -170,6 +170,10 @@ func (e *Explanation) describe(ctx context.Context, a *wire.Accord, k *drawn.Cas
 		e.Note = "It matched."
 		return
 	}
+	mayBeFatal := e.Reason == evidence.NotReplayable.String() || e.Verdict == evidence.Undecided.Outcome().String()
+	if mayBeFatal {
+		urls = []string{""}
+	}
 	var sound inference.Replayer
 	var unsound []string
 	var err error
@@ -192,6 +196,9 @@ func (e *Explanation) describe(ctx context.Context, a *wire.Accord, k *drawn.Cas
 	}
 	if err != nil {
 		e.Note = fmt.Sprintf("It was not replayed: %v. Give --engine the URL of a server that has the declared profile.", err)
+		if mayBeFatal {
+			e.Note += " Choose one with no clients, since this request may have crashed the checkers' engines."
+		}
 	}
 }
 
