@@ -14,4 +14,6 @@ A stretch is counted in requests that begin, so the rule has no speed of its own
 
 On the fake clock, at three times the capacity of a server that takes 10 ms, no answer takes a second. The tests are in `internal/engine/overload_test.go`.
 
+One client's first 64 requests [do not count](bugs/batch-taken-for-overload.md).
+
 **What is left.** Overload is known only once about 40 requests have begun, which on a slow engine takes many seconds. Under 1.25 times the capacity, the wait can grow to the timeout first.

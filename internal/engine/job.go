@@ -189,7 +189,7 @@ func (p *Pool) attempt(
 // one.
 func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchange, s *splice) (wire.FinishReason, error) {
 	measured := measurement{began: time.Now()}
-	begin, leave, hasRoom := c.server.queue.line.join(c.server.timeout, c.own <= fewOwn, x.Admitted || j.hasBegun() || s.resumed)
+	begin, leave, hasRoom := c.server.queue.line.join(c.server.timeout, c.own, x.Admitted || j.hasBegun() || s.resumed)
 	defer leave()
 	silent := time.AfterFunc(recheckInterval, c.wake) // It may have frozen, and its next poll may be minutes away.
 	defer silent.Stop()

@@ -18,6 +18,8 @@ const (
 	leastStretch     = 8
 	growingStretches = 4
 	leastGrowth      = 32
+	// So many requests of one client are no overload. They may be a batch, whose workers start one by one.
+	largestBatch = 64
 )
 
 // A line follows the clients' requests that a server has yet to begin. It is safe for concurrent use.
@@ -32,6 +34,7 @@ type trend struct {
 	gaps    [2]time.Duration // between beginnings, in the last two stretches
 	growing int              // stretches in a row
 	growth  int              // of the line, in those
+	batch   int              // the most requests that one client has had, up to largestBatch
 
 	since         time.Time // when this stretch began
 	length, begun int       // of the line then, and how many have begun since
@@ -39,15 +42,18 @@ type trend struct {
 }
 
 // join adds a request, unless it would wait too long. The caller calls begin at its first event, and leave at its end.
-// The line may be twice as long for a modest client, and any length for an exchange that was admitted before.
-func (l *line) join(timeout time.Duration, modest, admitted bool) (begin, leave func(), ok bool) {
+// own counts its client's requests. The line may be twice as long if those are few, and any length for an exchange
+// that was admitted before.
+func (l *line) join(timeout time.Duration, own int, admitted bool) (begin, leave func(), ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ahead, limit := l.waiting, timeout
-	if modest {
+	if own <= fewOwn {
 		ahead /= 2
+	} else {
+		l.batch = max(l.batch, min(own, largestBatch))
 	}
-	if l.growing >= growingStretches && l.growth >= leastGrowth {
+	if l.growing >= growingStretches && l.growth >= leastGrowth && l.waiting-l.batch >= alwaysWaiting {
 		limit = tolerableWait
 	}
 	if !admitted && ahead >= alwaysWaiting && time.Duration(ahead)*min(l.gaps[0], l.gaps[1]) > l.least+limit {
