@@ -10,8 +10,8 @@ import (
 )
 
 // This file keeps a model's last server for its regular clients, during the crashes that it takes to confine another.
-// New clients leave one server alone, so they cannot crash all at once. And whoever seems to have crashed a server
-// must not use the last one until that is back. Neither rule applies to a client that has nobody to make room for.
+// New and small clients leave one server alone, so they cannot crash all at once. And whoever seems to have crashed a
+// server must not use the last one until that is back. Neither applies to a client that has nobody to make room for.
 
 // anyStranger is the suspect that stands for all clients with no answer yet, who may be one with many keys.
 // Any other has the bit known unless it is such a client, whose crash bars the rest only for a moment.
@@ -74,13 +74,19 @@ func (p *Pool) sparingLast(client tenant.ID, all []candidate) []candidate {
 		return at.After(since) && m.excused.Load() && (who|known == suspectOf(client) || stranger && allNew)
 	}
 	all = slices.DeleteFunc(all, func(c candidate) bool { return crashed(c.member) })
+	small := stranger || strikeCost*p.crashes.clients[client].trust() <= p.crashes.clients[p.regular.client].trust()
 	if len(all) == 1 && slices.ContainsFunc(p.members, crashed) {
 		return nil
-	} else if len(all) < 2 || !stranger || !p.outranked(client) {
+	} else if len(all) < 2 || !small || !p.outranked(client) {
 		return all
 	}
-	// It is the farthest from the pen. But a crowd of new clients is not kept off it, as long as each is on one side.
-	spared := lowest(all, 1, func(c candidate) uint64 { return ^c.placed.Rank(0) })[0]
+	// New clients spare the farthest from the pen, and known ones each their own. But a crowd is not kept off it, as
+	// long as each is on one side.
+	var side placement.Fingerprint
+	if !stranger {
+		side = placement.Fingerprint(suspectOf(client))
+	}
+	spared := lowest(all, 1, func(c candidate) uint64 { return ^c.placed.Rank(side) })[0]
 	mean := meanLoad(all)
 	if spared.clients[client] > 0 || !slices.ContainsFunc(all, func(c candidate) bool {
 		return c != spared && (c.clients[client] > 0 || !overrun(c.load.Exchanges(), mean))

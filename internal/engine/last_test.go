@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // twoServers returns two gateways, of which only the first has a regular client.
@@ -43,6 +46,45 @@ func TestOneClientCannotCrashBothOfTwoServers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASmallKnownClientCannotReachBothServersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		together(40, func(i int) { wantAnswer(t, pools[i%2], asking("good", fmt.Sprint(i))) })
+		together(8, func(i int) { wantAnswer(t, pools[i%2], asking("small", fmt.Sprint(i))) })
+		together(40, func(i int) { wantAnswer(t, pools[i%2], asking("small", fmt.Sprint("might kill ", i))) })
+		if serversWith(servers, "might kill") != 1 {
+			t.Error("it could have crashed both")
+		}
+	})
+}
+
+func TestAClientWithTwoKeysCannotCrashBothOfTwoServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		for _, key := range []string{"one", "another"} {
+			serveOn(t, pools[0], asking(key, "fatal"), nil)
+			time.Sleep(3 * time.Second)
+		}
+		var broken error
+		if servers[0].crashes.Load() > 0 && servers[1].crashes.Load() > 0 {
+			broken = errors.New("both have crashed")
+		}
+		knownbug.Shows(t, broken, "both have crashed")
+	})
+}
+
+func TestSmallClientsShareBothServersEvenly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		for _, words := range []string{"Hello", "Again"} {
+			together(200, func(i int) { wantAnswer(t, pools[0], asking(fmt.Sprint(i), words)) })
+		}
+		if n := servers[0].got("Again"); n < 65 || n > 135 {
+			t.Errorf("one got %d of 200", n)
+		}
+	})
 }
 
 func TestNewClientsHaveBothServersIfTheyCrashNeither(t *testing.T) {

@@ -8,6 +8,8 @@
 
 **Fix.** While a pool has a regular client, new ones leave one server alone, the same at every gateway. After a crash, the least trusted client whose request had not begun is kept off the last server, until the other is back. If it is new, so are all new clients: for two seconds at their first crash in an hour, and until the restart at later ones. We first barred them all that time, and an independent test showed that one ordinary crash then refused every new client. Gateways tell each other 16 bits of its identity.
 
-**Cost.** With two servers, an ordinary crash can give that client 429 until the restart. Three attacks are left, each until the strikes stop it. A second new key can crash the last server once. A known client can send fatal requests to all servers at once: only keeping every client off part of the fleet would stop that. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
+A known client with up to a quarter of the regular's trust leaves one server alone too. A hash of its key chooses which, so that many such clients still load all servers evenly.
 
-**Test.** `TestOneClientCannotCrashBothOfTwoServers` and `TestNewClientsHaveBothServersIfTheyCrashNeither`.
+**Cost.** A small client has one server fewer, and may lose its cache once, when it becomes known. With two servers, an ordinary crash can give that client 429 until the restart. Three attacks are left, each until the strikes stop it. A second new key can crash the last server once. Two known keys, or one with much trust, can reach all servers at once: whatever lets several clients use every server lets one with their keys do so. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
+
+**Test.** `TestOneClientCannotCrashBothOfTwoServers`, `TestASmallKnownClientCannotReachBothServersAtOnce` and `TestNewClientsHaveBothServersIfTheyCrashNeither`. `TestAClientWithTwoKeysCannotCrashBothOfTwoServers` is expected to fail.
