@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -37,8 +38,14 @@ func recipe(slots int, flags ...string) enginetest.Config {
 func newCluster(t *testing.T) *harness.Cluster {
 	enginetest.Dir(t)
 	t.Parallel()
+	running <- struct{}{}
+	t.Cleanup(func() { <-running })
 	return harness.New(t)
 }
+
+// running is a semaphore. Even an idle cluster takes most of a core for its epochs of a second, so go test's one for
+// each core would leave nothing for the engines.
+var running = make(chan struct{}, max(1, runtime.NumCPU()/3))
 
 // startBoth starts two engines at once.
 func startBoth(t *testing.T, first, second enginetest.Config) (_, _ *enginetest.Server) {
