@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,7 +18,12 @@ import (
 type said struct {
 	Content, Calls string
 	Cut            bool
-	Logprobs       []float32
+	Logprobs       []logprob
+}
+
+type logprob struct {
+	empty bool // the token adds no text
+	value float32
 }
 
 // readChoices reads a chat's response, streamed or not, by code that shares nothing with a tap's.
@@ -60,9 +66,7 @@ func readChoices(t *testing.T, response []byte) (choices [2]said, prompt, comple
 				s.Calls += call.Function.Name + strings.ReplaceAll(call.Function.Arguments, " ", "")
 			}
 			for _, token := range c.Logprobs.Content {
-				if token.Token != "" { // llama.cpp streams none that adds no text.
-					s.Logprobs = append(s.Logprobs, token.Logprob)
-				}
+				s.Logprobs = append(s.Logprobs, logprob{token.Token == "", token.Logprob})
 			}
 		}
 	}
@@ -96,6 +100,9 @@ func TestALinkGivesTheEnginesOwnAnswers(t *testing.T) {
 				for i := range n {
 					bare := fmt.Sprintf(`%s"seed":%d}`, strings.Replace(body, name, "wordnet", 1), seed+i)
 					own, prompt, completion := readChoices(t, harness.Post(server.URL, bare).Response)
+					if !config.VLLM { // A link always streams from its engine, and llama.cpp then leaves these out.
+						own[0].Logprobs = append([]logprob(nil), slices.DeleteFunc(own[0].Logprobs, func(l logprob) bool { return l.empty })...)
+					}
 					want[i], wantPrompt, wantCompletion = own[0], prompt, wantCompletion+completion
 				}
 				for _, stream := range []string{"", `,"stream":true,"stream_options":{"include_usage":true}`} {
