@@ -60,11 +60,13 @@ func (t *target) recoverHeld(
 	body = bytes.Replace(body, []byte(`"stream":true,`+d.usageOptions(x)), []byte(`"stream":false`), 1)
 	ctx = inference.WithTimeoutFactor(ctx, inference.TimeoutFactor(ctx)+int(2*took/t.timeout))
 	a.readWhole = a.readHeld
+	if t.replaying { // It has just streamed this very answer, so unknown words count too, or a cheat could look for some.
+		d = d.forOurBuild()
+	}
 	err = t.complete(ctx, d, body, t.onceAdmitted(h), a)
-	// An engine that cannot parse the whole has no more text. It has just streamed this very answer, so a replay takes
-	// any rejection for that, or a cheat could look for one. No other error may look like one of the first request.
+	// An engine that cannot parse the whole has no more text. No other error may look like one of the first request.
 	r, refused := errors.AsType[*refusal](err)
-	if err != nil && !(refused && r.byInput) && !(t.replaying && IsRejection(err)) {
+	if err != nil && !(refused && r.byInput) {
 		return fmt.Errorf("asking for the text that a stream left out: %v", err)
 	} else if err == errUnfit {
 		return err

@@ -13,6 +13,6 @@
 - The plugin aborts a request whose grammar failed for a shortage, and gives the other failures words of their own.
 - A new profile has llama.cpp's limit on inputs to embed, and nodes use no server with another.
 
-**Cost.** A shortage in words that we missed would convict, if two checkers each met it twice between passing checks. A cheat is still only unconfirmed if the request kills or exhausts the checkers' engines, has an image that llama.cpp cannot load, or gives an error that ends in a colon. [No design decides the first](fatal-request-has-no-verdict.md), and the engines report a shortage in just the other two ways. Other builds keep the old list.
+**Cost.** A shortage in words that we missed would convict, if two checkers each met it twice between passing checks; [that is mended](failed-allocation-convicts.md). A cheat is still only unconfirmed if the request kills or exhausts the checkers' engines, has an image that llama.cpp cannot load, or gives an error that ends in a colon. [No design decides the first](fatal-request-has-no-verdict.md), and the engines report a shortage in just the other two ways. Other builds keep the old list.
 
 **Test.** `TestAnAnswerToWhatEveryServerRejectsInUnknownWordsConvicts`, `TestAShortageOfOurOwnBuildConvictsNobody`, `TestNoWordsThatACheatHasLlamaServerQuoteSaveItsAnswer`, `TestAProfileFixesTheLongestInputToRerank` and `TestAnAnswerToWhatVLLMRejectsConvicts`.

@@ -63,8 +63,25 @@ for (const auto & [name, t] : llama_internal_get_tensor_map(model_tgt)) {\
 tapseal_loaded = std::hash<std::string>()(all);
 END
 
-# The fifth, which checkers expect of a server with that header: lack of memory is not reported as a wrong grammar.
-sed -i '/: error parsing grammar: /i if (dynamic_cast<const std::bad_alloc *>(\&err)) throw;' llama.cpp/src/llama-grammar.cpp
+# The fifth, which checkers expect of a server with that header: a request gets 429 if an allocation has failed in its own
+# thread, or in the model's before it began. Much code hides that, and goes on with half a prompt or reports a wrong grammar.
+sed -i -f - $server-http.cpp <<'END'
+/^#include <thread>$/a\
+static std::atomic<size_t> models_shortages;\
+static thread_local size_t earlier_shortages;\
+static thread_local bool serves_http, was_short;\
+static const auto no_handler = std::set_new_handler([] { was_short = true; models_shortages += !serves_http; throw std::bad_alloc(); });\
+static const std::string shortage = R"({"error":{"code":429,"message":"The server is short of memory."}})";
+/^res.set_header("Tapseal-Run", /a\
+serves_http = true, was_short = false, earlier_shortages = models_shortages;
+/^static void process_handler_response(/a\
+if (was_short || (!request->body.empty() && models_shortages != earlier_shortages)) {\
+    response->next = nullptr, response->status = 429, response->content_type = "application/json", response->data = shortage;\
+}
+/ const bool has_next = response->next(chunk);$/c\
+const bool has_next = response->next(chunk) && !was_short;\
+if (was_short) chunk = "data: " + shortage + "\\n\\n";
+END
 
 options=(
   -DCMAKE_BUILD_TYPE=Release -DCMAKE_BUILD_RPATH_USE_ORIGIN=ON

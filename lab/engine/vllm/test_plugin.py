@@ -29,15 +29,17 @@ os.environ.update(
 )
 
 import tapseal_vllm
-from tapseal_vllm import arithmetic, attention, selftest
+from tapseal_vllm import arithmetic, attention, errors, selftest
 from tapseal_vllm.adapters import Adapters as AdapterArithmetic
 
 # isort: split
 
+import numpy as np
 import torch
 from torch.nn.functional import scaled_dot_product_attention
 from vllm import LLM, SamplingParams
 from vllm import _custom_ops as ops
+from vllm.entrypoints.serve.exception_handling.error_response import create_error_response
 from vllm.lora.request import LoRARequest
 from vllm.v1.sample.ops.topk_topp_sampler import apply_top_k_top_p_pytorch
 from vllm.v1.worker.cpu_worker import CPUWorker
@@ -169,6 +171,24 @@ class Processors(unittest.TestCase):
                 os.environ.pop("ONEDNN_MAX_CPU_ISA", None)
                 arithmetic.install()
                 self.assertEqual(os.environ.get("ONEDNN_MAX_CPU_ISA"), limit)
+
+
+class Errors(unittest.TestCase):
+    def test_a_shortage_is_marked_in_whatever_words_it_is_wrapped(self) -> None:
+        def report(work: Any) -> str:
+            try:
+                try:
+                    work()
+                except Exception as error:
+                    raise ValueError("The template is wrong.") from error
+            except ValueError as wrapped:
+                return str(create_error_response(wrapped).error.message)
+            return ""
+
+        errors.mark_shortages()
+        self.assertIn("temporarily unavailable", report(lambda: np.zeros(1 << 50)))
+        self.assertIn("temporarily unavailable", report(lambda: torch.zeros(1 << 50)))
+        self.assertEqual("The template is wrong.", report(lambda: int("MemoryError")))
 
 
 class Filters(unittest.TestCase):

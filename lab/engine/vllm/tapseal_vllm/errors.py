@@ -5,9 +5,11 @@ compile one, or fails to load a cache. Such a request is aborted instead, and th
 """
 
 import re
+import sys
 from collections.abc import Iterable
 from typing import Any
 
+from vllm.entrypoints.serve.engine.protocol import ErrorInfo
 from vllm.exceptions import GenerationError
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
@@ -16,10 +18,36 @@ from vllm.v1.request import Request, RequestStatus
 finish_requests = Scheduler.finish_requests
 
 
-def has_wrong_grammar(request: Request) -> bool:
+def is_wrong_grammar(error: object) -> bool:
     """Only xgrammar's own checks give a time and a place in its source."""
-    error = request.structured_output_request and request.structured_output_request.grammar
     return isinstance(error, RuntimeError) and re.match(r"\[[\d:]+\] \S+:\d+: ", str(error)) is not None
+
+
+def has_wrong_grammar(request: Request) -> bool:
+    return is_wrong_grammar(request.structured_output_request and request.structured_output_request.grammar)
+
+
+def may_be_shortage(error: BaseException | None) -> bool:
+    """Goes by the types of an exception and of those that led to it. Native libraries raise RuntimeError."""
+    if error is None:
+        return False
+    if isinstance(error, MemoryError | SystemError | TimeoutError) or isinstance(error, OSError) and error.errno:
+        return True
+    if isinstance(error, RuntimeError) and not isinstance(error, NotImplementedError) and not is_wrong_grammar(error):
+        return True
+    return may_be_shortage(error.__cause__ or error.__context__)
+
+
+def mark_shortages() -> None:
+    """Adds words that nodes know to each error that the HTTP server reports while it handles a shortage."""
+    stock = ErrorInfo.__init__
+
+    def init(info: ErrorInfo, /, **fields: Any) -> None:
+        stock(info, **fields)
+        if may_be_shortage(sys.exc_info()[1]):
+            info.message += " (A resource may be temporarily unavailable.)"
+
+    ErrorInfo.__init__ = init
 
 
 def finish_or_abort(scheduler: Scheduler, ids: str | Iterable[str] | None, status: RequestStatus) -> list[Request]:

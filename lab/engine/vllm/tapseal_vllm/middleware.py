@@ -116,5 +116,6 @@ class Middleware:
         if identity["schedules"]:
             server.state.openai_serving_chat._raise_if_error = errors.raise_if_error
             server.state.openai_serving_completion._raise_if_error = errors.raise_if_error
+        errors.mark_shortages()
         # The response to an uncaught exception would otherwise be written outside every middleware.
         self.app = ServerErrorMiddleware(self.app, handler=errors.naming(server.exception_handlers[Exception]))
