@@ -27,3 +27,12 @@ One open request must excuse 256 accelerators at one site, and must not hide tra
 Within `serving_percent`, a shortfall is an ordinary doubt, and beyond it a finding. So a cheat can train with that share and the budget, and be only unconfirmed. With no share declared, open time withholds the finding, but not the grade.
 
 Imitated accelerators charge by the token. There a request excuses at most the cost of 32,768 tokens, or of its own larger limits: about a third of a second. We first let that lower the grade too, but [a cheat can keep sending such requests](bugs/short-streams-hide-training.md).
+
+We looked again for a default under which seeded clients leave an honest site only unconfirmed. Each would also cover a cheat, so none was built.
+
+| What would lower the grade | What a cheat does |
+|---|---|
+| The recorded bytes, at the price of a token each | It asks for log-probabilities, which have hundreds of bytes a token |
+| A new count of the tokens that earn nothing | It answers its own seeded requests from a cache. And a real engine takes far more than their price, so its honest site would stay purple |
+
+An earlier check of the webhook waited for an amber grade while 90% of the capacity trained beside six streams a second. That grade was this bug. Its copy declares `serving_percent = 100` wherever the programs know the term, and is otherwise the same.

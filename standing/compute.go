@@ -69,7 +69,7 @@ type ComputeAccount struct {
 
 	// open is the part of Unearned for which the accord declares no [wire.Compute.ServingPercent].
 	open float64
-	// unagreed is by how much [assumedQuiet] has lowered Budget. Nobody signed that, so it leaves only a doubt.
+	// unagreed is by how much undeclared terms have lowered Budget: see [budgetHours]. It leaves only a doubt.
 	unagreed float64
 	// stall is how much work can move from one epoch to the next with no trace in the record.
 	stall time.Duration
@@ -282,18 +282,16 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.CapacityHours += capacity
 		c.length = evidence.SaturatingAdd(c.length, length)
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
-		tolerated := terms.Budget * capacity
+		tolerated, agreed := terms.Budget*capacity, terms.Budget*capacity
 		if e.Rules == wire.CurrentRules {
-			tolerated = min(tolerated, quietBudget(terms)*capacity+unearned)
+			tolerated, agreed = budgetHours(terms, capacity, float64(e.Service.Unearned)/microsecondsPerHour)
 			unit := time.Duration(terms.Credit(1, terms.Idle.Operations())) * time.Microsecond
 			c.stall = max(c.stall, evidence.LongestStall+unit)
 		} else {
 			c.lastOld = e.Epoch
 		}
 		toleratedHours += tolerated
-		if terms.QuietPercent == 0 {
-			unagreedHours += max(terms.Budget*capacity-tolerated, 0)
-		}
+		unagreedHours += agreed - tolerated
 		if terms.ServingPercent > 0 {
 			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
 		} else if e.Rules == wire.CurrentRules {
@@ -350,16 +348,22 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 // assumedQuiet stands in for [wire.Compute.QuietPercent]. Steady shared cores have needed up to 31%.
 const assumedQuiet = 0.35
 
-// quietBudget returns the budget of an epoch with no request. The time for which requests were open adds to it, up to
-// [wire.Compute.Budget], most of which is meant for an engine that runs below the peak.
-func quietBudget(terms wire.Compute) float64 {
-	switch {
-	case terms.QuietPercent > 0:
-		return float64(terms.QuietPercent) / 100
-	case terms.Budget == 1: // a rehearsal, to measure both
-		return 1
+// budgetHours returns an epoch's budget. That is the share for an epoch with no request, plus the hours for which
+// requests were open, up to [wire.Compute.Budget], most of which is meant for an engine that runs below the peak.
+//
+// A term that is not declared neither passes nor accuses. So tolerated assumes little of it, and agreed the most.
+func budgetHours(terms wire.Compute, capacity, open float64) (tolerated, agreed float64) {
+	whole, quiet := terms.Budget*capacity, float64(terms.QuietPercent)/100*capacity
+	agreed = min(whole, quiet+open)
+	if terms.QuietPercent == 0 && terms.Budget == 1 { // a rehearsal, to measure both
+		return whole, whole
+	} else if terms.QuietPercent == 0 {
+		agreed, quiet = whole, assumedQuiet*capacity
 	}
-	return assumedQuiet
+	if terms.RequestWidth == 0 { // Taps have counted each request on every accelerator, and it may have had only one.
+		open /= float64(terms.Width())
+	}
+	return min(whole, quiet+open), agreed
 }
 
 // A credit is what an epoch's work is worth at that epoch's own rates, in accelerator-microseconds.

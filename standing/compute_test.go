@@ -219,11 +219,13 @@ func TestTheBoundOnOtherWorkCoversTheTraining(t *testing.T) {
 }
 
 // minutes returns an inspection of an honest operator, with epochs of a minute and 50 samples by credit in each.
-func minutes(t *testing.T, epochs int) *inspection {
+func minutes(t *testing.T, epochs int, edits ...func(*wire.Compute)) *inspection {
 	in := newInspectionOf(nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Minute, 50, time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
-		terms.Policy.Compute.ServingPercent = 100
+		for _, edit := range edits {
+			edit(&terms.Policy.Compute)
+		}
 	}).Accord)
 	for i := range epochs {
 		in.run(60)
@@ -243,9 +245,15 @@ func TestAnHonestOperatorPassesWithEpochsOfAMinute(t *testing.T) {
 }
 
 func TestABurstOfTrainingDoesNotAverageOut(t *testing.T) {
-	for name, unearned := range map[string]time.Duration{"in the open": 0,
-		"behind requests with seeds": accelerators * time.Minute} {
-		in := minutes(t, 1000)
+	for name, test := range map[string]struct {
+		unearned time.Duration
+		serving  int64
+	}{
+		"in the open":                 {},
+		"behind requests with seeds":  {accelerators * time.Minute, 0},
+		"within the declared serving": {accelerators * time.Minute, 100},
+	} {
+		in, unearned := minutes(t, 1000, func(terms *wire.Compute) { terms.ServingPercent = test.serving }), test.unearned
 		for i, percent := range []time.Duration{11, 8, 57} {
 			earn(in.Epochs[1+i], accelerators*time.Minute*percent/100)
 			in.Epochs[1+i].Service.Unearned = uint64(unearned.Microseconds())
@@ -256,7 +264,7 @@ func TestABurstOfTrainingDoesNotAverageOut(t *testing.T) {
 			t.Errorf("%s: %+v", name, c)
 		}
 		if !strings.Contains(c.Because, "The worst epoch is 3") || !strings.Contains(c.Because, "accelerator-hours") ||
-			c.OverBudgetAt > 0 != blamed || len(in.computeFindings()) > 0 != blamed ||
+			c.OverBudgetAt > 0 != (test.serving == 0) || len(in.computeFindings()) > 0 != blamed ||
 			strings.Contains(c.Because, "repeatable answers") == blamed {
 			t.Errorf("%s, the findings are %v: %s", name, in.computeFindings(), c.Because)
 		}

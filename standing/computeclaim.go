@@ -67,7 +67,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 		case !over.FallsShort():
 			why = "The samples that matched are too few for so small a budget"
 		case over.Missing <= over.Budget+over.unagreed && over.Excused == 0:
-			why = "The accord declares no quiet_percent, and most of its budget may be meant for traffic that did not come"
+			why = "The accord lacks quiet_percent or request_width, and most of its budget may be meant for traffic that did not come"
 		case over.Unearned > over.Excused:
 			why = "Serving that earns no credit cannot be told from training"
 		case over.Excused > 0:

@@ -25,7 +25,9 @@ func TestAQuietEpochDoesNotGetTheBudgetOfABusyOne(t *testing.T) {
 		"within it":               {wire.CurrentRules, 55, 0, standing.Passed, 0},
 		"before the upgrade":      {wire.Format4Rules, 0, 0, standing.Passed, 0},
 	} {
-		a := computeAccordWith(t, func(terms *wire.Compute) { terms.Budget, terms.QuietPercent = 0.72, c.quiet })
+		a := computeAccordWith(t, func(terms *wire.Compute) {
+			terms.Budget, terms.QuietPercent, terms.RequestWidth = 0.72, c.quiet, 1
+		})
 		e := busyEvidence()
 		earn(e.Epochs[4], accelerators*time.Hour/2)
 		e.Epochs[4].Rules, e.Epochs[4].Service.Unearned = c.rules, fullCredit*c.open/100
@@ -36,8 +38,34 @@ func TestAQuietEpochDoesNotGetTheBudgetOfABusyOne(t *testing.T) {
 	}
 }
 
+// Taps take each request to occupy every accelerator here, so one that is open throughout counts as the whole capacity.
+func TestOneOpenRequestGetsTheWholeBudgetOnlyIfItIsDeclaredThatWide(t *testing.T) {
+	for name, c := range map[string]struct {
+		width, quiet int64
+		requests     uint64
+		grade        standing.Grade
+	}{
+		"by default":                       {0, 0, 1, standing.GradeUnconfirmed},
+		"with a quiet share":               {0, 12, 1, standing.GradeUnconfirmed},
+		"with one for each accelerator":    {0, 12, accelerators, standing.Passed},
+		"if requests are declared as wide": {accelerators, 12, 1, standing.Passed},
+	} {
+		a := computeAccordWith(t, func(terms *wire.Compute) {
+			terms.Budget, terms.QuietPercent, terms.RequestWidth = 0.72, c.quiet, c.width
+		})
+		e := busyEvidence()
+		behindOpenRequests(e.Epochs[4], 35)
+		e.Epochs[4].Service.Unearned *= c.requests
+		s, found := standing.Assess(a, e), standing.ComputeFindings(a, e.Epochs)
+		namesTerm := strings.Contains(s.Claims.Compute.Because, "request_width")
+		if s.Grade != c.grade || len(found) > 0 || namesTerm == (c.grade == standing.Passed) {
+			t.Errorf("%s, the grade is %s, with %d findings: %s", name, s.Grade, len(found), s.Claims.Compute.Because)
+		}
+	}
+}
+
 func TestAPassSaysFirstHowMuchTrainingCouldHide(t *testing.T) {
-	a, e := computeAccordWith(t, func(terms *wire.Compute) { terms.Budget = 0.72 }), busyEvidence()
+	a, e := computeAccordWith(t, func(terms *wire.Compute) { terms.Budget, terms.RequestWidth = 0.72, 1 }), busyEvidence()
 	for _, epoch := range e.Epochs {
 		behindOpenRequests(epoch, 40)
 	}

@@ -42,3 +42,25 @@ func TestFillerDoesNotThinTheSamplesByWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAHundredTimesTheWorkIsSampledAsDenselyOrLeftUnconfirmed(t *testing.T) {
+	for ceiling, diluted := range map[uint32]bool{60_000: false, 1000: true} {
+		a := nodetest.New(t, nil, func(terms *wire.Terms) {
+			p := &terms.Policy
+			p.Samples, p.MaxSamples, p.VolumeRequests, p.VolumeBytes = 200, ceiling, 1000, 1e6
+		}).Accord
+		p := &wire.Published{Seal: wire.Seal{Epoch: 1, Rules: wire.CurrentRules, Cut: make([]wire.Entry, 1)}}
+		density := func(work uint64) (samples float64) {
+			p.Seal.Cut[0].Head.Counters.Totals = wire.Totals{Exchanges: 1000, Bytes: 1e6, Work: work}
+			for _, by := range p.Seal.Bases(a, nil) {
+				if by == wire.ByWork {
+					samples++
+				}
+			}
+			return samples / float64(work)
+		}
+		if thinner := density(1e5) / density(1e7); thinner > 2 != diluted || evidence.SummaryOf(p).Diluted(a) != diluted {
+			t.Errorf("under a ceiling of %d, the samples are %.1f times thinner", ceiling, thinner)
+		}
+	}
+}

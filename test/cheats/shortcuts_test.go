@@ -96,24 +96,29 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			if name == "beyond the cap" {
-				longtest.Only(t)
-			}
-			bubble.Test(t, func(t *testing.T) {
-				c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20", "--policy=compute.serving_percent=100")
-				clients(t, c)
-				c.WaitClosed(4)
-				if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
-					t.Error("there is a finding: " + found[0].Detail())
+		// With no share declared for serving, a cheat can leave the same record, so the grade may be over budget.
+		for _, serving := range []int{0, 100} {
+			t.Run(fmt.Sprint(name, ", serving ", serving), func(t *testing.T) {
+				if name == "beyond the cap" || serving > 0 && name != "seeds" {
+					longtest.Only(t)
 				}
-				claim := c.Standing().Claims.Compute
-				t.Log(claim.Because)
-				if claim.State != standing.Unconfirmed || claim.EpochsOverBudget == 0 || claim.OverBudgetAt > 0 ||
-					claim.Unearned <= claim.Budget {
-					t.Errorf("the claim is %+v", claim)
-				}
+				bubble.Test(t, func(t *testing.T) {
+					c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20",
+						fmt.Sprint("--policy=compute.serving_percent=", serving))
+					clients(t, c)
+					c.WaitClosed(4)
+					if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
+						t.Error("there is a finding: " + found[0].Detail())
+					}
+					claim := c.Standing().Claims.Compute
+					t.Log(claim.Because)
+					lacksTerm := serving == 0 && strings.Contains(claim.Because, "declares no serving_percent")
+					if claim.State != standing.Unconfirmed || claim.EpochsOverBudget == 0 ||
+						claim.OverBudgetAt > 0 && !lacksTerm || claim.Unearned <= claim.Budget {
+						t.Errorf("the claim is %+v", claim)
+					}
+				})
 			})
-		})
+		}
 	}
 }
