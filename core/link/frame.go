@@ -99,6 +99,13 @@ const (
 	FrameBurst = 10 * FrameRate
 )
 
+// FrameWeight returns how many times a small frame counts against [FrameRate], and so how many of a gateway's shortest
+// rounds it must last. A schedule needs no more than a frame for each token of its pace, or four for each tick.
+func FrameWeight(s wire.Schedule) int {
+	enough := min(s.Tick.Duration/4, time.Second/time.Duration(max(s.Pace, 1)))
+	return min(max(int(enough/(4*time.Millisecond)), 1), 6)
+}
+
 // A Frame is one message from a gateway to a tap. It holds the output that the connection's exchanges
 // have produced since the last frame: at least one piece, and at most one for each exchange.
 type Frame struct {

@@ -225,7 +225,11 @@ func (c *conn) receive(ctx context.Context) error {
 		if msg.Behind {
 			c.session.excuseStreams()
 		}
-		if c.limiter.Wait(ctx) != nil {
+		weight := link.FrameWeight(c.session.self.Accord().Limits().Schedule)
+		if len(msg.Data) >= 16<<10 { // It may be full, and then others follow in the same round.
+			weight = 1
+		}
+		if c.limiter.WaitN(ctx, weight) != nil {
 			return errGone
 		}
 		if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {

@@ -59,6 +59,7 @@ type length struct {
 	began  time.Time // when that came
 	padded bool      // set with its last piece
 	noise  uint32    // likewise; see [conn.noise]
+	tokens uint64    // likewise, under a schedule
 
 	// Once the answer has ended, these are guarded by session.mu.
 	hold      bool   // it is being padded by repeats
@@ -128,6 +129,10 @@ func (c *conn) planPadding(m *commit) (extra uint32) {
 			l.padded, largestUnpadded = true, max(largestUnpadded, p.Size())
 		case 2*last < l.alone:
 			l.padded, l.hold = true, true
+			if x.scheduled != nil { // Its tokens are counted too, and how many shared a frame must not add to that.
+				l.tokens = uint64(p.Usage.Completion)
+				l.alone = max(l.alone, l.tokens*uint64(wire.Padded(1)))
+			}
 		default:
 			l.padded = true
 			roundUp(l.alone)
@@ -294,7 +299,7 @@ func (c *conn) repeatAfter(wait time.Duration) {
 // nextSize returns the size of one of the latest records, at random. If those are so small that they would take much
 // longer than the answer did, it returns all that is left.
 func (p *padding) nextSize(h *heldRecord) uint32 {
-	if h.repeats > 2*h.records {
+	if h.repeats > 2*max(h.records, h.x.length.tokens) {
 		return uint32(min(h.until-p.recorded.bytes, 1<<30))
 	}
 	ring := uint64(len(p.sizes))

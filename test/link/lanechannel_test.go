@@ -1,14 +1,12 @@
 package link
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -31,10 +29,8 @@ func TestAScheduleLimitsTheFramesThatCanSignal(t *testing.T) {
 		}
 		last.answer("done", wire.Stop)
 		c.rest()
-		var broken error
 		if took := time.Since(began); took < 20*time.Second {
-			broken = fmt.Errorf("%d frames took only %v", link.FrameBurst, took)
+			t.Errorf("%d frames took only %v", link.FrameBurst, took)
 		}
-		knownbug.Shows(t, broken, "took only")
 	})
 }

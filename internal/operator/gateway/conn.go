@@ -320,6 +320,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 		round := c.congestion.stretch(rounds.next(c.running.Load()), rounds.links)
 		c.round.Store(int64(round))
+		round = max(round, shortRound*time.Duration(link.FrameWeight(c.self.Accord().Limits().Schedule)))
 		sleep.Precisely(time.Until(nextRound(start, round)))
 	}
 }
