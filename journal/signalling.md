@@ -178,7 +178,7 @@ In the other direction, into the cluster, Tapseal limits very little: prompts ca
 
 ## Why the lanes' channel stays
 
-We looked again for a way to close it. Only the second was built.
+We looked again for a way to close it. Only the second was built, and it narrows the channel.
 
 | Option | What is left, or goes wrong |
 |---|---|
@@ -190,5 +190,20 @@ We looked again for a way to close it. Only the second was built.
 
 Even with no records at all, the seals must count refusals and cut answers, which the operator chooses. So a reader of the evidence can always be signalled to. The channel reaches only the replicas' keepers and whoever watches their wires.
 
-It can be narrowed, though. In our trial, a gateway under a schedule had rounds of 25 ms, and its tap charged each frame of under 32 KiB six times against its rate. With 30 streams a second at 50 tokens a second, one run each, an honest operator had no own bits either way, and its median first token took 177 ms against 192.
-We did not measure a cheat's rate, and have not adopted it. Frames would then hold several tokens at ordinary paces, which changes what padding hides, and that is untested.
+## Fewer frames under a schedule
+
+A tap now charges a frame of under 16 KiB up to five times against its rate, and a gateway's rounds are that much longer. Larger frames cost what they did, since a busy gateway fills several in a round.
+
+A scripted cheat sent 3,000 frames of one byte under ticks of 20 ms. They took 37 ms before, and take 20 s now. The lasting rate falls from 300 a second to 100 there, and to 60 with ticks of 100 ms. We measured frames, not decoded bits. A cheat with 5 MB a second of true answers keeps the old rate, so the fleet's bound stands.
+
+An honest gateway had 20 streams a second at 50 tokens a second, on the fake clock, in two runs of 10 s. It spent no own bits, and the claim held.
+
+| Tick | Stalls before | With longer rounds | Of about |
+|---|---|---|---|
+| 20 ms | 141, 139 | 139, 139, at 12 ms | 32,000 releases |
+| 100 ms | 24, 29 | 46, 46, at 24 ms | 7,200 |
+
+We then chose 20 ms as the longest round, for more slack.
+
+**It did harm the padding,** as we had feared. With three tokens in a frame, answers of 66 and 124 tokens were recorded as 1,024 and 2,048 bytes, though both counted as 128 tokens.
+Our first remedy gave each token 32 bytes of its frame. But the last frame then had another size than the rest, and so showed where the padding begins. Now frames keep their sizes, and the repeats go on until there are 32 bytes for each token.

@@ -100,10 +100,9 @@ const (
 )
 
 // FrameWeight returns how many times a small frame counts against [FrameRate], and so how many of a gateway's shortest
-// rounds it must last. A schedule needs no more than a frame for each token of its pace, or four for each tick.
+// rounds it must last. Those are 4 ms, so under a schedule it lasts up to three fifths of a tick, or 20 ms.
 func FrameWeight(s wire.Schedule) int {
-	enough := min(s.Tick.Duration/4, time.Second/time.Duration(max(s.Pace, 1)))
-	return min(max(int(enough/(4*time.Millisecond)), 1), 6)
+	return min(max(int(s.Tick.Milliseconds()*3/5/4), 1), 5)
 }
 
 // A Frame is one message from a gateway to a tap. It holds the output that the connection's exchanges

@@ -161,9 +161,9 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	embeds, unstreamed := link.Embeds(x.Prompt), !x.Stream && !e.isSeed
 	cancel := engine.Start(x, func(p *link.Piece) {
 		if embeds && len(p.Text) > vectorsInRound {
-			c.addDivided(e, p, divideVectors)
+			c.addDivided(e, p, divideVectors, 1)
 		} else if unstreamed && len(p.Text) > vectorsInRound {
-			c.addDivided(e, p, divideLogprobs)
+			c.addDivided(e, p, divideLogprobs, logprobsRounds)
 		} else {
 			c.add(e, p)
 		}

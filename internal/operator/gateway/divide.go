@@ -16,6 +16,10 @@ import (
 // vectorsInRound is about the most bytes of one answer's vectors in a frame. A tap writes them as JSON within a round.
 const vectorsInRound = 128 << 10
 
+// logprobsRounds is the rounds between pieces of log-probabilities. A tap needs more than one to check and write such a
+// piece, so at one a round they would queue in front of other answers.
+const logprobsRounds = 4
+
 // divideVectors divides a whole answer of embeddings evenly, into a power of two of pieces. A tap rounds the size of
 // each up to another, so together they show no more of the answer's size than one would.
 func divideVectors(whole link.Piece) (pieces []link.Piece) {
@@ -51,7 +55,7 @@ func divideLogprobs(whole link.Piece) (pieces []link.Piece) {
 }
 
 // addDivided is add for a whole answer that may be divided. The exchange stays open until its last piece has been added.
-func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []link.Piece) {
+func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []link.Piece, rounds time.Duration) {
 	whole := *p
 	whole.Text, whole.Metadata = slices.Clone(p.Text), slices.Clone(p.Metadata)
 	c.mu.Lock()
@@ -60,7 +64,8 @@ func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []
 	go func() {
 		for pieces := divide(whole); len(pieces) > 0; {
 			pieces = c.addNext(e, pieces)
-			sleep.Precisely(time.Until(nextRound(time.Now(), shortRound)) + shortRound/2) // between two flushes
+			rest := rounds*shortRound - shortRound/2 // to wake between two flushes
+			sleep.Precisely(time.Until(nextRound(time.Now(), shortRound)) + rest)
 		}
 	}()
 }

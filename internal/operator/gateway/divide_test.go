@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
@@ -70,4 +72,31 @@ func TestADividedAnswerEndsValidlyWhileAPieceWaitsForItsFlush(t *testing.T) {
 			}
 		}
 	}
+}
+
+type wholeAnswer link.Piece
+
+func (a wholeAnswer) Start(_ *link.Exchange, emit func(*link.Piece)) func() {
+	emit((*link.Piece)(&a))
+	return func() {}
+}
+
+func TestPiecesOfLogProbabilitiesLeaveMostRoundsToOtherAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		note := link.AppendNote(nil, link.LogprobsNote([]link.Logprob{{Token: make([]byte, 600), Value: -1}}))
+		g := &gateway{self: new(node.Self)}
+		g.engines.Requests = wholeAnswer{Exchange: 1, Text: bytes.Repeat(note, 1000), Finish: wire.Stop}
+		c, pieces, rounds := newConn(g, nil, nil), 0, 0
+		c.start(&link.Exchange{Number: 1, Request: link.Request{Model: "nano"}}, new(exchange), nil)
+		for ; pieces < 8; rounds++ {
+			time.Sleep(shortRound)
+			c.mu.Lock()
+			pieces, c.next = pieces+len(c.next), nil
+			c.mu.Unlock()
+		}
+		time.Sleep(time.Second)
+		if rounds < 3*pieces {
+			t.Errorf("%d pieces came in %d rounds", pieces, rounds)
+		}
+	})
 }
