@@ -23,7 +23,7 @@ An independent reading of c5d421db found tests that had been eased, deleted or l
 | The twin of the pieces' encoder knew no notes | It has its own rules for them |
 | A fuzzer wanted `Covers` to check who signed a comment | It asks that of `CheckBodies`, and all else of both |
 | Requests on a lost gateway had to fail within 3.5 s, but streams now move | They must all move within that time, none may fail, and each must end 2.5 s later |
-| Since steered streams resume, the soak takes any stream of a storm to have perhaps moved | **Still weaker.** For those, a leaf may be larger than what the client got, and an unfinished exchange may hold less. A client cannot see whether its stream moved |
+| Since steered streams resume, the soak takes any stream of a storm to have perhaps moved | It checks exact sizes and whole openings unless the call's own tap logged a lost connection meanwhile. That left out 12 of 2,788 whole answers in one storm. Streams of `steady` are now checked so too |
 
 ## Tests that the fixes changed
 
@@ -32,7 +32,8 @@ An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not r
 | Test | How it is weaker |
 |---|---|
 | A tap that drains behind a balancer | It has `--balanced`, and its late request comes at 4 s, from 10 |
-| Clients with seeds | It declares `serving_percent`. On default terms that honest operator is graded over budget |
+| Clients with seeds | It runs on default terms again, and with `serving_percent` too, as does the test of a burst. Only the grade on default terms differs from the old tests, which wanted amber for [a record that a cheat can leave too](rule-sets.md#open-requests) |
+| Filler's samples by work | The old ratio is checked again, on a seal's real samples. It fixed their number, under which no rule could pass. Only a rehearsal, with no volume, still has a fixed number |
 | Retiring an office | It asks the command's guard, not the ledger, and the long test uses `--force` |
 | An answer to what every server rejects | Only for servers that sign as our builds do |
 | A link against the bare engine | It ignores the log-probabilities of tokens with no text, in unstreamed answers too |

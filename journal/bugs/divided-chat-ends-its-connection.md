@@ -1,6 +1,6 @@
 # A large unstreamed chat could end its gateway's connection
 
-**Found by** a test that failed now and then on the fake clock.
+**Found by** a test that failed now and then on the fake clock, and an independent test of the APIs.
 
 **How it showed.** A chat with two choices and log-probabilities got 503. The tap had dropped both gateways' connections, which counts against the operator.
 
