@@ -87,11 +87,14 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 			return errors.New(`the new opening key was sent to a key that these terms give to no checker: ` +
 				`make the checkers' new keys first, and run "tapseal keys opening" again with their new .pub files`)
 		}
+		drawKey := accord.CheckDrawKeyLeaves(a, terms)
 		if !c.Force {
 			spared := errors.Join(health.CheckReplicasToSpare(ctx, self, *terms), health.CheckSealsGoOn(a, *terms))
-			if err := errors.Join(spared, c.checkOpeningKeys(ctx, self, terms), accord.CheckDrawKeyLeaves(a, terms)); err != nil {
+			if err := errors.Join(spared, c.checkOpeningKeys(ctx, self, terms), drawKey); err != nil {
 				return err
 			}
+		} else if drawKey != nil { // --force may have been meant for something else.
+			fmt.Println("The draw key stays in force, so destroy every copy of the retired office's key file.")
 		}
 		if !c.Sign {
 			fmt.Println("Nothing was signed. To agree, run this again with --sign.")

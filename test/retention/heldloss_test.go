@@ -31,7 +31,7 @@ func TestALossOfAuditedTextStopsNoServiceThoughTheTapRestarts(t *testing.T) {
 func TestALossOfAuditedTextStopsNoServiceWhileOneDiskIsLeft(t *testing.T) {
 	for _, lost := range []int{5, 8} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
-			if longtest.Race() {
+			if longtest.Race() && testing.Short() {
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {

@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -47,7 +48,7 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 		}
 		due, size = append(due, x), size+x.size()
 	}
-	if len(due) > 0 && !w.client.renewals.take(forRenewals, size, w.client.textBytes.Load()) {
+	if len(due) > 0 && !w.mayRenew(below, size) {
 		return nil, nil
 	}
 	w.requestsMu.Lock()
@@ -77,6 +78,16 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	conf.resolve(failure)
 	w.client.flush() // Earlier blocks of requests may be waiting for a frame.
 	return begun, conf
+}
+
+// mayRenew reports whether so many bytes of a renewal may be written now. Other users' text waits for its end. So after
+// half an epoch it needs no allowance, and no exchange is then written more than twice in each. The caller holds framesMu.
+func (w *Writer) mayRenew(below uint64, size int) bool {
+	if below != w.renewalBelow {
+		w.renewalBelow, w.renewalBegan = below, time.Now()
+	}
+	late := time.Since(w.renewalBegan) >= max(w.client.self.Policy().Epoch.Duration, time.Minute)/2
+	return late || w.client.renewals.take(forRenewals, size, w.client.textBytes.Load())
 }
 
 // FrameStalled retains a frame with an empty piece of each renewed answer that has begun, and has had no piece for some time. If

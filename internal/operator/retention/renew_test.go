@@ -155,3 +155,23 @@ func TestRenewalsDoNotEndTheSegmentOfFrames(t *testing.T) {
 		}
 	})
 }
+
+// Until it ends, the link's vaults can prune nobody's text.
+func TestARenewalEndsSoonHoweverLargeItsExchanges(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 1, func(terms *wire.Terms) { terms.Policy.Epoch.Duration = time.Minute })
+		l := ring.Link(ring.Client(), 1)
+		for range 7 {
+			l.Ask(make([]byte, 8<<20))
+			time.Sleep(time.Second)
+		}
+		latest, _ := l.Ask(nil)
+		began := time.Now()
+		for l.Renew(latest) == nil {
+			time.Sleep(time.Second / 4)
+		}
+		if took := time.Since(began); took > 35*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
@@ -90,6 +91,9 @@ type Writer struct {
 	copyStart   uint64          // the first block of the next segment of copies
 	copyLimit   uint64          // above every exchange number that has a copy
 	renewing    []*Confirmation // the writes of the renewal that is under way
+
+	renewalBelow uint64 // the number of the latest renewal
+	renewalBegan time.Time
 
 	copyingMu sync.Mutex // held by the goroutine that is writing copies
 }

@@ -15,7 +15,7 @@ import (
 func TestAWriteBesideTwoFrozenVaultsBearsTwoLostDisks(t *testing.T) {
 	for vaults := 6; vaults <= 10; vaults++ {
 		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
-			if longtest.Race() && vaults != 9 {
+			if longtest.Race() && testing.Short() && vaults != 9 {
 				longtest.Only(t)
 			}
 			sim.Test(t, func(t *testing.T) {

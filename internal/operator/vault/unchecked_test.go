@@ -12,7 +12,7 @@ import (
 )
 
 func TestVaultsThatHaveAllLostAPackNeverSayThatAllIsWell(t *testing.T) {
-	if longtest.Race() {
+	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
 	}
 	sim.Test(t, func(t *testing.T) {
