@@ -55,6 +55,15 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	return e.size >= minSize && (writtenTwice || e.full() || time.Since(e.began) > maxAge)
 }
 
+// leastFrames returns the size below which a segment of frames goes on, if so many exchanges are open. Transcripts do not
+// compress, and a quiet link has overhead enough. So it is doubled while the segment is neither large nor old.
+func (e *segmentState) leastFrames(open int) int {
+	if time.Since(e.began) > 2*segmentAge {
+		return sizePerExchange * open
+	}
+	return max(sizePerExchange*open, min(2*sizePerExchange*open, segmentSize))
+}
+
 // full reports whether the segment has grown large enough. A segment that reaches a quarter of the usual size within
 // one tick (250 ms) ends there. Such a busy connection has blocks that compress well anyway, and most samples fall in
 // them, so smaller segments make openings cheaper.

@@ -289,7 +289,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	bound := w.bound.Load()
 	if s := w.frames; s != nil {
 		skippedFrame := f.Number != s.header.Block // A segment's blocks must be consecutive.
-		if skippedFrame || bound > s.limit || s.shouldEnd(w.client, sizePerExchange*openExchanges) {
+		if skippedFrame || bound > s.limit || s.shouldEnd(w.client, s.leastFrames(openExchanges)) {
 			w.endFrames()
 		}
 	}

@@ -172,7 +172,7 @@ func (a *appender) write(group []Write, buf []byte) error {
 	_, err := a.handle.WriteAt(buf, a.size)
 	if err == nil {
 		if len(buf) < len(zeros)/8 { // Larger writes are bound by the disk's bandwidth, which zeros would halve.
-			a.preallocate(a.size + int64(len(buf)))
+			a.preallocate(int64(len(buf)))
 		}
 		err = a.handle.SyncData()
 	}
@@ -201,10 +201,11 @@ func (a *appender) write(group []Write, buf []byte) error {
 	return nil
 }
 
-// preallocate writes more zeros if the shards have used up those written earlier. end is the offset just after the
-// last shard. If that fails, syncs are only slower.
-func (a *appender) preallocate(end int64) {
-	ahead := min(int64(len(zeros)), end/2, a.limit-end)
+// preallocate writes more zeros if the shards have used up those written earlier. They last for some
+// dozens of writes like the one just made, so a quiet vault has few. If that fails, syncs are only slower.
+func (a *appender) preallocate(written int64) {
+	end := a.size + written
+	ahead := min(int64(len(zeros)), end/2, a.limit-end, max(end/16, 64*written))
 	if end > a.length && end > minFileSize && ahead > 0 {
 		_, _ = a.handle.WriteAt(zeros[:ahead], end)
 		a.length = end + ahead

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"slices"
 
+	"github.com/klauspost/compress/flate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/disk"
@@ -204,7 +206,7 @@ func (x *index) encode() []byte {
 			m.Entries = append(m.Entries, h)
 		}
 		sec.offset = len(b)
-		b = appendMessage(b, m)
+		b = appendSection(b, m, x.size < int64(x.shards)*tinyShard)
 		sec.size = len(b) - sec.offset
 	}
 	return b
@@ -224,6 +226,22 @@ func appendMessage(b []byte, m proto.Message) []byte {
 	return appendChecked(b, encoded)
 }
 
+const (
+	// A file whose shards average less than tinyShard bytes has its index compressed, which would otherwise add a twentieth.
+	tinyShard = 256
+	// deflated is the first byte of such a section. No protobuf message begins with it.
+	deflated = "\x00"
+)
+
+func appendSection(b []byte, m *vaultpb.Section, compress bool) []byte {
+	encoded, _ := proto.Marshal(m) // as in appendMessage
+	packed := bytes.NewBufferString(deflated)
+	if compress && flate.StatelessDeflate(packed, encoded, true, nil) == nil && packed.Len() < len(encoded) {
+		encoded = packed.Bytes()
+	}
+	return appendChecked(b, encoded)
+}
+
 func appendChecked(b, message []byte) []byte {
 	return binary.BigEndian.AppendUint32(shard.AppendField(b, message), crc32.ChecksumIEEE(message))
 }
@@ -231,7 +249,14 @@ func appendChecked(b, message []byte) []byte {
 // takeMessage decodes the next message into m, and reports whether its checksum and encoding were right.
 func takeMessage(c *shard.Cursor, m proto.Message) bool {
 	message, sum := c.Field(), c.Take(crc32.Size)
-	return !c.Failed && binary.BigEndian.Uint32(sum) == crc32.ChecksumIEEE(message) && proto.Unmarshal(message, m) == nil
+	if c.Failed || binary.BigEndian.Uint32(sum) != crc32.ChecksumIEEE(message) {
+		return false
+	}
+	var err error
+	if packed, ok := bytes.CutPrefix(message, []byte(deflated)); ok {
+		message, err = io.ReadAll(flate.NewReader(bytes.NewReader(packed)))
+	}
+	return err == nil && proto.Unmarshal(message, m) == nil
 }
 
 // takeSection decodes a section, which is never empty.
