@@ -155,7 +155,9 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 		}
 		var terms *wire.Accord
 		var taps []string
-		var absences []absence // one for each of taps
+		var absences []absence  // one for each of taps
+		var runsInto uint64     // the last epoch of any process that has reported on an earlier one
+		var ahead time.Duration // how far the earlier reports reach into this epoch
 		for i, e := range epochs {
 			if now := a.At(e.Epoch); now != terms {
 				before, had := taps, absences
@@ -184,6 +186,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 			}
 			for link, tap := range taps {
 				away, ended := e.Length-e.Down.Total(), false
+				probed := len(made) == 0
 				for k, r := range made {
 					if r.Links[link].Receipted == 0 && r.Links[link].Excused == 0 {
 						continue
@@ -192,7 +195,10 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 					if r.Length == 0 { // A report of the first form speaks for its whole epoch.
 						away = 0
 					}
-					ended = ended || outlasted[k]
+					ended, probed = ended || outlasted[k], true
+				}
+				if probed && runsInto > e.Epoch { // It ran throughout, however late it heard that the epoch had begun.
+					away = max(0, away-ahead)
 				}
 				s := &absences[link]
 				s.length = evidence.SaturatingAdd(s.length, away)
@@ -206,6 +212,11 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 					*s = absence{since: i + 1}
 				}
 			}
+			for _, r := range made {
+				runsInto = max(runsInto, lastEpoch[process{checker, r.Run}])
+				ahead = evidence.SaturatingAdd(ahead, r.Length)
+			}
+			ahead = max(0, ahead-e.Length)
 		}
 	}
 

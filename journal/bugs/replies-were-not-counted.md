@@ -10,4 +10,4 @@
 
 **What no design removes.** Sending replies through a tap would make things worse. A reply is signed outside the site, with a key that no node holds, so its bytes can leave only with a person. A tap that carried them would give the site's machines a channel of free text. And the person could still write to a checker by mail.
 
-**Test.** `TestTheChannelsClaimCountsTheRepliesOfItsPeriod`, in `standing`. It replaces a test, marked as expected to fail, which wanted replies to stop while every tap was down.
+**Test.** `TestTheChannelsClaimCountsTheRepliesOfItsPeriod`, in `standing`. `TestNoNodeOfTheOperatorCanSendAnExplanationOut` shows that no machine of the site has this channel. They replace a test, marked as expected to fail, which wanted replies to stop while every tap was down.

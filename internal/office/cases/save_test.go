@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/cases"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -109,6 +110,29 @@ func TestRepliesThatComeTogetherCannotPassTheLimit(t *testing.T) {
 		confirmed := 7 + len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
 		if n := len(c.read().Replies); n != 8 || n != confirmed {
 			t.Errorf("the case has %d replies, and %d were confirmed", n, confirmed)
+		}
+	})
+}
+
+// A reply's free text passes no tap, so only a person, with a key that no node holds, may be able to send one.
+func TestNoNodeOfTheOperatorCanSendAnExplanationOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newOpenCase(t)
+		r := &evidence.Reply{Case: c.id, Number: 1, Explanation: make([]byte, evidence.ExplanationSize)}
+		for _, name := range c.Names("gateway", "vault") {
+			for _, signer := range []string{name, evidence.Operator} {
+				wire.Sign(c.Accord(), r, signer, c.Secrets(name).SigningKey())
+				if c.Ledger().Save(t.Context(), r) == nil {
+					t.Errorf("%s can sign a reply as %s", name, signer)
+				}
+			}
+			wire.Sign(c.Accord(), r, evidence.Operator, c.Secrets("operator").SigningKey())
+			if ledger.New(c.As(name)).Save(t.Context(), r) == nil {
+				t.Errorf("%s can hand the replicas a reply", name)
+			}
+		}
+		if err := c.save(r); err != nil {
+			t.Errorf("the operator itself cannot reply: %v", err)
 		}
 	})
 }
