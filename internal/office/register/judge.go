@@ -186,7 +186,8 @@ type departure struct {
 }
 
 // lastEpoch returns the last epoch that counts at a site which has left. That is the roster's, unless the compute of a
-// later one is in doubt, from while the site was still in the roster.
+// later one is in doubt, from while the site was still in the roster. Earlier rules let its nodes stop before
+// it left, so under those only a finding counts.
 func (d departure) lastEpoch() uint64 {
 	last := d.site.LastEpoch
 	if d.Last() <= last {
@@ -199,7 +200,8 @@ func (d departure) lastEpoch() uint64 {
 		epochs = epochs[:later]
 	}
 	for _, doubt := range standing.ComputeDoubts(d.Accord, epochs) {
-		if doubt.Closed || d.wasLongBefore(doubt.LastEpoch) {
+		bound := d.Epoch(doubt.LastEpoch).Rules == wire.CurrentRules || doubt.SuggestsTraining()
+		if doubt.Closed && bound || d.wasLongBefore(doubt.LastEpoch) {
 			last = max(last, doubt.LastEpoch)
 		}
 	}
@@ -214,12 +216,12 @@ func (d departure) lastEpoch() uint64 {
 	return last
 }
 
-// wasLongBefore reports whether an epoch accounts for compute, and should have had its verdicts and its successor
-// before the site left.
+// wasLongBefore reports whether an epoch accounts for compute under the current rules, and should have had its verdicts
+// and its successor before the site left.
 func (d departure) wasLongBefore(epoch uint64) bool {
 	p, e := d.Accord.TermsAt(epoch+1).Policy, d.Epoch(epoch)
 	usual := max(p.Epoch.Duration, p.Deadline.Duration+p.Overdue.Duration) + standing.ClockSpread
-	return p.Compute.Declared() && !e.Unverified && d.site.Left.Sub(e.Time) > usual
+	return p.Compute.Declared() && e.Rules == wire.CurrentRules && !e.Unverified && d.site.Left.Sub(e.Time) > usual
 }
 
 // ErrUnjudged means that it is too soon to say whether a site may leave.
