@@ -208,7 +208,8 @@ func Premature(s *wire.Seal, a *wire.Accord) bool {
 
 // CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
 // terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
-// are also a's. Only replicas may have other keys and addresses, since no amendment can replace them without their majority.
+// are also a's. Replicas may have other keys and addresses, since no amendment can replace them without their majority.
+// Taps may have other keys, since one that was withdrawn must not come back.
 func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error {
 	if l.Predecessor != a.ID() {
 		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.ID())
@@ -224,6 +225,8 @@ func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error 
 	for i, n := range terms.Nodes {
 		if was, ok := a.Node(n.Name); ok && was.Role == wire.Replica {
 			terms.Nodes[i].Key, terms.Nodes[i].Addr = was.Key, was.Addr
+		} else if was.Role == wire.Tap {
+			terms.Nodes[i].Key = was.Key
 		}
 	}
 	if !bytes.Equal(canon.Encode(terms.Code), canon.Encode(a.Latest().Code)) {

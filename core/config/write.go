@@ -4,20 +4,17 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 )
 
 // Create durably writes v to a new TOML file. It fails if the file exists.
 func Create(path string, v any, mode os.FileMode) error {
-	text, err := toml.Marshal(v)
-	if err == nil {
-		err = writeNew(path, append([]byte(VersionLine+"\n"), text...), mode)
+	if _, err := os.Lstat(path); err == nil {
+		return &os.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
 	}
-	if err != nil {
-		return err
-	}
-	return SyncName(path)
+	return Replace(path, v, mode) // A failure leaves nothing in the way of another try.
 }
 
 // Replace is [ReplaceFile] for a TOML file.

@@ -49,7 +49,7 @@ const openingName = "opening"
 // To replace a node's keys, pass its old ones as previous. The new file then keeps the secrets that are
 // still needed for earlier epochs. Otherwise pass the zero value.
 func Keygen(dir, name string, previous config.Secrets) error {
-	s, public := previous, Public{}
+	s := previous
 	s.Signing = NewSecret()
 	role, _, _ := strings.Cut(name, "-")
 	switch wire.Role(role) {
@@ -68,18 +68,29 @@ func Keygen(dir, name string, previous config.Secrets) error {
 		if err := setDrawKey(&s, dir); err != nil {
 			return err
 		}
-		public.Draw = publicDrawKey(s.Draw)
 	case wire.Tap, wire.Replica, wire.Checker, RegisterName:
 	case wire.Replayer:
 		return errors.New(`a replayer's key is made from its checker's: run "tapseal keys replayer"`)
 	default:
 		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, wire.Roles)
 	}
-	public.Key = s.Public()
 	if err := SaveSecrets(s, filepath.Join(dir, name+".key")); err != nil {
 		return err
 	}
-	return config.Create(filepath.Join(dir, name+".pub"), public, 0o644)
+	return SavePublic(dir, name)
+}
+
+// SavePublic writes the NAME.pub that belongs to the NAME.key in dir.
+func SavePublic(dir, name string) error {
+	s, err := config.LoadSecrets(filepath.Join(dir, name+".key"))
+	if err != nil {
+		return err
+	}
+	public := Public{Key: s.Public()}
+	if role, _, _ := strings.Cut(name, "-"); wire.Role(role) == wire.Office {
+		public.Draw = publicDrawKey(s.Draw)
+	}
+	return config.Replace(filepath.Join(dir, name+".pub"), public, 0o644)
 }
 
 // setDrawKey gives an office the draw keys of the other offices in dir, or a new one if there are none.
@@ -141,7 +152,8 @@ func ShareOpeningKey(dir string, checkers []string, previous config.Secrets) err
 		}
 	}
 	write := config.Create
-	if previous.Opening != (wire.Key{}) {
+	_, err = os.Lstat(filepath.Join(dir, openingName+".age"))
+	if previous.Opening != (wire.Key{}) || errors.Is(err, fs.ErrNotExist) { // An earlier run may have been cut short.
 		write = config.Replace
 	}
 	if err := errors.Join(w.Close(), write(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -67,4 +68,12 @@ func (c *checker) restoreOpenings(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// KeptOpenings matches the files in a checker's data folder that hold such openings, and not their drafts.
+var KeptOpenings = keptFolder + "/*-" + strings.Repeat("[0-9a-f]", 2*sha256.Size)
+
+// IsIntact reports whether such a file still has the hash that is in its name.
+func IsIntact(name string, blob []byte) bool {
+	return strings.HasSuffix(name, fmt.Sprintf("%x", sha256.Sum256(blob)))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -119,6 +120,12 @@ func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
 	check("clock", "ticks", func(_ string, data []byte) error {
 		if _, sound := ledgertime.Decode(data, a.ID()); !sound {
 			return node.ErrDamaged
+		}
+		return nil
+	})
+	check("openings", checker.KeptOpenings, func(name string, data []byte) error {
+		if !checker.IsIntact(name, data) {
+			return errors.New("this spare copy is damaged, and goes once its epoch is archived")
 		}
 		return nil
 	})

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,4 +36,7 @@ func TestFsckJudgesTheFoldersOfOtherRoles(t *testing.T) {
 	for i, name := range []string{"unsealed", "ticks", "violations.v5"} {
 		want(3+i, os.WriteFile(filepath.Join(c.Data, name), []byte("this file is damaged"), 0o600))
 	}
+	opening := filepath.Join(c.Data, "openings", fmt.Sprintf("0000000001-%x", sha256.Sum256([]byte("blob"))))
+	want(5, os.Mkdir(filepath.Dir(opening), 0o700), os.WriteFile(opening, []byte("blob"), 0o600))
+	want(6, os.WriteFile(opening, []byte("blot"), 0o600))
 }

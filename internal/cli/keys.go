@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -35,6 +36,10 @@ func (c keysNewCmd) Run() error {
 	if err := disk.Folder(c.Dir).MkdirForNode(); err != nil {
 		return err
 	}
+	unfinished := slices.ContainsFunc(c.Names, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(c.Dir, name+".pub"))
+		return err != nil
+	})
 	for _, name := range c.Names {
 		var previous config.Secrets
 		if c.Replacing != "" {
@@ -43,7 +48,14 @@ func (c keysNewCmd) Run() error {
 				return err
 			}
 		}
-		if err := accord.Keygen(c.Dir, name, previous); err != nil {
+		made, err := config.LoadSecrets(filepath.Join(c.Dir, name+".key"))
+		if err == nil && unfinished && made.Signing != previous.Signing { // An earlier run was cut short.
+			fmt.Printf("%s.key was there already, and is kept.\n", name)
+			err = accord.SavePublic(c.Dir, name)
+		} else {
+			err = accord.Keygen(c.Dir, name, previous)
+		}
+		if err != nil {
 			return err
 		}
 		if c.Replacing == "" {

@@ -160,15 +160,15 @@ func answers(ctx context.Context, self *node.Self, name string) bool {
 	return err == nil
 }
 
-// replaceReplicas gives replicas the keys and addresses that the flags name.
-func replaceReplicas(t *wire.Terms, flags []string) error {
+// replaceNodes gives replicas and taps the keys and addresses that the flags name.
+func replaceNodes(t *wire.Terms, flags []string) error {
 	t.Nodes = slices.Clone(t.Nodes)
 	for _, flag := range flags {
 		name, file, _ := strings.Cut(flag, "=")
 		file, addr, _ := strings.Cut(file, "@")
-		i := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name && n.Role == wire.Replica })
-		if i < 0 {
-			return fmt.Errorf("--replace %s: the accord has no such replica", flag)
+		i := slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
+		if i < 0 || t.Nodes[i].Role != wire.Replica && (t.Nodes[i].Role != wire.Tap || addr != "") {
+			return fmt.Errorf("--replace %s: the accord has no such replica; a tap may get a new key, but no address", flag)
 		}
 		var public accord.Public
 		if err := config.Read(file, &public); err != nil {
@@ -204,7 +204,7 @@ func describeLoss(l *wire.Loss) {
 type lossDeclareCmd struct {
 	lossFlags
 	Out     string   `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
-	Replace []string `sep:"none" placeholder:"NAME=FILE.pub[@HOST:PORT]" help:"Give a replica whose host is lost a new key, and perhaps a new address. May be repeated."`
+	Replace []string `sep:"none" placeholder:"NAME=FILE.pub[@HOST:PORT]" help:"Give a replica whose host is lost a new key, and perhaps a new address; or a tap a new key. May be repeated."`
 
 	NothingAccepted bool   `help:"Sign although the office's folder has no accepted root, as when its disk is lost too."`
 	Violations      uint64 `placeholder:"N" help:"Carry at least so many violations, if more are proved than this host has."`
@@ -236,7 +236,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	loss.Violations = max(loss.Violations, c.Violations)
 	terms := *a.Latest()
 	terms.Nonce = accord.NewSuccessorNonce()
-	if err := replaceReplicas(&terms, c.Replace); err != nil {
+	if err := errors.Join(c.dropWithdrawn(a, &terms), replaceNodes(&terms, c.Replace)); err != nil {
 		return err
 	}
 	successor, err := wire.NewAccord(terms)
@@ -291,7 +291,7 @@ func (c lossAcceptCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(evidence.CheckSuccessor(a, successor, loss), loss.VerifyOffice(successor)); err != nil {
+	if err := errors.Join(evidence.CheckSuccessor(a, successor, loss), loss.VerifyOffice(successor), c.checkNoneWithdrawn(successor)); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	describe(successor)

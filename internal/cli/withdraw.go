@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -28,6 +31,9 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	w, err := c.withdrawal(a)
 	if err != nil {
 		return err
+	}
+	if err := accord.NoteWithdrawn(keysFolder(c.Dir), w.Tap, w.TapKey); err != nil {
+		fmt.Fprintf(os.Stderr, "Give \"loss declare\" a new key for this tap, if the history is ever lost, since %v.\n", err)
 	}
 	self, err := c.Self()
 	if err != nil {
@@ -64,4 +70,28 @@ func (c keysWithdrawCmd) withdrawal(a *wire.Accord) (*evidence.Withdrawal, error
 		return nil, errors.New(`that is not the operator's signature for this tap's key: run "tapseal accord fetch"`)
 	}
 	return w, nil
+}
+
+func keysFolder(dir string) string { return filepath.Dir(site.Dir(dir).Key(accord.OperatorName)) }
+
+// dropWithdrawn replaces each withdrawn key in a successor's terms with one that nobody holds.
+func (f lossFlags) dropWithdrawn(ended *wire.Accord, t *wire.Terms) error {
+	taps, err := accord.WithdrawnTaps(keysFolder(f.Dir), ended)
+	t.Nodes = slices.Clone(t.Nodes)
+	for i, n := range t.Nodes {
+		if slices.Contains(taps, n.Name) {
+			t.Nodes[i].Key = config.Secrets{Signing: accord.NewSecret()}.Public()
+			fmt.Printf("%s's key is withdrawn, so it serves nothing until --replace or an amendment gives it another.\n", n.Name)
+		}
+	}
+	return err
+}
+
+// checkNoneWithdrawn is for the operator, who may have had a checker pass its withdrawal on, and not the office.
+func (f lossFlags) checkNoneWithdrawn(successor *wire.Accord) error {
+	taps, err := accord.WithdrawnTaps(keysFolder(f.Dir), successor)
+	if len(taps) > 0 {
+		return fmt.Errorf("it brings back a key that is withdrawn: have the office declare again, with --replace %s=FILE.pub", taps[0])
+	}
+	return err
 }

@@ -193,8 +193,8 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			if number := lastNewKey(self.Accord(), n.Name); number > 0 && (line.State == Down || line.State == NotReady) {
 				line.Advice = fmt.Sprintf("amendment %d replaced its key: if it still has the old one, restart it with the new key and the amended accord.toml; otherwise, %s", number, line.Advice)
 			}
-			if line.State == NotReady && n.Role == wire.Replica && askNode(ctx, outside, inside, n, ledger.AskAwaitsReveals) == OK {
-				line.Detail, line.Advice = "it is sound, but takes no records while reveals are overdue", "see to the vaults and the taps"
+			if line.State == NotReady && n.Role == wire.Replica && outside != nil {
+				explainWait(ctx, outside, n, &line)
 			}
 			if line.State != OK && n.Role == wire.Tap && err == nil && outside != nil && isWithdrawn(ctx, outside, n.Name) {
 				line.Detail, line.Advice = "the operator has withdrawn its key", "give it a new key by an amendment; meanwhile its link serves nothing"

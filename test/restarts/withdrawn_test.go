@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -155,5 +156,38 @@ func TestAWithdrawalSavesNoCheatAndIsSaidOnce(t *testing.T) {
 		if first := c.WaitClosed(1)[0]; first.Verdicts().Mismatch == 0 {
 			t.Errorf("the first epoch is %+v", first)
 		}
+	})
+}
+
+func TestAReplacedTapKeyConvictsNobodyEvenBeforeItsEpoch(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=10s")
+		answer, stolen := c.WaitAnswer("tap-0", short), c.Secrets("tap-0").SigningKey()
+		c.AmendLater(c.NewKey("tap-0"))
+		c.WaitAnswer("tap-0", short)
+		r, _ := evidence.ParseReceipt(answer.Receipt)
+		r.Release.Root[0]++
+		wire.Sign(c.Accord(), &r.Release, "tap-0", stolen)
+		if _, err := c.Ledger().Complain(t.Context(), r.Release); err != nil {
+			t.Fatal(err)
+		}
+		bubble.Eventually(t, "a finding", func() bool { return hasFinding(c, evidence.ReceiptUnproven) || hasFinding(c, evidence.ReceiptMissing) })
+		if hasFinding(c, evidence.ReceiptMissing) {
+			t.Error("the operator is convicted")
+		}
+	})
+}
+
+func TestStatusSaysWhomTheReplicasWaitFor(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s")
+		c.WaitSealed(3)
+		c.Kill("replica", "tap", "office", "checker", "vault")
+		c.Restart("replica", "tap", "office", "checker", "vault-0", "vault-1")
+		bubble.Eventually(t, "status to name it", func() bool {
+			return slices.ContainsFunc(c.Status(), func(l health.Line) bool { return strings.HasSuffix(l.Detail, "hear from vault-2") })
+		})
 	})
 }

@@ -1,8 +1,11 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -70,6 +73,38 @@ func (w *world) writeRecipe() {
 	if !w.chance(0.1) { // Otherwise the gateway dies.
 		w.send(header, shard.EndMarks(header))
 	}
+}
+
+// loseASource stops the vaults, and takes every trace of one pack that a recipe needs from their disks. Only that
+// recipe can then show the loss. It reports whether there was such a pack.
+func (s *schedule) loseASource() bool {
+	at := slices.IndexFunc(s.packs, func(p *simStripe) bool { return !p.broken && len(s.usersOf(p)) > 0 })
+	if at < 0 {
+		return false
+	}
+	s.logf("recipe %d is gone from every disk", s.packs[at].header.Block)
+	traces := slices.Concat(s.packs[at].shards, shard.EndMarks(s.packs[at].header))
+	for _, v := range s.vaults {
+		s.stop(v)
+		for _, path := range s.files(v) {
+			b, err := os.ReadFile(path)
+			size := len(b)
+			for _, trace := range traces {
+				b = bytes.ReplaceAll(b, trace, nil)
+			}
+			if len(b) == size {
+				continue
+			}
+			name := strings.TrimSuffix(path, ".v2.shards")
+			s.check(cmp.Or(err, os.WriteFile(path, b, 0o600), os.RemoveAll(name+".index"), os.RemoveAll(name+".tally")))
+			if len(b) == 0 { // An empty file is kept until it is dated, which the simulation never does.
+				s.check(os.Remove(path))
+			}
+		}
+		s.start(v)
+	}
+	s.noteBroken()
+	return true
 }
 
 // readSources returns what a recipe names, even one that was refused.

@@ -147,6 +147,9 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	s.wantAllReady(0)
 	s.storm(60 * time.Second)
 	s.recover()
+	if !s.careful && s.loseASource() {
+		s.recover()
+	}
 	s.pruneAll()
 }
 

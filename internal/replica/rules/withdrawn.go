@@ -22,6 +22,20 @@ func (s State) Withdrawn(st wire.Statement) bool {
 			return true
 		}
 	}
+	// Others refuse a tap's old key as soon as an amendment replaces it, so it must not convict until that epoch either.
+	latest := s.certifiedAccord()
+	for terms := range latest.Since(s.LastSealed() + 1) {
+		if terms == latest {
+			continue
+		}
+		for _, was := range terms.Nodes {
+			now, listed := latest.Node(was.Name)
+			replaced := evidence.Withdrawal{Tap: was.Name, TapKey: was.Key}
+			if was.Role == wire.Tap && listed && now.Key != was.Key && replaced.Covers(s.Accord, st) {
+				return true
+			}
+		}
+	}
 	return false
 }
 

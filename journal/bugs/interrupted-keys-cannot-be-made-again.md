@@ -1,0 +1,13 @@
+# Making keys could not be run again, and `fsck` skipped a checker's openings
+
+**Found by** reading each command that writes a file, and each file that format 5 added.
+
+**How it showed.** After a full disk, `keys new` failed with "file exists". So did a second run that had names left to do, and `keys opening` with only its first file written. `fsck` passed a damaged spare opening.
+
+**Cause.** New files were written under their final names, and any file that existed ended the command.
+
+**Fix.** They are written as drafts. While a `.pub` is missing, `keys new` keeps the keys that exist, says so, and makes the rest. `fsck` checks each opening against the hash in its name.
+
+**Cost.** None.
+
+**Test.** `TestMakingKeysCanBeRunAgainWhereverItWasCutShort`, `TestFsckJudgesTheFoldersOfOtherRoles`.
