@@ -64,3 +64,6 @@ Each cell has the worst calm second's p99, and its rise, in ms.
 
 The gateway's case was slow before its fault, so the host may be to blame. The tap's rise began in the second of the freeze, and lasted for seven. We have not traced it.
 Its clients share the machine, and may have opened many connections.
+
+We tried again. On the fake clock, a tap was frozen for 20 s with its connection full of log-probabilities. No answer of another link on the same gateway took over 24 ms (`TestNoOtherLinkWaitsForAFrozenTapOnTheSameGateway`), so nothing there waits for it.
+Four runs of the real case, at 689 requests a second on four shared cores, showed no rise. But their calm seconds reached 480 ms or more, so they show little. If the rise is ours, it is a cost in processor time that needs the full rate.

@@ -8,6 +8,8 @@
 
 **Fix.** It leaves requests with a task to the honest engine.
 
+We later repeated the finder's run, with its kills and pauses, and 1,500 samples. The old build had three mismatches in each of two runs, all in the first 16 bytes. Probes ask for two short choices. That build had none with only this fix, or with no cheat, in one run each.
+
 **Cost.** None.
 
 **Test.** `TestASignallerGivesEveryChoice`, in `lab/cheat`.
