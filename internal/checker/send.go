@@ -143,16 +143,21 @@ func (s *sender) send(ctx context.Context, link string, d probeTemplate, timeout
 	defer cancel(nil)
 	var connected, begun atomic.Bool
 	var conn atomic.Pointer[libraryConn]
+	var old atomic.Pointer[net.Conn] // if the connection was used before
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) {
 			connected.Store(true)
 			own, _ := got.Conn.(*libraryConn)
 			conn.Store(own)
+			if got.Reused {
+				old.Store(&got.Conn)
+			}
 		},
 		GotFirstResponseByte: func() { begun.Store(true) },
 	})
 	slow := time.AfterFunc(probeTimeout, func() {
-		if !connected.Load() {
+		// An old connection to a link that now drops its packets is like a new one that cannot be made.
+		if used := old.Load(); !connected.Load() || used != nil && !begun.Load() && isUnacknowledged(*used) {
 			cancel(context.DeadlineExceeded)
 		} else if s.held.Load() > sendingBytes/2 { // The other half is for probes that are answered in time.
 			cancel(errNoRoom)

@@ -338,6 +338,14 @@ func (c *conn) TryWrite(b []byte) int {
 	return n
 }
 
+// Unacknowledged reports whether something that was written cannot reach the peer's machine.
+func (c *conn) Unacknowledged() bool {
+	near, far := c.process, c.peer.process
+	near.net.mu.Lock()
+	defer near.net.mu.Unlock()
+	return !c.closed && (c.unheard || len(c.peer.incoming) > 0 && !near.net.passes(near.Machine, far.Machine, c.dialled))
+}
+
 // LimitUnsent makes writes wait while so many bytes have yet to leave, which they do only under [Network.LimitRate].
 func (c *conn) LimitUnsent(bytes int) { c.process.net.change(func() { c.maxUnsent = bytes }) }
 
