@@ -49,7 +49,8 @@ func (c *blobCheck) checkBlobs(ctx context.Context, state rules.State) error {
 	}
 	c.checkBundles(ctx, state)
 	slot := state.NextSlot(evidence.Archive, 0)
-	if slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, openingsAfter) {
+	soon := min(openingsAfter, evidence.GiveUpAfter(state.OpenPolicy())/5) // A lost one must be back before it is given up.
+	if slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, soon) {
 		c.waiting = wait{}
 		return errors.Join(c.checkOpenings(ctx, state, slot.Epoch), c.checkLaterOpenings(ctx, state, slot.Epoch))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -96,5 +97,19 @@ func FuzzOldProposals(f *testing.F) {
 				t.Errorf("the file does not hold %+v", proposal)
 			}
 		}
+	})
+}
+
+// The store has only the hash of what was cosigned. A liar may hold its certificate, so no other value is safe.
+func TestASlotIsFinishedThoughFormat3sProposalsAreLost(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newClusterOfFour(t)
+		slot, rivals := c.contest()
+		names := c.Accord.Names(wire.Replica)
+		if got := c.cosigners(c.forgedChoice(rivals[0]), names[2:]...); len(got) != 2 {
+			t.Fatalf("%v cosigned", got)
+		}
+		err := c.replicas[names[1]].decider.decide(c.ctx, slot, rivals[1].Value)
+		knownbug.Shows(t, err, "has cosigned another proposal")
 	})
 }

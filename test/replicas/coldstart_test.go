@@ -108,3 +108,13 @@ func TestThreeOldCopiesWaitForTheFourthReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestThreeSoundReplicasStartWithoutTheFourth(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3")
+		c.Kill("replica")
+		c.Restart("replica-0", "replica-1", "replica-2")
+		time.Sleep(15 * time.Second)
+		c.must(c.Ready("replica-0"))
+	})
+}

@@ -19,7 +19,7 @@ import (
 func TestACheckerRestoresALostOpeningThatACheatHasDeleted(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := awaitingVerdicts(t, "--vaults=3", "--policy=give_up=20s", "--cheat=other-model=1")
+		c := awaitingVerdicts(t, "--vaults=3", "--policy=give_up=5s", "--cheat=other-model=1")
 		c.loseCases(c.Names("vault")...)
 		c.loseOpenings()
 		bubble.Eventually(t, "the verdicts", func() bool { return c.Progress().Frozen >= 1 })

@@ -61,6 +61,8 @@ func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []str
 //
 // Vaults hear only through taps, so if every tap has kept running, [State.AwaitedVaults] will do for them. If every
 // office and checker has, it will do for the taps too: a seal that none of those saw was never drawn.
+//
+// An outside witness cannot prove what it says, so it does not hold up an accord's first start. Its conflict still shows.
 func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) (awaited []string) {
 	tapsRan := !slices.ContainsFunc(s.tapsInService(), func(tap string) bool { return !said(tap).KeptRunning })
 	inspectors := append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...)
@@ -68,12 +70,14 @@ func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) (awa
 		return !said(name).KeptRunning || said(name).Epoch+1 < s.LastSealed()
 	})
 	spared := map[wire.Role]bool{wire.Tap: inspectorsRan, wire.Vault: inspectorsRan || tapsRan}
+	hasPast := s.LastSealed() > 0 || len(coldSizes.lanes(s)) > 0
 	for _, n := range s.Accord.Nodes {
 		switch m := said(n.Name); {
-		case m.Witnessed == math.MaxUint64:
+		case hasPast && m.Witnessed == math.MaxUint64:
 			awaited = append(awaited, "the witnesses of "+n.Name)
-		case m.Witnessed > s.LastSealed():
-			awaited = append(awaited, fmt.Sprintf("%s (whose witness holds epoch %d, which the replicas lack)", n.Name, m.Witnessed))
+		case hasPast && m.Witnessed > s.LastSealed():
+			awaited = append(awaited, fmt.Sprintf("%s (whose witness holds epoch %d, which the replicas lack; "+
+				"if that is false, restart the office without it)", n.Name, m.Witnessed))
 		case !m.Heard && s.HasReminded(n.Name) && !spared[n.Role]:
 			awaited = append(awaited, n.Name)
 		}
