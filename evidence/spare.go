@@ -17,3 +17,19 @@ func NeedsSpare(f wire.Fact, role wire.Role) bool {
 	}
 	return false
 }
+
+// AuditedEpoch returns the epoch of a draw, a batch of reveals or a vote, and otherwise 0. Only the operator's vaults
+// could have those made again, so they need spares while that epoch has a failure and is not settled.
+func AuditedEpoch(f wire.Fact) uint64 {
+	switch f := f.(type) {
+	case *wire.Draw:
+		return f.Epoch
+	case *Vote:
+		return f.Epoch
+	case *Certificate:
+		if f.Slot.Matter == Reveals {
+			return f.Slot.Epoch
+		}
+	}
+	return 0
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
@@ -31,33 +32,37 @@ type Spares struct {
 	self    *node.Self
 	changed chan struct{}
 
-	mu      sync.Mutex
-	kept    []spare // in the order in which they came
-	sealed  uint64
-	cursors map[string]uint64 // by replica
+	mu     sync.Mutex
+	kept   []spare // in the order in which they came
+	sealed uint64
+	listed map[string]*pb.Spares // each replica's last page
 }
 
 type spare struct {
 	from, key string // empty if it is from the file
 	data      []byte
 	seals     int
+	leaves    int    // as from roomLeftBy
+	audited   uint64 // as from [evidence.AuditedEpoch]; no seal counts until that is settled
 }
 
 // RunMemory is [quorum.Memory.Run] for a node that keeps [Spares].
 func RunMemory(ctx context.Context, self *node.Self, memory *quorum.Memory, remind quorum.Reminding) {
-	s := &Spares{self: self, changed: make(chan struct{}, 1), cursors: map[string]uint64{}}
+	s := &Spares{self: self, changed: make(chan struct{}, 1), listed: map[string]*pb.Spares{}}
 	var facts factList
 	saved, _ := self.Load(sparesFile) // Other nodes have them too.
 	if canon.Decode(saved, facts.code) == nil {
 		for _, data := range facts {
-			s.kept = append(s.kept, spare{data: data})
+			if f, err := evidence.ParseFact(data); err == nil {
+				s.kept = append(s.kept, spare{data: data, audited: evidence.AuditedEpoch(f)})
+			}
 		}
 	}
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() { s.keepSaving(ctx, saved) })
 	memory.Run(ctx, func(c *quorum.Client, ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
-		s.age(r.Reach().Sealed)
+		s.age(r.Reach().Sealed, r.Reach().Settled)
 		return s.exchange(c.Replicas[0], func(sent *pb.Spares) (*pb.Reminded, error) {
 			req.Spares = sent
 			return remind(c, ctx, r, req)
@@ -87,6 +92,7 @@ func (s *Spares) keepSaving(ctx context.Context, saved []byte) {
 				s.self.Log.Warn("cannot save the copies of recent facts, so only memory has them", "err", err)
 			}
 			failing = err != nil
+			sleep.For(ctx, time.Duration(len(data))*100) // at most 10 MB a second
 		}
 	}
 }
@@ -104,14 +110,16 @@ func (s *Spares) all() (facts factList) {
 	return facts
 }
 
-func (s *Spares) age(sealed uint64) {
+func (s *Spares) age(sealed, settled uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if sealed <= s.sealed {
 		return
 	}
 	for i := range s.kept {
-		s.kept[i].seals += int(min(s.sealed, 1)) // The first reminder may be from long ago.
+		if s.kept[i].audited <= settled {
+			s.kept[i].seals += int(min(s.sealed, 1)) // The first reminder may be from long ago.
+		}
 	}
 	s.sealed, s.kept = sealed, slices.DeleteFunc(s.kept, func(k spare) bool { return k.seals >= spareSeals })
 }
@@ -119,9 +127,9 @@ func (s *Spares) age(sealed uint64) {
 // exchange reminds a replica, first handing back the facts if its process has not had them, and keeps what it lists.
 func (s *Spares) exchange(replica string, send func(*pb.Spares) (*pb.Reminded, error)) (*pb.Reminded, error) {
 	s.mu.Lock()
-	cursor := s.cursors[replica]
+	last := s.listed[replica]
 	s.mu.Unlock()
-	reply, err := send(&pb.Spares{Cursor: cursor})
+	reply, err := send(&pb.Spares{Cursor: last.GetCursor(), Failing: last.GetFailing()})
 	if asked := reply.GetSpares(); asked.GetOwed() {
 		for facts, owed := s.all(), true; owed && err == nil; {
 			n := 0
@@ -144,14 +152,17 @@ func (s *Spares) take(replica string, listed *pb.Spares) {
 	var news []spare
 	for _, data := range listed.Facts[:min(len(listed.Facts), quorum.MaxBatch)] {
 		f, err := evidence.ParseFact(data)
-		wanted := err == nil && len(data) <= evidence.MaxPageBytes && evidence.NeedsSpare(f, s.self.Node().Role)
-		if wanted && f.Verify(s.self.Accord()) == nil {
-			news = append(news, spare{from: replica, key: f.Key(), data: data})
+		if err != nil || len(data) > evidence.MaxPageBytes {
+			continue
+		}
+		audited := evidence.AuditedEpoch(f)
+		if (audited > 0 || evidence.NeedsSpare(f, s.self.Node().Role)) && f.Verify(s.self.Accord()) == nil {
+			news = append(news, spare{from: replica, key: f.Key(), data: data, audited: audited, leaves: roomLeftBy(f)})
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cursors[replica] = listed.Cursor
+	s.listed[replica] = listed
 	room, places := spareBytes, map[string]int{}
 	for i, k := range s.kept {
 		if k.from == replica {
@@ -159,12 +170,26 @@ func (s *Spares) take(replica string, listed *pb.Spares) {
 		}
 	}
 	for _, k := range news {
-		room -= len(k.data)
-		if i, held := places[k.key]; room >= 0 && held {
+		if room-len(k.data) < k.leaves {
+			continue
+		}
+		if i, held := places[k.key]; held {
+			room += len(s.kept[i].data)
 			s.kept[i] = k
-		} else if room >= 0 {
+		} else {
 			places[k.key], s.kept = len(s.kept), append(s.kept, k)
 		}
+		room -= len(k.data)
 		sleep.Wake(s.changed)
 	}
+}
+
+// roomLeftBy returns how much of spareBytes a fact must leave to more important ones.
+func roomLeftBy(f wire.Fact) int {
+	if v, ok := f.(*evidence.Vote); ok && v.Reason == evidence.Replayed {
+		return spareBytes / 2
+	} else if evidence.AuditedEpoch(f) > 0 {
+		return spareBytes / 8
+	}
+	return 0
 }

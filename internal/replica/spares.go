@@ -22,10 +22,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	if len(given.GetFacts()) > 0 && s.local().AwaitsVaults() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
-			if c, ok := f.(*evidence.Certificate); ok && c.IsTimesheet() && c.Slot.Epoch > s.local().LastSealed() {
-				return true // It would pass for that of another seal.
-			}
-			return err != nil || !evidence.NeedsSpare(f, caller.Role)
+			return err != nil || !s.local().TakesSpare(f, caller.Role)
 		})
 		if err := s.copier.savePage(ctx, caller.Name, facts); err != nil {
 			return nil, err
@@ -40,11 +37,15 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 // listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice
 // is replaced. The notice is nil for no wait, and known is nil if the caller keeps none.
 func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice) (listed *pb.Spares) {
+	failing := known.GetFailing()
 	for revision, over := s.revisionAt(known.GetCursor()), sleep.NextBeat(quorum.PollHold); ; {
 		var changed <-chan struct{}
 		if state := s.local(); known != nil {
-			listed, changed = new(pb.Spares), state.View.Changed()
-			listed.Facts, revision = state.SparesPage(rpc.Caller(ctx).Role, revision)
+			if last := state.LastFailing(s.bundler.counts); last > failing {
+				failing, revision = last, 0
+			}
+			listed, changed = &pb.Spares{Failing: failing}, state.View.Changed()
+			listed.Facts, revision = state.SparesPage(rpc.Caller(ctx).Role, revision, failing)
 			listed.Cursor = s.cursorAt(revision)
 		}
 		if n == nil || len(listed.GetFacts()) > 0 {

@@ -61,3 +61,35 @@ func TestAReplicaDoesNotCatchUpFromASourceWhoseTimeLags(t *testing.T) {
 		c.WaitReady("replica-0")
 	})
 }
+
+// The cheat keeps its epoch unsettled, so no reminder covers it, and its vaults reveal nothing a second time.
+func TestARestoreReversesNoVerdictOfAnUnsettledEpoch(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=40", "--epoch=10s", "--deadline=15s", "--policy=grace=2s",
+			"--cheat=other-model=0.6", "--cheat=withhold=0.4", "--policy=probe=1000h")
+		c.Chat(40)
+		c.Kill("office")
+		c.WaitSealed(1)
+		restore := c.backUpAll("replica")
+		c.Restart("office")
+		time.Sleep(7 * time.Second)
+		before := c.Epochs()[0].Verdicts()
+		if before.Mismatch == 0 || c.Progress().Settled > 0 {
+			t.Fatalf("the verdicts are %+v", before)
+		}
+		c.Kill("vault", "tap", "office", "checker")
+		restore()
+		c.Restart("replica", "tap", "office", "checker")
+		c.WaitReady("replica")
+		time.Sleep(5 * time.Second)
+		if after := c.Epochs()[0].Verdicts(); after != before {
+			t.Fatalf("the verdicts were %+v, and are %+v", before, after)
+		}
+		c.Restart("vault")
+		if last := c.WaitClosed(1)[0].Verdicts(); last.Mismatch < before.Mismatch || last.Match < before.Match {
+			t.Errorf("the verdicts were %+v, and end as %+v", before, last)
+		}
+		bubble.Eventually(t, "the bundle", func() bool { return c.Progress().Frozen >= 1 })
+	})
+}

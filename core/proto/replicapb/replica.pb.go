@@ -7,11 +7,12 @@
 package replicapb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -632,8 +633,9 @@ func (x *Reminder) GetSpares() *Spares {
 type Spares struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
-	Cursor        uint64                 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // how far the replica has listed them
-	Owed          bool                   `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`      // the caller has yet to hand some back, so the reminder does not count
+	Cursor        uint64                 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"`  // how far the replica has listed them
+	Owed          bool                   `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`       // the caller has yet to hand some back, so the reminder does not count
+	Failing       uint64                 `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"` // the listing includes the audit of the unsettled epochs up to this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *Spares) GetOwed() bool {
 		return x.Owed
 	}
 	return false
+}
+
+func (x *Spares) GetFailing() uint64 {
+	if x != nil {
+		return x.Failing
+	}
+	return 0
 }
 
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
@@ -2160,11 +2169,12 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
 	"\fkept_running\x18\a \x01(\bR\vkeptRunning\x12\x1c\n" +
 	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12/\n" +
-	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"J\n" +
+	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"d\n" +
 	"\x06Spares\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x12\n" +
-	"\x04owed\x18\x03 \x01(\bR\x04owed\"y\n" +
+	"\x04owed\x18\x03 \x01(\bR\x04owed\x12\x18\n" +
+	"\afailing\x18\x04 \x01(\x04R\afailing\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

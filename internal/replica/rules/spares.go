@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -10,13 +12,50 @@ import (
 
 // SparesPage is like [State.SavedPage], for the facts of which a role keeps copies. It leaves out those from before the
 // last seal but one, since a reminder shows if the replicas go back so far.
-func (s State) SparesPage(role wire.Role, after uint64) (page [][]byte, cursor uint64) {
+// It also has the audit of the unsettled epochs up to failing.
+func (s State) SparesPage(role wire.Role, after, failing uint64) (page [][]byte, cursor uint64) {
 	seal, _ := s.View.Get(publishedSeals.at(max(s.LastSealed(), 1) - 1).name)
-	return s.page(max(after, seal.Revision), MaxBatch, func(e kv.Entry) bool {
-		if strings.HasPrefix(e.Key, own) || drawnEpochs.contains(e.Key) || batches.contains(e.Key) { // Nearly all are.
+	settled := s.LastSettled()
+	if failing <= settled {
+		after = max(after, seal.Revision)
+	}
+	return s.page(after, MaxBatch, func(e kv.Entry) bool {
+		ofAudit := drawnEpochs.contains(e.Key) || batches.contains(e.Key) // Nearly all are.
+		if strings.HasPrefix(e.Key, own) || ofAudit && failing <= settled || !ofAudit && e.Revision <= seal.Revision {
 			return false
 		}
 		f, err := evidence.ParseFact(e.Value)
-		return err == nil && evidence.NeedsSpare(f, role)
+		return err == nil && (evidence.NeedsSpare(f, role) || settled < evidence.AuditedEpoch(f) && evidence.AuditedEpoch(f) <= failing)
 	})
+}
+
+// LastFailing returns the last unsettled epoch that has a failure, or 0. It passes over one whose openings are coming
+// quickly, since a reminder will soon cover it.
+func (s State) LastFailing(counts *VoteCountCache) uint64 {
+	const quiet, long = time.Second, 10 * time.Second
+	failed := func(verdict byte) bool {
+		return verdict != byte(evidence.Undecided) && verdict != byte(evidence.Replayed)
+	}
+	for epoch, settled := s.LastDrawn(), s.LastSettled(); epoch > settled; epoch-- {
+		lingers := s.Now()-s.quietSince(epoch) >= quiet || s.Now()-s.timeOf(drawTimes.at(epoch)) >= long
+		if lingers && slices.ContainsFunc(counts.Get(s, epoch).Reasons, failed) {
+			return epoch
+		}
+	}
+	return 0
+}
+
+// TakesSpare reports whether a replica should take a copy back from a node of a role, after a cold start.
+func (s State) TakesSpare(f wire.Fact, role wire.Role) bool {
+	c, _ := f.(*evidence.Certificate)
+	switch {
+	case evidence.AuditedEpoch(f) == 0: // A later timesheet would pass for that of another seal.
+		return evidence.NeedsSpare(f, role) && (c == nil || !c.IsTimesheet() || c.Slot.Epoch <= s.LastSealed())
+	case !s.AwaitsReminders(): // It may be deciding the slot again.
+		return false
+	case c == nil:
+		return true
+	}
+	batch, err := evidence.ParseBatch(c.Value)
+	return err == nil && !slices.ContainsFunc(batch, func(r wire.Reveal) bool { return s.Reveal(r.Epoch, r.Index) != nil })
 }
