@@ -33,6 +33,7 @@ type sweeper struct {
 func (s *sweeper) start(t *tasks) {
 	t.repeat("sweeping voted openings", time.Second/2, s.sweepVoted())
 	t.repeat("sweeping unnamed blobs", time.Second/2, s.sweepUnnamed)
+	t.repeat("sweeping blobs of later epochs", time.Second/2, s.sweepAhead)
 }
 
 // thirdVoteWait is how long a full replica keeps an opening for the third checker. Two make a verdict, so one that is down or slow must
@@ -118,6 +119,24 @@ func (s *sweeper) sweepUnnamed(ctx context.Context, state rules.State) error {
 		}
 	}
 	return nil
+}
+
+// sweepAhead is the task that deletes the blobs of epochs that have not begun. Only a liar stores those.
+func (s *sweeper) sweepAhead(ctx context.Context, state rules.State) error {
+	if s.lanes.Full() == nil {
+		return nil
+	}
+	ahead := s.lanes.BlobsAfter(state.LastSealed() + 1)
+	if len(ahead) == 0 {
+		return nil
+	}
+	state, err := s.copier.fresh(ctx)
+	for epoch, hashes := range ahead {
+		if err == nil && epoch > state.LastSealed()+1 {
+			err = s.lanes.FreeBlobs(epoch, hashes)
+		}
+	}
+	return err
 }
 
 func (s *sweeper) freeOpenings(epoch uint64, hashes []wire.Hash) error {

@@ -91,6 +91,19 @@ func (s *Store) ListBlobs(epoch uint64) []wire.Hash {
 	return nil
 }
 
+// BlobsAfter is like [Store.ListBlobs], for every later epoch.
+func (s *Store) BlobsAfter(epoch uint64) map[uint64][]wire.Hash {
+	held := map[uint64][]wire.Hash{}
+	if inc := s.current.Load(); inc != nil {
+		for _, of := range inc.blobs.Summaries() {
+			if of.Epoch > epoch && of.Epoch != Permanent {
+				held[of.Epoch] = inc.blobs.List(of.Epoch)
+			}
+		}
+	}
+	return held
+}
+
 // FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up. The
 // caller must know that nobody will ever need them. This incarnation does not copy them from other replicas again.
 func (s *Store) FreeBlobs(epoch uint64, hashes []wire.Hash) error {
