@@ -40,3 +40,15 @@ An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not r
 | A hostile exporter, and replies that pass no tap | They want the fact reported, not prevented. The reading found the arguments for both sound. The first now also wants the dossier to be incomplete |
 
 It also found that [pinned certificates](bugs/false-certificate-frames-the-operator.md) and [withheld embeddings](bugs/lazy-vote-beside-an-absent-checker.md) were rejected for their cost, so those two are known issues, with tests.
+
+## The replicas' tests, read again
+
+| Test | Now |
+|---|---|
+| A cheat deletes a lost opening | `give_up` is 5 s again. Replicas looked for lost openings only after 5 s, and now do within a fifth of the term |
+| Three replicas start without the fourth | The original is back, with no traffic or wait first, beside its successor |
+| Lanes that wait for a replica, and a seal by one that missed the fences | Both are back. They counted the lanes that a seal closed, which stood for restarts. They now count the restarts in the findings |
+| Clocks go back during an outage | Still only for machines that know their age. If every machine has booted again, and its clock has lost just the outage, no replica has any input that differs from a quick restart. `TestCheckersClocksShowAnOutageThatTheReplicasLost` has that case |
+| A stream is stored and replayed once | It raced, in 2 runs of 120: a reading waits for the verdicts only of earlier votes. It reads once more |
+| A moved tap leaves within half a second | It raced, in 9 runs of 100: an answer under way gets a second, and a probe could be one. It has no probes, and the same limit |
+| Upgrades | Two clusters run at once, and not three: see [slow replicas](bugs/slow-replicas-stop-the-taps.md) |
