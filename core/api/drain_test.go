@@ -61,3 +61,25 @@ func TestHTTPXIsKnownByItsSettings(t *testing.T) {
 	call.Release(&link.Piece{Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 }
+
+// Python's client fails on any frame after that.
+func TestHTTPXIsSentNothingAfterGoAway(t *testing.T) {
+	t.Parallel()
+	c, call, _ := draining(t, window(1<<20), http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: 65536})
+	c.WriteWindowUpdate(0, 1<<20)
+	time.Sleep(time.Second / 2)
+	call.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 70_000), Finish: wire.Stop}, nil)
+	sentAway := false
+	for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+		if ping, ok := frame.(*http2.PingFrame); ok && sentAway {
+			t.Fatal("it got a ping")
+		} else if ok {
+			c.WritePing(true, ping.Data)
+		}
+		sentAway = sentAway || frame.Header().Type == http2.FrameGoAway
+	}
+	if !sentAway {
+		t.Error("it was not sent away")
+	}
+}

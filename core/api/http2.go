@@ -114,8 +114,8 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	defer context.AfterFunc(c.server.leaving, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.dismiss()
 		c.holdDrain()
+		c.dismiss()
 	})()
 	c.end(c.read(framer))
 	<-c.flushed

@@ -357,7 +357,7 @@ func (st *stream) close(why wire.FinishReason) {
 	delete(c.streams, st.id)
 	if len(c.streams) == 0 {
 		c.idle.Reset(idleTimeout)
+		c.holdDrain() // Python's client takes no ping after GOAWAY.
 		c.dismiss()
-		c.holdDrain()
 	}
 }
