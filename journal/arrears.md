@@ -96,6 +96,17 @@ We built none of these.
 
 An engine's overload [is refused now](engine-overload.md). For a tap's processors we later [tried another rule](../experiments/admission/unread.patch): refuse while requests lie unread in the kernel for ever longer. A tap was let run a tenth of the time, and offered 1,000 requests a second over HTTPS, in one run each on four busy cores. It refused 24%, but the answers' p99 was 10.9 s, against 10.5 s without. Of that, 8.9 s passed at the clients, which were waiting for connections. A tap cannot refuse a request before its handshake, so we did not keep the rule.
 
+[A third design](../experiments/admission/saturated.patch) acts before any queue forms: it limits requests until the tap is idle a tenth of the time. Each figure is one run of 2 s, on a tap with one core that carries about 3,000 a second.
+
+| Rule | p99 in ms at 8,000 a second | What is wrong |
+|---|---|---|
+| None | 2,765 | |
+| Refuse at random, and count waits for a core as busy | 155 | Beside busy loops it refused 572 of 761 at 200 a second, where the old tap served all of 500 a second |
+| Count only processor time, and limit each key | 1,379 and 2,304 | Many small keys escape it |
+| The same, for each address | 188 and 341 | At 1,000 a second, a pause of a second had 635 requests refused, and none before. A burst of 1,900 lost 126 for no gain. At the test's 20,000 a second the p99 was still 1,097 ms, since refusing alone fills the core |
+
+We kept none: the last refuses what a slow second leaves behind, and misses its test.
+
 ## A very large unstreamed chat
 
 A third of the tap's time for 4,000 tokens with 20 log-probabilities went to growing slices, and the notes were decoded on
