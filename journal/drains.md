@@ -42,7 +42,7 @@ A closed port is then an outage, and a balancer that never asks for `/health` ne
 
 If `/health` is polled, old connections are sent away even while the port is open, and their answers are waited for. So a balancer that has the link's own name loses nothing, if it follows `/health`. Later answers are cut when the tap exits, as at f980cadb.
 
-That guess let [any client close a link](bugs/one-request-closes-a-draining-link.md), so our first thought was right. The port now closes only with `--balanced`.
+That guess let [any client close a link](bugs/one-request-closes-a-draining-link.md), so for a while only `--balanced` closed the port. Now [a link with no clients of its own](bugs/drain-needed-a-flag.md) closes it too.
 
 ## What was measured
 

@@ -90,8 +90,7 @@ func (t *reservation) release() {
 }
 
 // minUploadRate, in bytes a second, is the average rate that an upload must sustain after its first
-// Options.ClientTimeout. Without it, a client could hold a reservation for ever by sending a byte at a
-// time.
+// Options.ClientTimeout. Without it, a client could hold a reservation for ever by sending a byte at a time.
 const minUploadRate = 32 << 10
 
 // uploadDeadline returns when more of a body must have arrived, given when it began and how many bytes have come.
@@ -100,9 +99,8 @@ func (s *server) uploadDeadline(began time.Time, received int) time.Time {
 	return began.Add(s.ClientTimeout + min(earned, time.Since(began)))
 }
 
-// readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is
-// allocated and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and
-// then stalling.
+// readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is allocated
+// and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and then stalling.
 func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *reservation) ([]byte, *openai.Error) {
 	limit := size
 	if size < 0 {

@@ -17,11 +17,8 @@ import (
 // several times, and that says nothing about the client.
 const maxUnread = 256 << 10
 
-// jsonOverhead estimates the bytes of JSON around an answer's first or last text. It only sizes a buffer.
-const jsonOverhead = 512
-
-// receiptSize likewise estimates a receipt.
-const receiptSize = 2 << 10
+// These estimate the bytes of JSON around an answer's first or last text, and of a receipt. They only size a buffer.
+const jsonOverhead, receiptSize = 512, 2 << 10
 
 // A Backend answers the server's calls. In production it is the tap.
 type Backend interface {
@@ -31,9 +28,7 @@ type Backend interface {
 
 	// Start begins a call, or refuses it by returning an error. The client sees an [*openai.Error] as it is, and
 	// any other error as [openai.ErrUnavailable]. Start must not block.
-	//
-	// The backend must end every call that it accepts, with Release or Fail, and may do so before Start
-	// returns.
+	// The backend must end every call that it accepts, with Release or Fail, and may do so before Start returns.
 	//
 	// If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or SlowReader.
 	// If it has no memory for the answer, it does so with Uncommitted.
@@ -61,6 +56,7 @@ type Call struct {
 	WantsCounts  bool // the answer is streamed, and each piece's Usage should have the counts so far
 	stream       bool
 	embeds       bool // see [link.Embeds]
+	otherName    bool // its Host is not [Options.Name]
 	bound        bool // Bind has been called
 	encoded      bool // some of a stream's events have been encoded
 	begun        bool // some have been sent
@@ -85,6 +81,7 @@ type Call struct {
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
 	Headers link.Headers // for the operator
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
+	Heavy   int          // 1 if its address has many bytes of open requests, and 2 if its key has
 
 	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Send that reported true.
 	// Any goroutine may call it, under mu, when a stream that lacks EveryRelease ends with an error.
@@ -411,8 +408,7 @@ func (c *Call) take(reused []byte) output {
 	return out
 }
 
-// started stores the cancel function that the backend's Start returned. Release may already have cut the
-// call, when there was no cancel function to call. In that case started calls it now.
+// started stores the cancel function that the backend's Start returned, and calls it if the call has been cut.
 func (c *Call) started(cancel func(wire.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -24,10 +24,9 @@ import (
 
 // A conn is a client's connection. It speaks HTTP/1.1, unless the client begins with the preface of HTTP/2.
 //
-// The connection's goroutine reads requests, and writes only the server's own responses. Answers are written by the server's
-// shared [Writers]. After starting a call, the goroutine goes straight back to reading, which is also how
-// it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
-// connection that is streaming an answer holds no read buffer, apart from the one inside crypto/tls.
+// Its goroutine reads requests, and writes only the server's own responses. The shared [Writers] write answers. After
+// starting a call, the goroutine goes straight back to reading, which is also how it learns that the client has left.
+// It borrows a buffer only when there are bytes to read, so a stream holds none but the one inside crypto/tls.
 type conn struct {
 	net.Conn    // the socket, or TLS on top of it
 	socket      *socket
@@ -41,8 +40,7 @@ type buffer [smallBody]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// newConn prepares a connection, which includes the TLS handshake if the server has TLS. If that fails, it closes the
-// connection and returns nil.
+// newConn prepares a connection. If its TLS handshake fails, it closes the connection and returns nil.
 func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {
@@ -108,9 +106,8 @@ func (c *conn) skipEmptyLines() bool {
 	return len(c.unread) > 0
 }
 
-// awaitReply waits until no response is in progress, and returns false if ctx ends first. Responses must not
-// overlap. The previous one is still in progress if the client pipelines its requests, or if the writer has
-// sent the last bytes but has not yet recorded that.
+// awaitReply waits until no response is in progress, and returns false if ctx ends first. One still is if the client
+// pipelines its requests, or if the writer has sent the last bytes but has not yet recorded that.
 func (c *conn) awaitReply(ctx context.Context) bool {
 	if r := c.reply.Load(); r != nil {
 		select {
@@ -134,8 +131,7 @@ func (c *conn) disconnect() {
 	c.Close() // only now, because closing TLS makes a backlog time out
 }
 
-// extendIdleDeadline moves the read deadline to idleTimeout from now. To save work on a busy connection, it
-// does nothing if it did so recently.
+// extendIdleDeadline moves the read deadline to idleTimeout from now, unless it did so recently.
 func (c *conn) extendIdleDeadline() {
 	if time.Since(c.deadlineSet) > idleTimeout/8 {
 		c.deadlineSet = time.Now()

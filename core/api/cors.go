@@ -7,11 +7,8 @@ import (
 )
 
 // originHeaders returns pairs of names and values for the response to a request that has an Origin. They let a web page
-// of any origin call the API, and read the receipt and the errors that it gets. Such a request with the method OPTIONS
-// is a browser's preflight, whose response has no content.
-//
-// Any origin is safe because nothing here depends on a cookie or on anything else that a browser adds by
-// itself. A page can use only an API key that it already has.
+// of any origin call the API, and read the receipt and the errors that it gets. OPTIONS is a browser's preflight.
+// Any origin is safe because nothing here depends on a cookie or on anything else that a browser adds by itself.
 func originHeaders(method string) []string {
 	if method != http.MethodOptions {
 		return []string{"Access-Control-Allow-Origin", "*", "Access-Control-Expose-Headers", openai.ReceiptHeader + ", Retry-After"}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -45,13 +46,11 @@ func (s *server) drain(port io.Closer) {
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
-	if drain > open && s.Balanced {
+	if drain > open && (s.Balanced || !s.serveOn(began.Add(drain))) {
 		port.Close()
+		s.closed.Store(true)
 		s.leave()
 		s.awaitIdle(began.Add(drain), lastCall)
-	} else if drain > open {
-		s.leave()
-		s.serveOn(began.Add(drain))
 	}
 	s.stopping.Store(true)
 	if s.Cut != nil {
@@ -60,33 +59,50 @@ func (s *server) drain(port io.Closer) {
 	s.awaitIdle(time.Now().Add(cutTimeout), 0)
 }
 
-// serveOn is the second stage with the port open.
-//
-// Such a server may never be idle. So a new call is late unless its client is being sent away, and gets at most
-// shortNotice after the others have ended.
-func (s *server) serveOn(deadline time.Time) {
-	owed, busy := time.Now(), time.Now()
+// serveOn is the second stage with the port open. It returns false once late calls seem to come from a balancer:
+// they use another name for shortNotice, and the link has no clients of its own, whom no stranger could hide.
+// A new call is late unless its client is being sent away. It gets at most shortNotice after the others have ended.
+func (s *server) serveOn(deadline time.Time) (done bool) {
+	s.leave()
+	owed, busy, balanced := time.Now(), time.Now(), time.Time{}
 	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
-		if s.downloads.Load() > 0 {
+		noOwn := s.ownAhead.Load() < now.Add(3*s.ProbeGap).UnixNano()
+		if noOwn && s.callPlaces.has(func(p *place) bool { return p.late && p.call != nil && p.call.otherName }) {
+			owed, balanced = now, cmp.Or(balanced, now)
+			if now.Sub(balanced) >= shortNotice {
+				return false
+			}
+		} else if s.downloads.Load() > 0 {
 			owed, busy = now, now
-		} else if s.callPlaces.hasOldCall() {
+		} else if s.callPlaces.has(func(p *place) bool { return !p.late }) {
 			owed = now
 		}
 		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
 			busy = now
 		}
 		if conns == 0 || now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice || !now.Before(deadline) {
-			return
+			return true
 		}
 	}
+}
+
+// noteHost reports whether a call uses another name. If the rest are half as many again as the probes, ownAhead runs
+// ahead of the clock. A race loses a call only where there are plenty.
+func (s *server) noteHost(host string) (other bool) {
+	plain := func(s string) string { return strings.TrimSuffix(strings.TrimSuffix(s, ":443"), ":80") }
+	other = s.Name != "" && !strings.EqualFold(plain(host), plain(s.Name))
+	if now := time.Now().UnixNano(); !other {
+		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+int64(s.ProbeGap*2/3), now+int64(100*s.ProbeGap)))
+	}
+	return other
 }
 
 // sendsAway reports whether a connection's client is to be told to leave. While the port is open it would only come
 // back, unless whatever polls /health steers it away. So it is then told at most once.
 func (s *server) sendsAway(from *socket) bool {
-	return s.leaving.Err() != nil && (s.Balanced || !from.late && !s.hurried.Load())
+	return s.leaving.Err() != nil && (s.closed.Load() || !from.late && !s.hurried.Load())
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline. While clients are connected, there must have

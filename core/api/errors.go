@@ -29,10 +29,8 @@ var (
 	errMalformed = &openai.Error{Status: 400, Code: "invalid_header", Message: "The request is not strict HTTP/1.1. It needs one Host, at most one length, no folded lines, and CRLF after each line."}
 	errCleartext = &openai.Error{Status: 400, Code: "invalid_header", Message: "This server speaks only HTTPS."}
 	errHeaders   = &openai.Error{Status: 431, Code: "invalid_header", Message: "The request's headers are larger than 16 KiB."}
-	errUsage     = &openai.Error{
-		Status: 400, Code: "invalid_header",
-		Message: "The header " + openai.UsageHeader + " must be " + openai.RunningUsage + ", or absent.",
-	}
+	errUsage     = &openai.Error{Status: 400, Code: "invalid_header",
+		Message: "The header " + openai.UsageHeader + " must be " + openai.RunningUsage + ", or absent."}
 	errReceipts = &openai.Error{Status: 400, Code: "invalid_header", Message: "The header " + openai.ReceiptsHeader + " must be " + openai.EveryRelease + ", or absent."}
 )
 

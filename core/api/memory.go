@@ -35,16 +35,19 @@ func (m *memory) add(p *place, n int64) {
 	}
 }
 
+// heavy counts how many of a call's address and key hold much, beside its own bytes. The address includes the key.
+func (m *memory) heavy(p *place, own int64) (n int) {
+	for p != nil && n < 2 && p.shares[1+n].bytes[m.kind].Load()-own > m.limit/256 {
+		n++
+	}
+	return n
+}
+
 // room returns what is left for a call that has own bytes, and a request of some size. A little is kept from an
 // address whose other calls hold much, and an eighth from such a key. So no client can take all.
 func (m *memory) room(p *place, own int64, size int) int64 {
-	limit := m.limit
-	for i, part := range [...]int64{32, 8} {
-		if p != nil && p.shares[1+i].bytes[m.kind].Load()-own > m.limit/256 {
-			limit -= m.limit / part
-		}
-	}
-	return link.Room(limit, size) - m.Load()
+	kept := [...]int64{0, m.limit / 32, m.limit/32 + m.limit/8}[m.heavy(p, own)]
+	return link.Room(m.limit-kept, size) - m.Load()
 }
 
 // Hold charges the call for n bytes of its answer that the backend keeps until it releases them. It returns false if there is no room for them, or

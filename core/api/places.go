@@ -132,12 +132,11 @@ func (p *place) compare() {
 	}
 }
 
-// hasOldCall reports whether any place is not late.
-func (ps *places) hasOldCall() bool {
+func (ps *places) has(wanted func(*place) bool) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	e := ps.all.held.Front()
-	for e != nil && e.Value.(*place).late {
+	for e != nil && !wanted(e.Value.(*place)) {
 		e = e.Next()
 	}
 	return e != nil

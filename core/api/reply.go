@@ -7,9 +7,8 @@ import (
 
 // A reply carries one call's output to a [conn], in HTTP/1. The server's [Writers] do the writing.
 //
-// A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation
-// and begun. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
-// wake, whenever it has new output.
+// A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation and begun.
+// The counter wakes decides ownership, without a lock. The call adds one to it whenever it has new output.
 //
 //   - Whoever raises wakes from zero becomes the owner, and passes the reply to the writers' queue.
 //   - Any other wake only adds to the count.
@@ -82,8 +81,7 @@ func (r *reply) awaitClient(err error, seen int64, last bool) {
 	r.finishWrite(seen, last || err != nil)
 }
 
-// finishWrite gives up ownership after a write. After the last write, it frees the connection for the next
-// response instead, or closes it.
+// finishWrite gives up ownership after a write. After the last, it frees the connection instead, or closes it.
 func (r *reply) finishWrite(seen int64, last bool) {
 	if !last {
 		r.disown(seen)

@@ -1,8 +1,5 @@
-// Package api is the side of a link that faces clients. It serves OpenAI's API over HTTP, in front
-// of a [Backend]. That is either the tap, or the bare server, which runs the model with no audit as a
-// baseline. Package openai translates the requests and the responses.
-//
-// The server guarantees three things:
+// Package api is the side of a link that faces clients. It serves OpenAI's API over HTTP, in front of a [Backend]: the
+// tap, or the bare server, which has no audit. Package openai translates. The server guarantees three things:
 //
 //   - A request is parsed once, strictly, into a [link.Request]. A field that would change the answer, and
 //     that a link.Request cannot hold, causes an error. It is never silently dropped.
@@ -11,12 +8,8 @@
 //   - No client can make the backend wait, starve it of processor time (turns.go), or make the server's memory
 //     grow without bound. A request costs at most a fixed time for each of its bytes.
 //
-// Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has start-up and
-// shutdown, and places.go decides who gets in when the server is full.
-//
-// The server is our own, because net/http takes a goroutine's wake-up and a write for each token: see
-// journal/http-server.md and http2.md. conn.go, http1.go and reply.go are HTTP/1.1, and http2.go and http2_stream.go are
-// HTTP/2. They share head.go, socket.go and writers.go.
+// Read call.go first: [Backend] and [Call] are the whole interface to the tap. conn.go begins HTTP/1.1, and http2.go
+// HTTP/2. Both are our own, because net/http takes a wake-up and a write for each token: see journal/http-server.md.
 package api
 
 import (
@@ -79,6 +72,10 @@ type Options struct {
 	Hurry         func() (time.Duration, bool)
 	Balanced      bool   // its clients have other servers to go to, so its port closes after the Linger
 	Cut           func() // called after the drain, to have the backend fail the calls that are left
+
+	// Name, if set, lets it find out that it is Balanced. It is the Host of probes, which come once in ProbeGap.
+	Name     string
+	ProbeGap time.Duration
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -88,8 +85,7 @@ type server struct {
 	turns   turns
 	stalls  stallClock
 
-	large, huge largeTurns
-
+	large, huge            largeTurns
 	connPlaces, callPlaces places
 
 	conns     atomic.Int64 // open sockets
@@ -100,11 +96,13 @@ type server struct {
 
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
 	hurried    atomic.Bool               // it is draining, with no linger
+	ownAhead   atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool
 	leaving  context.Context
-	leave    func() // ends leaving
+	leave    func()      // ends leaving
+	closed   atomic.Bool // its port
 	halfway  atomic.Bool
 	stopping atomic.Bool
 
@@ -212,13 +210,12 @@ func (s *server) awaitTick() {
 func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool, wake func()) (*Call, *openai.Error) {
 	salt := openai.NewSalt(time.Now())
 	h.id = openai.IDOf(salt)
-	if s.stopping.Load() {
+	switch {
+	case s.stopping.Load():
 		return nil, openai.ErrUnavailable
-	}
-	if h.receipts != "" && h.receipts != openai.EveryRelease {
+	case h.receipts != "" && h.receipts != openai.EveryRelease:
 		return nil, errReceipts
-	}
-	if h.usage != "" && h.usage != openai.RunningUsage {
+	case h.usage != "" && h.usage != openai.RunningUsage:
 		return nil, errUsage
 	}
 	if len(body) > smallBody && s.UntilTick == nil { // Under a schedule, its time could be a signal.
@@ -247,6 +244,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		Shape:        request.Shape(),
 		Headers:      h.headers,
 		Modest:       h.modest,
+		Heavy:        s.openBytes.heavy(h.place, int64(len(body))),
 		EveryRelease: request.Stream && h.receipts != "",
 		Unsigned:     request.Stream && !s.isDirect(h, socket),
 		WantsCounts:  request.Stream && (request.ContinuousUsage || h.usage != ""),
@@ -274,6 +272,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	if err != nil {
 		return nil, clientError(err)
 	}
+	call.otherName = s.noteHost(h.host)
 	call.started(func(why wire.FinishReason) {
 		s.abandoned(why.String())
 		cancel(why)
@@ -281,7 +280,6 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	return call, nil
 }
 
-// model returns the declared model of the given name, or nil.
 func (s *server) model(name string) *wire.Model {
 	for _, m := range s.backend.Models() {
 		if m.Name == name {

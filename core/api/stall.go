@@ -12,9 +12,7 @@ import (
 // This file decides whose fault it is that a body came too late. The time that a client has for it also runs while the
 // process is paused or behind, and the body may then have been waiting to be read.
 
-const (
-	toleratedStall = time.Second // during one upload, before the client is no longer blamed
-)
+const toleratedStall = time.Second // during one upload, before the client is no longer blamed
 
 // A stallClock measures for how long the process has been unable to read from its clients. It is safe for concurrent use.
 type stallClock struct {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/tls"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,14 +9,11 @@ import (
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
 const writerBatch = 16
 
-// Writers is a small pool of goroutines that write to the clients' sockets. They start
-// on demand, and exit when the queues are empty. The tap releases output for many clients at the same
-// moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
+// Writers is a small pool of goroutines that write to the clients' sockets. They start on demand, and exit when the
+// queues are empty. So a release for many clients costs a few goroutine starts, instead of one wake-up for each.
 //
 // A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
-// first token, whereas a client in mid-stream notices only how much the wait varies.
-//
-// The zero value is ready.
+// first token, whereas a client in mid-stream notices only how much the wait varies. The zero value is ready.
 type Writers struct {
 	mu           sync.Mutex
 	first, later queue // queued replies that have not begun, and that have
@@ -25,9 +21,8 @@ type Writers struct {
 	gathering    int // calls of Together that are under way
 }
 
-// maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend.
-// Writers never block, so they could otherwise keep every thread busy, and Go's runtime polls the network
-// promptly only while some thread is idle.
+// maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend. Writers never
+// block, and Go's runtime polls the network promptly only while some thread is idle.
 func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 
 // A flusher is a [reply], or an [http2Conn] with all of its replies. Its flush sends what is waiting, and never blocks.
@@ -62,9 +57,8 @@ func (ws *Writers) Together(release func()) {
 
 // start lets the writers have all that is queued. The caller holds ws.mu.
 //
-// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
-// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
-// the tap's work on the next burst, which is already on its way.
+// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, 1,296 for the fourth.
+// If they all started for every burst, they would take the processors away from the tap's work on the next.
 func (ws *Writers) start() {
 	ws.first.held, ws.later.held = 0, 0
 	for n := ws.running; ws.first.len()+ws.later.len() > writerBatch*n*n*n*n && (n == 0 || n < maxWriters()); n++ {
@@ -79,7 +73,6 @@ func (ws *Writers) run() {
 	defer writerPool.Put(w)
 	var mine [writerBatch]flusher
 	for n := ws.next(mine[:]); n > 0; n = ws.next(mine[:]) {
-		w.prefetch(mine[:n])
 		for _, r := range mine[:n] {
 			r.flush(w)
 		}
@@ -129,26 +122,8 @@ func (ws *Writers) waiting() int64 {
 
 // A writer is the working memory of one of the writers.
 type writer struct {
-	body   []byte // what was taken from a call
-	wire   []byte // the bytes to write
-	loaded bool   // means nothing, but keeps the compiler from dropping the loads in prefetch
-}
-
-// prefetch reads a little of each object that flushing the batch will use, and only fields that never change. A slow stream's
-// objects have left the processor's cache since its last token. Here the misses of the whole batch overlap, whereas
-// each flush would wait for its own, one after another. Go has no instruction for this. See journal/pieces.md.
-func (w *writer) prefetch(batch []flusher) {
-	for _, f := range batch {
-		r, ok := f.(*reply)
-		if !ok {
-			continue
-		}
-		w.loaded = w.loaded != (r.socket.server != nil)
-		w.loaded = w.loaded != r.call.stream
-		if secure, ok := r.to.(*tls.Conn); ok {
-			w.loaded = w.loaded != (secure.NetConn() != nil)
-		}
-	}
+	body []byte // what was taken from a call
+	wire []byte // the bytes to write
 }
 
 var writerPool = sync.Pool{New: func() any { return new(writer) }}

@@ -11,9 +11,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A Dialect is an API for asking a model, such as chat completions. It only translates: from
-// its own JSON to a [link.Request], and from an answer's events to its own JSON. The backend
-// never learns which dialect a client spoke.
+// A Dialect is an API for asking a model, such as chat completions. It only translates: from its own JSON to a
+// [link.Request], and from an answer's events to its own JSON. The backend never learns which dialect a client spoke.
 type Dialect interface {
 	// readRequest reads the body of a request into q, whose sampling parameters start at their defaults. It
 	// leaves any error in r.

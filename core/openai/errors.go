@@ -36,9 +36,7 @@ var (
 	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity, or could not finish this answer. Try again shortly.", RetryAfter: "1"}
 	ErrUnavailable  = &Error{Status: 503, Code: "unavailable", Message: "The request cannot be served now. Try again shortly.", RetryAfter: "1"}
 	ErrUnknownModel = &Error{Status: 404, Code: "model_not_found", Message: "That model is not declared. GET /v1/models lists those that are.", Param: "model"}
-)
 
-var (
 	ErrSlow    = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
 	ErrOverAge = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows.", RetryAfter: "1"}
 

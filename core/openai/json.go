@@ -14,9 +14,7 @@ import (
 
 // A Reader parses one JSON document. Its decoder rejects duplicate names, invalid UTF-8 and lone surrogates,
 // because those let two parsers read one document differently.
-//
-// The reader keeps its first error, after which every method does nothing. Callers can therefore read
-// without checking each step, and get the error from close.
+// It keeps its first error for Close, and every method then does nothing, so callers need not check each step.
 type Reader struct {
 	decoder  jsontext.Decoder
 	document []byte

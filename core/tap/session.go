@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -65,6 +66,7 @@ type session struct {
 	open     list.List         // of *exchange, oldest first
 	gateways []string          // every gateway that the session has dialled, preferred first
 	conns    []*conn           // in the order of gateways
+	owners   map[string]string // from a model's name to the gateway that last had servers under it
 	connBase uint32            // what the connections' numbers count from; see newSession
 	lastConn uint32            // how many have been numbered
 	closed   []link.ClosedConn // recently closed connections; see announce
@@ -144,7 +146,7 @@ type exchange struct {
 func (t *tap) newSession(ctx context.Context, lane quorum.VouchedLane) *session {
 	id := lane.ID
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
-	s.tag, s.vouchers = lane.Tag, lane.Vouchers
+	s.tag, s.vouchers, s.owners = lane.Tag, lane.Vouchers, map[string]string{}
 	// If the replicas and this tap have gone back to old disks, the lane's number may have been used before. The vaults would then
 	// mix the frames of the two, were their connections numbered alike.
 	s.connBase = rand.Uint32N(1 << 27)
@@ -166,6 +168,7 @@ func (s *session) followGateways(ctx context.Context) {
 	a, gateways := s.self.Accord(), slices.Clone(s.self.Node().Gateways)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	maps.DeleteFunc(s.owners, func(_, gateway string) bool { return !slices.Contains(gateways, gateway) })
 	dialled := s.gateways
 	inForce, _ := a.At(s.self.Epoch()).Node(s.self.Name)
 	for _, gateway := range slices.Concat(dialled, inForce.Gateways) {
@@ -246,11 +249,11 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	if err := c.refusal(x.call.Modest); err != nil {
 		return err
 	}
-	if !c.sliced.fits(len(request.Prompt)) {
+	if !c.sliced.fits(len(request.Prompt), x.call.Heavy) {
 		return s.turnAway(wire.ByInput, openai.ErrOverloaded)
 	}
 	x.keep(request)
-	if request.Stream && profile.SteeringBits > 0 {
+	if profile.SteeringBits > 0 {
 		x.steered = []byte{}
 	}
 	c.begin(x, request)
@@ -322,11 +325,18 @@ func (s *session) pick(profiles []wire.Hash, needs ...wire.Hash) *conn {
 	return cmp.Or(healthy, fallback)
 }
 
-// pickFor is pick, among the gateways that have servers under the exchange's very name, if there are any.
+// pickFor is pick, among the gateways that have servers under the exchange's very name, if any has been seen to.
 func (s *session) pickFor(x *exchange) *conn {
-	if c := s.pick(x.profiles, link.OwnServers(x.call.Request.Model)); c != nil {
+	name := x.call.Request.Model
+	own := []wire.Hash{link.OwnServers(name)}
+	gaveThemUp := func(c *conn) bool { return c.gateway == s.owners[name] && c.lacksAll(own) }
+	if c := s.pick(x.profiles, own...); c != nil {
+		s.owners[name] = c.gateway
 		return c
+	} else if s.owners[name] != "" && !slices.ContainsFunc(s.conns, gaveThemUp) {
+		return nil
 	}
+	delete(s.owners, name)
 	return s.pick(x.profiles)
 }
 

@@ -42,14 +42,28 @@ func TestLargerPromptsLeaveRoomOnTheLinkForSmallerOnes(t *testing.T) {
 	var q slicing
 	for _, size := range []int{8 << 20, 270_000} {
 		n, x := 0, &link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}
-		for ; q.fits(size); n++ {
+		for ; q.fits(size, 0); n++ {
 			q.add(x, link.Transcript{})
 		}
 		if n*size < 30<<20 || q.bytes > link.MaxSliced {
 			t.Errorf("%d prompts of %d bytes fit", n, size)
 		}
 	}
-	if !q.fits(link.SliceSize) {
+	if !q.fits(link.SliceSize, 0) {
 		t.Error("a chat does not fit")
+	}
+}
+
+func TestOneClientsPromptsLeaveRoomOnTheLinkForAnothersLargest(t *testing.T) {
+	for _, size := range []int{8 << 20, 270_000} {
+		var q slicing
+		for heavy := 2; heavy > 0; heavy-- {
+			for x := (&link.Exchange{Request: link.Request{Prompt: make([]byte, size)}}); q.fits(size, heavy); {
+				q.add(x, link.Transcript{})
+			}
+			if !q.fits(8<<20, heavy-1) {
+				t.Errorf("prompts of %d bytes have taken %d", size, q.bytes)
+			}
+		}
 	}
 }

@@ -167,7 +167,12 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	running.Go(func() error {
 		defer stop()
 		defer t.endPadding(lanes)
+		_, name, _ := strings.Cut(self.Node().Public, "://")
+		if len(self.Accord().Names(wire.Tap)) == 1 {
+			name = ""
+		}
 		return api.Serve(ctx, listener, t, api.Options{
+			Name: name, ProbeGap: self.Policy().Probe.Duration / wire.Checkers,
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced, Writers: &t.writers,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },

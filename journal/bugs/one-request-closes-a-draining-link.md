@@ -8,6 +8,6 @@
 
 **Fix.** Only the operator's `--balanced` closes the port. Any rule about requests, such as a majority of them, is in a client's hands.
 
-**Cost.** A balancer with no health checks needs the flag. Outside tests that closed a port with a made-up `Host` now give the flag too, and check the same promises.
+**Cost.** A balancer with no health checks needs the flag. Outside tests that closed a port with a made-up `Host` now give the flag too, and check the same promises. [A later rule](drain-needed-a-flag.md) made that needless.
 
 **Test.** `TestAClientWithAnotherNameForALinkDoesNotCloseIt`.

@@ -78,7 +78,7 @@ func ownConnections(c *harness.Cluster, url, host string, tokens int) route {
 	}
 }
 
-// With health checks, no node has any flag for its drain. Answers last over a minute.
+// No node has any flag for its drain. Answers last over a minute.
 func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 	longtest.Only(t)
 	const secure = "check-ssl ca-file /etc/tapseal/ca.pem"
@@ -95,8 +95,6 @@ func TestEveryNodeRestartsBehindHAProxyAndNoRequestFails(t *testing.T) {
 				flags := []string{"--taps=2", "--gateways=2", "--vaults=5", "--pace=20", "--epoch=10s"}
 				if name == "https" {
 					flags = append(flags, "--https")
-				} else if name == "no health checks" {
-					flags = append(flags, "--node-flag=tap=--balanced")
 				}
 				c := harness.Start(t, flags...)
 				var host string

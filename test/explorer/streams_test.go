@@ -76,8 +76,7 @@ func eachPatientRun(t *testing.T, explore func(_ *run, _ *rand.Rand, seed uint64
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		rng, drain := rand.New(rand.NewPCG(seed, 6)), "=--drain="+wire.LongestDrain.String()
 		r := startRun(t, rng, append(engineFlags(),
-			"--policy=max_age=40s", "--node-flag=tap"+drain, "--node-flag=gateway"+drain,
-			fmt.Sprint("--node-flag=tap=--balanced=", seed%2 == 0))...)
+			"--policy=max_age=40s", "--node-flag=tap"+drain, "--node-flag=gateway"+drain)...)
 		defer r.checker.Close()
 		defer r.report(seed)
 		engines := r.startEngines()
@@ -97,12 +96,12 @@ func steadyRequest(prompt string, tokens int) string {
 type draining string
 
 const (
-	ofGateway        draining = "as its link's gateway"
-	underItsName     draining = "under its own name"
-	underAnotherName draining = "under another name"
+	ofGateway      draining = "as its link's gateway"
+	withNoBalancer draining = "with no balancer"
+	behindBalancer draining = "behind a balancer"
 )
 
-var drainings = []draining{ofGateway, underItsName, underAnotherName}
+var drainings = []draining{ofGateway, withNoBalancer, behindBalancer}
 
 // drain restarts a tap or its first gateway during a stream of 10 to 30 s, and reports whether that failed.
 func (a *action) drain(tap string, how draining) (failed bool) {
@@ -114,14 +113,14 @@ func (a *action) drain(tap string, how draining) (failed bool) {
 		return false
 	}
 	var open sync.WaitGroup
-	if how == underAnotherName {
+	if how == behindBalancer {
 		balancer := "http://balancer-of-" + tap + ":80"
 		defer a.Redirect(balancer, link)()
 		link = balancer
 	}
 	body, second := bubble.Request("Hello", 500+a.rng.IntN(1000), true), time.Second+around(a.rng, 3*time.Second)
 	open.Go(func() { failed = !a.Post(link, body).Whole() })
-	open.Go(func() {
+	open.Go(func() { // from which a tap learns of its balancer
 		time.Sleep(min(second, 10*time.Second))
 		a.Post(link, bubble.Request("Hello", 1, false))
 	})

@@ -42,10 +42,10 @@ func stopDuring(t *testing.T, c *bubble.Cluster, name string) time.Duration {
 
 func TestATapThatDrainsBehindABalancerClosesItsPortAndCostsNoCoverage(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s", "--node-flag=tap=--balanced")
+		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s")
 		const balancer = "http://127.0.0.3:80"
 		c.Redirect(balancer, c.Node("tap-0").Public)
-		time.AfterFunc(4*time.Second, func() { // The balancer has yet to notice.
+		time.AfterFunc(10*time.Second, func() { // The tap has had no earlier sign of it.
 			if a := c.Post(balancer, bubble.Request("A late one", 330, true)); !a.Whole() {
 				t.Errorf("the balancer's client got status %d, and no whole answer", a.Status)
 			}
@@ -112,6 +112,24 @@ func TestAClientWithAnotherNameForALinkDoesNotCloseIt(t *testing.T) {
 		stopDuring(t, c, "tap-0")
 		if a := <-answered; !a.Whole() {
 			t.Errorf("another client got status %d", a.Status)
+		}
+	})
+}
+
+func TestNoTrafficUnderAnotherNameClosesALinkThatHasClientsOfItsOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--taps=2", "--policy=probe=10s")
+		const alias = "http://127.0.0.3:80"
+		c.Redirect(alias, c.Node("tap-0").Public)
+		stop := c.StartLoad(bubble.Load{Rate: 1, Body: twoSeconds, To: []string{"tap-0"}})
+		time.Sleep(30 * time.Second)
+		for i := range time.Duration(20) {
+			time.AfterFunc(i*time.Second, func() { c.Post(alias, bubble.Request("A stranger's", 100, true)) })
+		}
+		failed := make(chan int, 1)
+		time.AfterFunc(35*time.Second, func() { failed <- len(stop().Failed()) })
+		if took, n := stopDuring(t, c, "tap-0"), <-failed; n > 0 || took > 46*time.Second {
+			t.Errorf("%d requests failed, in a drain of %v", n, took)
 		}
 	})
 }
