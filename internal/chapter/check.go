@@ -1,12 +1,20 @@
 package chapter
 
-import "github.com/tapseal/tapseal/internal/disk"
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tapseal/tapseal/internal/disk"
+)
 
 // Check reads every record that the file lists, and returns an error for each that is damaged.
 func (f File) Check() (records int, problems []error) {
 	data, err := disk.ReadFile(f.Disk, f.Name)
 	if err != nil {
 		return 0, []error{err}
+	}
+	if len(data) > 0 && len(bytes.TrimLeft(data, "\x00")) == 0 {
+		return 0, []error{fmt.Errorf("%s holds only zeros", f.Name)}
 	}
 	for epoch := f.First; epoch <= f.Last && f.slotAt(epoch+1) <= int64(len(data)); epoch++ {
 		if [slotBytes]byte(data[f.slotAt(epoch):]) == [slotBytes]byte{} {
@@ -18,4 +26,16 @@ func (f File) Check() (records int, problems []error) {
 		}
 	}
 	return records, problems
+}
+
+// CheckParity returns an error if the file has parity, and that is damaged.
+func (f File) CheckParity() error {
+	if _, err := f.Disk.Size(f.Name + ParitySuffix); disk.Classify(err) == disk.Absent {
+		return nil
+	}
+	first, err := f.column(0)
+	for offset := int64(cellBytes); err == nil && offset < rowBytes(first.size); offset += cellBytes {
+		_, err = f.column(offset)
+	}
+	return err
 }

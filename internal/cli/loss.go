@@ -337,6 +337,8 @@ func (c lossResumeCmd) Run() error {
 	}
 	if err = evidence.CheckSuccessor(a, successor, loss); err == nil {
 		successor, err = successor.WithLoss(loss)
+	} else if a.ID() == successor.ID() {
+		err = fmt.Errorf("%w; this host has switched already; %s", err, site.FinishSwitch)
 	}
 	if err == nil { // first, since the office's folder is then the successor's
 		err = site.Dir(c.Dir).CheckNotLeft(a)

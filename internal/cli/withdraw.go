@@ -53,7 +53,7 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 }
 
 func (c keysWithdrawCmd) withdrawal(a *wire.Accord) (*evidence.Withdrawal, error) {
-	tap, _ := a.Node(c.Tap)
+	tap, _ := a.LastListed(c.Tap)
 	if tap.Role != wire.Tap {
 		return nil, fmt.Errorf("the accord has no tap %q", c.Tap)
 	}

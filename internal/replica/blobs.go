@@ -153,6 +153,9 @@ func checkOwnHistory(dir string, h *chapterFiles, state rules.State) error {
 	var lacking []uint64
 	for epoch := uint64(1); epoch <= max(state.LastBundled(), state.LastFiled()) && err == nil; epoch++ {
 		if ch, filed := state.Chapter(epoch); filed {
+			if facts := h.facts(ch.ChapterID); epoch == facts.Last {
+				err = errors.Join(facts.CheckParity(), h.bundles(ch.ChapterID).CheckParity())
+			}
 			if _, err := h.facts(ch.ChapterID).Get(epoch); err != nil {
 				return err
 			}

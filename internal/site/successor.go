@@ -60,13 +60,16 @@ func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 	return nil
 }
 
+// FinishSwitch is what may be left to do after a crash in [Dir.Succeed].
+const FinishSwitch = `if the switch was cut short, run "tapseal genesis" for each replica here that has never had one under the successor`
+
 func endedSuffix(ended *wire.Accord) string { return "." + ended.ID().String()[:12] }
 
 // CheckNotLeft returns an error if [Dir.Succeed] has already moved this host on from an accord.
 func (d Dir) CheckNotLeft(ended *wire.Accord) error {
 	kept := d.Accord() + endedSuffix(ended)
 	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s", kept, d.Accord()))
+		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s; %s", kept, d.Accord(), FinishSwitch))
 	}
 	return nil
 }

@@ -2,12 +2,14 @@
 
 **Found by** reading each command that writes a file, and each file that format 5 added.
 
-**How it showed.** After a full disk, `keys new` failed with "file exists". So did a second run that had names left to do, and `keys opening` with only its first file written. `fsck` passed a damaged spare opening.
+**How it showed.** After a full disk, `keys new` failed with "file exists". So did a second run that had names left to do, and `keys opening` with only its first file written. `fsck` passed a damaged spare opening and, as an independent test found, damaged parity and an office's log of zeros.
 
 **Cause.** New files were written under their final names, and any file that existed ended the command.
 
-**Fix.** They are written as drafts. While a `.pub` is missing, `keys new` keeps the keys that exist, says so, and makes the rest. `fsck` checks each opening against the hash in its name.
+**Fix.** They are written as drafts. While a `.pub` is missing, `keys new` keeps the keys that exist, says so, and makes the rest. `fsck` checks all three.
+
+`loss resume` still refuses a second run after its commit point, since it cannot tell a genesis that it never wrote from one that is lost, and a second could start a second history. It now says how to finish.
 
 **Cost.** None.
 
-**Test.** `TestMakingKeysCanBeRunAgainWhereverItWasCutShort`, `TestFsckJudgesTheFoldersOfOtherRoles`.
+**Test.** `TestMakingKeysCanBeRunAgainWhereverItWasCutShort`, `TestFsckJudgesTheFoldersOfOtherRoles`, `TestZerosAndDamagedParityAreReported`.

@@ -10,6 +10,6 @@
 
 **Cost.** Vaults must use another tap. A site's only tap therefore stops the audit until its key is replaced. A cheat gains the delay that it could get by switching that tap off, serves nothing meanwhile, and is then convicted as before.
 
-An independent test of the tools then found two more ways back. A successor accord copied the withdrawn key. Now whoever signs or passes on a withdrawal keeps a note of it: `loss declare` gives that tap a key that nobody holds, and `loss accept` refuses the old one. And a key that an amendment had replaced could convict until that amendment's epoch. It now counts as withdrawn at once, which gives a cheat no more than withdrawing it would.
+An independent test of the tools then found another way back: a successor accord copied the withdrawn key. Now whoever signs or passes on a withdrawal keeps a note of it: `loss declare` gives that tap a key that nobody holds, and `loss accept` refuses the old one. On the fake clock, a key that an amendment had replaced could also convict until that amendment's epoch, by a false receipt for a true record's place. It now counts as withdrawn at once, which gives a cheat no more than withdrawing it would.
 
 **Test.** `TestASuccessorBringsNoWithdrawnKeyBack`; and `TestAReplacedTapKeyConvictsNobodyEvenBeforeItsEpoch`, `TestAWithdrawnKeyNeitherOpensASampleNorGivesOneUp`, `TestARestoreUndoesNoWithdrawal` and `TestAWithdrawalSavesNoCheatAndIsSaidOnce`, in `test/restarts`.

@@ -153,6 +153,9 @@ func TestAWithdrawalSavesNoCheatAndIsSaidOnce(t *testing.T) {
 		}
 		c.WaitSealed(c.Amend(c.NewKey("tap-0")))
 		c.WaitAnswer("tap-0", short)
+		if !hasFinding(c, evidence.GapsOverBudget) {
+			t.Error("the gap is excused")
+		}
 		if first := c.WaitClosed(1)[0]; first.Verdicts().Mismatch == 0 {
 			t.Errorf("the first epoch is %+v", first)
 		}
