@@ -35,7 +35,9 @@ func (v *validator) hasType(want, value any) bool {
 		names = []any{name}
 	}
 	v.spend(len(names))
-	has := func(name any) bool { return names == nil || slices.Contains(names, name) }
+	types := []any{"object", "array", "string", "boolean", "number", "integer", "null"}
+	unknown := slices.ContainsFunc(names, func(name any) bool { return !slices.Contains(types, name) })
+	has := func(name any) bool { return names == nil || unknown || slices.Contains(names, name) }
 	switch value := value.(type) {
 	case map[string]any:
 		return has("object")

@@ -1,22 +1,25 @@
 package engine
 
 import (
+	"bytes"
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"strings"
 	"time"
 
 	"github.com/dlclark/regexp2/v2"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // This file has a validator's patterns. Go's matcher takes linear time, but cannot look around, and writes out each
 // repeat. The other backtracks, and can take minutes to compile a long pattern.
 
 const (
-	maxPattern      = 4 << 10 // bytes
-	maxWrittenOut   = 4 << 10 // instructions, for Go's matcher
-	maxBacktracking = 1 << 10 // bytes, for the other
-	maxGroups       = 32      // likewise
+	maxPattern      = 16 << 10 // bytes
+	maxWrittenOut   = 16 << 10 // instructions, for Go's matcher
+	maxBacktracking = 1 << 10  // bytes, for the other
+	maxGroups       = 32       // likewise
 )
 
 type matcher func(text string) (bool, error)
@@ -39,13 +42,36 @@ func (v *validator) matches(pattern, text string) (matches, valid bool) {
 	return matches, true
 }
 
-var unicodeEscape = regexp.MustCompile(`\\u([0-9a-fA-F]{4})`)
+var escapeOrBracket = regexp.MustCompile(`\\u[dD][89abAB]..\\u....|\\u[[:xdigit:]]{4}|\\.|[][]`)
+
+// forGo rewrites the escapes that Go lacks, or reads otherwise than ECMAScript.
+func forGo(pattern string) string {
+	const spaces = `\s\v\pZ\x{feff}`
+	inClass := false
+	return escapeOrBracket.ReplaceAllStringFunc(pattern, func(part string) string {
+		switch {
+		case part == "[" || part == "]":
+			inClass = part == "["
+		case part == `\s` && inClass:
+			return spaces
+		case part == `\s`:
+			return "[" + spaces + "]"
+		case part[1] == 'u':
+			if text, err := jsontext.AppendUnquote(nil, `"`+part+`"`); err == nil {
+				return fmt.Sprintf(`\x{%x}`, bytes.Runes(text)[0])
+			} else if len(part) == len(`\ud800`) { // half of a pair, as at the end of a range
+				return `\x{` + part[2:] + "}"
+			}
+		}
+		return part
+	})
+}
 
 func (v *validator) compile(pattern string) matcher {
 	if len(pattern) > maxPattern {
 		panic(errTooDear)
 	}
-	inGo := unicodeEscape.ReplaceAllString(pattern, `\x{$1}`)
+	inGo := forGo(pattern)
 	v.spend(stepsToRemember * len(pattern))
 	if tree, err := syntax.Parse(inGo, syntax.Perl); err == nil && writtenOut(tree) <= maxWrittenOut {
 		v.spend(stepsToRemember * writtenOut(tree))
