@@ -31,12 +31,11 @@ An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not r
 
 | Test | How it is weaker |
 |---|---|
-| A tap that drains behind a balancer | It has `--balanced`, and its late request comes at 4 s, from 10 |
 | Clients with seeds | It runs on default terms again, and with `serving_percent` too, as does the test of a burst. Only the grade on default terms differs from the old tests, which wanted amber for [a record that a cheat can leave too](rule-sets.md#open-requests) |
 | Filler's samples by work | The old ratio is checked again, on a seal's real samples. It fixed their number, under which no rule could pass. Only a rehearsal, with no volume, still has a fixed number |
 | Retiring an office | It asks the command's guard, not the ledger, and the long test uses `--force` |
-| An answer to what every server rejects | Only for servers that sign as our builds do |
-| A link against the bare engine | It ignores the log-probabilities of tokens with no text, in unstreamed answers too |
+| An answer to what every server rejects | Only for servers that sign as our builds do. The old one, which never passed, was wrong: the same unsigned response can be a checker's own proxy's, and `TestEveryResponseEndsAsAnAnswerOrAClearError` demands that it convict nobody |
+| A link against the bare engine | For llama.cpp alone, it wants no log-probability of a token with no text. A link always streams from its engine, and that one streams none |
 | A hostile exporter, and replies that pass no tap | They want the fact reported, not prevented. The reading found the arguments for both sound. The first now also wants the dossier to be incomplete |
 
 It also found that [pinned certificates](bugs/false-certificate-frames-the-operator.md) and [withheld embeddings](bugs/lazy-vote-beside-an-absent-checker.md) were rejected for their cost, so those two are known issues, with tests.

@@ -2,4 +2,3 @@
 
 Two independent readings of the fixes after 5fffa98d gave these, worst first. None has been run, so none is known to be a bug.
 
-4. An engine that reports a shortage of memory in unlisted words might convict.

@@ -117,6 +117,7 @@ func TestAClientWithAnotherNameForALinkDoesNotCloseIt(t *testing.T) {
 }
 
 func TestNoTrafficUnderAnotherNameClosesALinkThatHasClientsOfItsOwn(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := startPatient(t, "--taps=2", "--policy=probe=10s")
 		const alias = "http://127.0.0.3:80"
@@ -126,10 +127,13 @@ func TestNoTrafficUnderAnotherNameClosesALinkThatHasClientsOfItsOwn(t *testing.T
 		for i := range time.Duration(20) {
 			time.AfterFunc(i*time.Second, func() { c.Post(alias, bubble.Request("A stranger's", 100, true)) })
 		}
-		failed := make(chan int, 1)
-		time.AfterFunc(35*time.Second, func() { failed <- len(stop().Failed()) })
-		if took, n := stopDuring(t, c, "tap-0"), <-failed; n > 0 || took > 46*time.Second {
-			t.Errorf("%d requests failed, in a drain of %v", n, took)
+		failed := make(chan bubble.History, 1)
+		time.AfterFunc(30*time.Second, func() { failed <- stop().Failed() }) // Each takes 10 s at this pace.
+		if took := stopDuring(t, c, "tap-0"); took > 46*time.Second {
+			t.Errorf("the tap stayed for %v", took)
+		}
+		for _, a := range <-failed {
+			t.Errorf("a request got status %d at %v", a.Status, a.Ended)
 		}
 	})
 }
