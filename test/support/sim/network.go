@@ -238,6 +238,7 @@ type conn struct {
 	sent      time.Time // when the last byte that was written has left
 	maxUnsent int       // see LimitUnsent
 	closed    bool
+	dropped   bool // it was closed with some of the peer's bytes unread, or more came afterwards
 	lost      bool // its machine lost power, so the peer was told nothing
 	unheard   bool // it has written to a peer that was lost, whose machine will reset the connection when it is back
 
@@ -343,7 +344,8 @@ func (c *conn) Unacknowledged() bool {
 	near, far := c.process, c.peer.process
 	near.net.mu.Lock()
 	defer near.net.mu.Unlock()
-	return !c.closed && (c.unheard || len(c.peer.incoming) > 0 && !near.net.passes(near.Machine, far.Machine, c.dialled))
+	unread := len(c.peer.incoming) > 0 || c.peer.dropped
+	return !c.closed && (c.unheard || unread && !near.net.passes(near.Machine, far.Machine, c.dialled))
 }
 
 // LimitUnsent makes writes wait while so many bytes have yet to leave, which they do only under [Network.LimitRate].
@@ -372,6 +374,7 @@ func (c *conn) send(b []byte) {
 		c.unheard = true
 		c.wakeAt(arrives)
 	case to.closed:
+		to.dropped = true
 	case b != nil && last >= 0 && to.incoming[last].arrives.Equal(arrives):
 		to.incoming[last].data = append(to.incoming[last].data, b...)
 	default:
@@ -394,7 +397,7 @@ func (c *conn) close() {
 	if !c.lost {
 		c.send(nil)
 	}
-	c.closed, c.incoming = true, nil
+	c.closed, c.dropped, c.incoming = true, len(c.incoming) > 0, nil
 	delete(c.process.net.conns, c)
 	if c.timer != nil {
 		c.timer.Stop()
