@@ -75,9 +75,29 @@ These are from 10,000 such epochs, first with filing turned off, which leaves th
 
 ## What still grows
 
-- **The console and the register hold every epoch in memory,** since they judge the whole life. The console reads the newest first, and the rest in the background. It also lists all observations again from a replica that has restarted, and goes stale meanwhile if it needs that one. We have not let it read a million.
-  With 1,000 epochs of one link, a reading held 2.9 kB for each, or 26 MB for a year of hours. Listing them again after three replicas' restarts took the whole simulated cluster one second of processor time.
-  A window would bound all that, but would leave the whole life unconfirmed, and drop old findings. The cure is a standing that adds up by chapters.
+- **The console and the register hold every epoch in memory,** since they judge the whole life. The console reads the newest first, and the rest in the background. It [no longer goes stale](bugs/console-sticks-after-replicas-restart.md) while one or two replicas list everything again. See below.
 - **A reader verifies every incident.** Those grow with outages and not with epochs.
 - **An empty replica verifies every certificate,** and an office that has lost its disk every root, before either is ready.
 - **The office's archive** lists its whole folder in each pass.
+
+## A standing by chapters, which failed
+
+Measured on `test/age`'s history, with 16 links and two samples an epoch. Times are of the processor, and include the mock replicas.
+
+| Epochs | A reading holds | Reading back after a restart | Judging the whole life |
+|---|---|---|---|
+| 1,000 | 3.8 MB | 1.5 s | 0.1 s |
+| 8,760 | 34 MB | 12 s | 0.1 s |
+
+Of each epoch's 3.9 kB, the count takes 1.0, the probe reports 1.0, the links' shares 0.9, the cosignatures 0.8 and the timesheet 0.2. No part is large enough for trimming to matter.
+
+We built a prototype that judges coverage 50 epochs at a time, from what each chapter needs, and keeps only the worst state. That would need constant memory. We compared it with the present standing on 800 random histories of 400 epochs.
+
+| The histories had | It held, and must not | It was unconfirmed, and should hold |
+|---|---|---|
+| Frequent short gaps | 25 of 200 | 4 |
+| Answers that broke off | 119 | 0 |
+| Two absent checkers | 20 | 0 |
+| One short outage | 0 | 138 |
+
+Budgets run across chapters, and an outage is outlived only by what follows it. So each rule would need its own running state, and the bounds their sorted epochs, in every reader at once, with old dossiers' figures unchanged. That is a rewrite of package `standing`, and is not done. A window would leave the whole life unconfirmed.
