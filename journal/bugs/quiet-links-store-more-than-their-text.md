@@ -15,6 +15,8 @@
 | Instead, zstd's next level | 0.002 less |
 | Instead, zstd's best level | 0.04 less, but each open segment needs a far larger encoder |
 
+Real processes then still gave 1.003. We first blamed vaults that lag, but the shards on disk had the code 5+4, which is for a missing one. A segment kept that code after the vault had come, for up to a quarter of a minute. It now ends then.
+
 Dropping the random nonce would save 0.026, by calculation, but only it protects a segment's name that is used twice.
 
 **Cost.** An opening of a paced answer reads up to twice as much. With short epochs, a file may stay up to 10 s longer. Vaults that lag still get sturdier codes, which take more.

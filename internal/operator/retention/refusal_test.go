@@ -75,3 +75,18 @@ func TestAWriteIsConfirmedOnlyOnceItCanDoWithoutTheStandIns(t *testing.T) {
 		}
 	}
 }
+
+// A gateway is ready before its last vault is, and a paced link's first segment can last for a quarter of a minute.
+func TestASegmentGivesUpItsDearerCodeOnceTheVaultIsBack(t *testing.T) {
+	c := unconnected(t).client
+	vaults := c.choosePlacement().vaults
+	for _, v := range vaults[1:] {
+		v.health.Store(int32(hasSpace))
+	}
+	s := c.stateAt(c.ring.Load().coded(placement{vaults: vaults}))
+	before := s.shouldEnd(c, segmentSize)
+	vaults[0].health.Store(int32(hasSpace))
+	if after := s.shouldEnd(c, segmentSize); before || !after {
+		t.Errorf("with the code %v, it ends before: %t, and after: %t", s.placement.shape, before, after)
+	}
+}

@@ -34,7 +34,13 @@ type segmentState struct {
 	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
+	storing   int    // how many of its vaults were, when it began
 	hedge     *hedge // nil for the kinds that have no twins
+}
+
+// stateAt returns that of a segment which begins now.
+func (c *Client) stateAt(p placement) segmentState {
+	return segmentState{placement: p, began: time.Now(), breaks: c.breaks.Load(), storing: count(p.vaults, nearlyFull)}
 }
 
 // shouldEnd reports whether the segment should end. Its size, its age and a twin are no reason to end it until it has
@@ -46,8 +52,9 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	if e.blocks >= segmentBlocks || !e.placement.usable() || e.placement.recorded.Ring != r.number {
 		return true
 	}
-	if r.coded(e.placement).shape.Data < e.placement.shape.Data {
-		return true // One of its vaults has gone, so later blocks need a sturdier code.
+	suits, has := r.coded(e.placement).shape.Data, e.placement.shape.Data
+	if suits < has || suits > has && count(e.placement.vaults, nearlyFull) > e.storing {
+		return true // One of its vaults has gone or come back, so later blocks get another code.
 	}
 	if e.placement.shaken(e.breaks) { // Its earlier blocks may be lost, and no later one could be read without them.
 		return true
@@ -111,9 +118,10 @@ func (l *limitChooser) next(bound uint64) uint64 {
 func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *segment {
 	p.large = name.Stream.Kind.Large()
 	s := &segment{
-		segmentState: segmentState{placement: p, began: time.Now(), breaks: c.breaks.Load(), limit: limit},
+		segmentState: c.stateAt(p),
 		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
+	s.limit = limit
 	apart := name.Stream.Kind == shard.Copies || name.Stream.Kind == shard.Shared
 	if name.Stream.Kind == shard.Bulk || c.busy.Load() && name.Stream.Kind != shard.Copies { // which readers join as zstd
 		s.pool = fastEncoders
