@@ -9,7 +9,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Each amendment cost in proportion to all before it (open in part)](amendments-got-ever-dearer.md)
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [Quiet links can store more than their text (open)](quiet-links-store-more-than-their-text.md)
 - [A roster took a new key that its party did not hold (partly open)](roster-takes-a-key-that-nobody-holds.md)
 
 ## Not bugs, but limits
@@ -76,6 +75,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [While an update was pending, checkers that could not replay the present weights were ready](pending-update-hides-a-dead-engine.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
 - [Running programs took a tap for retired after it had been listed again](relisted-tap-needs-the-console.md)
+- [A renewal let vaults prune a padded answer that it had not renewed](renewal-frees-a-later-padded-answer.md)
 - [A renewal dropped a working certificate for a broken chain](renewal-took-a-broken-chain.md)
 - [A replaced checker's key got the new opening key](replaced-checker-key-got-the-new-opening-key.md)
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
@@ -299,13 +299,17 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
+- [A probe waited ten minutes on an old connection to a closed link](probe-hangs-on-an-old-connection.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
 - [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
 - [The operator could have checkers send requests into their own networks](probes-follow-redirects.md)
+- [A front could bypass every request with an image](probes-have-no-images.md)
 - [A link that held every streamed probe until a gap kept coverage holding](probes-held-until-a-gap.md)
 - [Probes misread streams with several choices or log-probabilities](probes-misread-new-streams.md)
+- [Probes alone made a closed site serve after leaving](probes-serve-at-a-closed-site.md)
 - [A link that refused one form of request kept probes from all the others](probes-stick-to-a-refused-form.md)
 - [Probes read and retried unlike clients](probes-unlike-clients.md)
+- [A link counted as proxied for ever](proxy-is-never-forgotten.md)
 - [A link at its quota gave probes too few receipts](quota-crowds-probes-out.md)
 - [Clients that kept a link at its quota left coverage unconfirmed](quota-refuses-probes.md)
 - [The receipts of old streams had steady but slow readers cut off](receipts-cut-slow-readers.md)
@@ -318,6 +322,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A stream that had been behind could stall with no receipt for its text](spared-stream-stalls-unreceipted.md)
 - [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
 - [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
+- [A test wanted a period to pass that no probe had tested](test-of-a-short-period-lacked-probes.md)
+- [The check for a sliding window refused a sound server behind a proxy](window-check-misled-by-a-proxy.md)
 
 ### Claims, bounds and budgets
 
@@ -338,6 +344,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
+- [By default, one open request gave a whole site its busy budget](one-request-opens-the-whole-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [An epoch that was over a budget dropped out of later windows](overspent-epoch-leaves-the-window.md)
 - [The banner stayed pale beside new trouble](pale-banner-hides-later-trouble.md)
@@ -391,6 +398,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
 - [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)
 - [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
+- [On a long history, readers stayed stale after two replicas had restarted](console-sticks-after-replicas-restart.md)
 - [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
 - [A dossier's report took each bundle's hash on one replica's word](dossier-takes-one-replicas-hash.md)
@@ -404,6 +412,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
+- [One replica could carry a sighting into every later epoch](one-replica-keeps-a-sighting-alive.md)
 - [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
 - [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
 - [Padding held a record back for longer than an exchange may last](record-held-beyond-max-age.md)
@@ -415,7 +424,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Without a majority of the replicas, a saved violation did not show](saved-violations-hidden-without-a-majority.md)
 - [After one forged receipt, a later one left its period compliant](second-forgery-gives-no-finding.md)
 - [One silent replica choked the lookups of receipts](silent-replica-chokes-lookups.md)
+- [Slow replicas stopped the taps for good, and got more work](slow-replicas-stop-the-taps.md)
 - [One spoiled signature could lose a released batch](spoiled-head-loses-a-batch.md)
+- [`status` did not say whom the replicas wait for](status-hides-whom-replicas-await.md)
 - [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
 - [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
 - [Three sound replicas waited for a dead one](three-replicas-wait-for-a-dead-one.md)
@@ -444,11 +455,13 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Openings, votes and verdicts
 
 - [Another stand-in's count of tokens matched](another-models-count-matched.md)
+- [The office's archive lacked votes that missed their bundle](archive-lacks-late-votes.md)
 - [After a long outage, the vaults flooded the taps and missed the oldest reveals](backlog-of-draws.md)
 - [A cheat deleted an opening that every replica had lost](cheat-deletes-a-lost-opening.md)
 - [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
 - [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
+- [`explain` sent a request that may crash engines to one with clients](explain-replays-a-fatal-request.md)
 - [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
 - [A bundle lost an honest checker's first vote when all three differed](first-vote-dropped.md)
 - [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
@@ -463,6 +476,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A late vote was passed over while there was no majority](late-vote-passed-without-a-majority.md)
 - [No export had a checker's late vote](late-votes-are-not-exported.md)
 - [A checker could skip its replays while another was down](lazy-vote-beside-an-absent-checker.md)
+- [Leaving turned training green while its verdicts were overdue](leaving-passes-epochs-without-verdicts.md)
 - [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
@@ -477,6 +491,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
 - [A checker that restarted gave up before its term was over](restart-shortens-give-up.md)
+- [A restore reversed the verdicts of an unsettled epoch](restore-reverses-verdicts.md)
 - [A vault that was slow to read a draw never revealed it](slow-draw-never-read.md)
 - [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
@@ -497,6 +512,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A fuller vault beside a stopped one, or two full ones that were switched off, stopped every link](full-vaults-stopped-every-link.md)
 - [A vault with a hung disk passed for well after each piece of news](hung-disk-passes-for-well.md)
 - [An idle gateway admitted requests long after the vaults had hung](idle-gateway-misses-hung-vaults.md)
+- [Very large answers kept other users' text beyond its term](large-answers-hold-up-pruning.md)
 - [Large prompts stayed for twice a new hold, or for 59 epochs on a quiet site](large-prompts-outstayed-their-term.md)
 - [One long answer stopped all pruning, and then every link](long-answer-stops-pruning.md)
 - [One client could fill the gateways' index of chunks](made-up-tenants-fill-the-index.md)
@@ -543,6 +559,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An earlier profile still had no server, if it wrote its version or its template otherwise](earlier-profile-written-otherwise.md)
 - [One large batch of embeddings held up every chat on its gateway](embeddings-hold-up-chats.md)
 - [`engine check` tried neither the prefix cache nor adapters](engine-check-skips-cache-and-adapters.md)
+- [The tests of real engines starved each other](engines-tests-starve-each-other.md)
 - [`explain` named only an answer's first server](explain-names-one-server.md)
 - [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
@@ -591,12 +608,14 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### The tap's server: overload and drains
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [A batch whose workers started one by one was refused on an idle server](batch-taken-for-overload.md)
 - [A drain cut a Python client that was never idle](busy-httpx-is-cut-by-a-drain.md)
 - [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [A stopping tap cut a slow download, and httpx under another name](drain-cuts-http2-clients.md)
 - [One client could keep a restarting link closed for 15 minutes](drain-darkens-a-link.md)
 - [With no balancer, a restart closed one of several links until its longest answer ended](drain-darkens-one-of-several-links.md)
 - [A stopping tap closed streams with no error](drain-ends-streams-without-an-error.md)
+- [Behind a balancer with no health checks, a drain cut answers by default](drain-needed-a-flag.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)
@@ -643,6 +662,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
+- [A tap's slow disk was counted as the operator's stalls](slow-tap-disk-counts-as-stalls.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
 - [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
 - [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)
@@ -719,12 +739,14 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
 - [A complete dossier lacked a departed site that still cheated](dossier-lacks-a-departed-cheat.md)
 - [A dossier left out a departed site without a word](dossier-omits-a-departed-site-unremarked.md)
+- [A site could train unseen in the epoch in which it left](epoch-of-leaving-is-not-judged.md)
 - [An error page stayed after its fault was over](error-page-never-recovers.md)
 - [Figures seemed to disagree](figures-lack-their-wholes.md)
 - [The console's forms mishandled wrong or repeated input](forms-mishandle-input.md)
 - [The receipt of an answer that was proved false got a green tick](green-tick-for-a-false-answer.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
+- [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
 - [A link was judged, and served, before its first epoch](link-judged-before-its-epoch.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
 - [Vaults said that all was well before they had looked for their shared text](loss-of-shared-text-was-reported-late.md)
@@ -734,8 +756,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A new site made a period from before it joined unconfirmed](new-site-spoils-an-ended-period.md)
 - [New violations arrived already acknowledged](new-violations-arrive-acknowledged.md)
 - [Two offices took a ninth reply](ninth-reply.md)
+- [A note could not be deleted, though it held a user's text](note-cannot-be-deleted.md)
+- [An office could enact a roster that gave its place to a stranger](office-enacts-a-strangers-key.md)
 - [An office's outage used up the receipt window](office-outage-uses-up-the-window.md)
 - [An office could subtract its own traffic, and read an answer's length](office-subtracts-its-own-traffic.md)
+- [The office took more than half of an odd quota of follow-ups](office-takes-over-half-an-odd-quota.md)
 - [An old copy of the roster dropped a convicted site](old-roster-drops-a-site.md)
 - [An open report stayed green without a majority](open-report-stays-green.md)
 - [Another party's words could command the terminal](others-words-command-the-terminal.md)
@@ -768,6 +793,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The command's report hid violations that the console's mentioned](two-reports-differ.md)
 - [A typed name looked verified in all that is handed on](typed-name-looks-verified.md)
 - [A last epoch that had not come hid a site that cheated](unreached-last-epoch-hides-a-site.md)
+- [The upgrade unconfirmed a site that was closed by the old guide](upgrade-unconfirms-a-closed-site.md)
 - [`verify` read all of a wrong file into memory](verify-reads-a-wrong-file-whole.md)
 - [The webhook said that a tap had returned, and then that it was silent](webhook-ends-on-a-settled-gap.md)
 - [The webhook did not post a change from amber to purple](webhook-misses-over-budget.md)
@@ -810,24 +836,36 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Others
 
+- [A release schedule did not slow signals in frames](a-schedule-does-not-slow-frames.md)
 - [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
+- [While a name's gateway was away, another name's servers answered for it](alias-falls-back-while-its-gateway-is-away.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
 - [Checkers gave up too soon, never, or worked only on closed epochs](checkers-queues.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
 - [A claim that held at every site dropped their cautions](combined-claim-drops-a-caution.md)
 - [Three small holes in the console](console-gives-away-small-things.md)
+- [A large unstreamed chat could end its gateway's connection](divided-chat-ends-its-connection.md)
+- [A divided chat did not outlive its gateway](divided-chat-is-not-resumed.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
+- [An engine's lack of memory could convict an honest operator](failed-allocation-convicts.md)
+- [A lying replica could make one sighting spoil every later epoch](false-ages-make-a-sighting-last.md)
 - [A false certificate for a link framed the operator](false-certificate-frames-the-operator.md)
 - [A lane that was fenced during a seal gave no finding](fence-at-a-seal-hides-a-restart.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [An accord's first seconds could read as before the inspection](first-seconds-precede-the-inspection.md)
+- [Answers that fitted a strict schema got 400](fitting-answer-refused-for-its-pattern.md)
+- [One client could crowd out everybody's complaints](flood-crowds-out-complaints.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
+- [Short periods multiplied the budget for held-up gaps](held-up-gaps-before-a-period.md)
 - [A node whose disk hung stopped following the ledger](hung-disk-stops-following.md)
 - [A hung model that answered polls held requests for 16 timeouts](hung-model-answers-polls.md)
+- [Making keys could not be run again, and `fsck` skipped a checker's openings](interrupted-keys-cannot-be-made-again.md)
 - [A source whose time lagged could leave old rounds open](lagging-source-leaves-rounds-open.md)
+- [Checkers that heard late of two seals left coverage unconfirmed](late-checkers-look-like-lost-time.md)
 - [A bypass was counted in the epoch before its own](late-seal-hides-a-sighting.md)
+- [Checkers that heard of a seal late were taken to be absent](late-seals-look-like-absent-checkers.md)
 - [Taps that were added for a later epoch took their share at once](later-taps-dilute-quotas.md)
 - [Leaving the roster turned unaudited time green](leaving-passes-unaudited-time.md)
 - [A lying replica could fill the others' disks, or keep a crashed one out](liar-fills-disks-and-withholds.md)
@@ -836,11 +874,15 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [New disks forgot an erasure, so a backup brought the text back](new-disks-forgot-an-erasure.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
+- [One client could fill a tap's queue for large requests](one-client-fills-the-slices.md)
 - [One client could take all of a tap's memory](one-client-takes-all-memory.md)
+- [A draining tap failed Python's next request](ping-after-goaway.md)
 - [Users whose first message was the same could read each other's later ones](public-first-turn-shares-a-cache.md)
+- [Quiet links stored more than their text](quiet-links-store-more-than-their-text.md)
 - [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
 - [A restart hid a proven violation](restart-hides-a-saved-violation.md)
 - [A restore erased a proven bypass, an order and a note](restore-loses-recent-facts.md)
+- [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [One ailing source, or a backlog, kept a replica from starting](start-never-ends.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
 - [`status` was well while no tap reached a gateway, or no running gateway had an engine](status-took-silence-for-health.md)
@@ -857,3 +899,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [The upgrade from data format 3 dropped the vaults' proof of what was audited](upgrade-forgot-what-was-audited.md)
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
+- [The tests' watchdog took slow work for a deadlock](watchdog-takes-work-for-a-deadlock.md)
+- [A withdrawn tap key could still convict, and a restore brought it back](withdrawn-key-still-convicts.md)
+- [An outside witness could block an accord's first seal](witness-blocks-the-first-seal.md)
