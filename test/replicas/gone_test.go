@@ -70,3 +70,18 @@ func TestLinksServeWithoutOneVaultAfterEveryNodeHasRestarted(t *testing.T) {
 		knownbug.Shows(t, c.Ready("replica-0"), "until they have heard from vault-4")
 	})
 }
+
+func TestThreeSoundReplicasStartThoughEveryLaneWasFenced(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1m", "--policy=silence=2s", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		heal := c.Isolate("tap-0")
+		time.Sleep(4 * time.Second)
+		c.Kill("replica")
+		heal()
+		c.Restart("replica-0", "replica-1", "replica-2")
+		time.Sleep(15 * time.Second)
+		knownbug.Shows(t, c.Ready("replica-0"), "waiting for all other replicas")
+	})
+}

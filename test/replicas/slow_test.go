@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // beforeCalls returns the hooks that run a function before each of a node's calls, which its error fails.
@@ -116,4 +118,32 @@ func TestAClientAddsLittleWorkForReplicasThatAreSlowOrFailing(t *testing.T) {
 			t.Errorf("30 calls made %d checks of four replicas", checks.Load())
 		}
 	})
+}
+
+func TestEveryRequestIsServedThoughASlotTakesSeconds(t *testing.T) {
+	longtest.Only(t)
+	const ms = time.Millisecond
+	for _, each := range []struct{ call, sync time.Duration }{{500 * ms, 0}, {0, 400 * ms}, {150 * ms, 200 * ms}} {
+		t.Run(fmt.Sprintf("calls of %v, syncs of %v", each.call, each.sync), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.New(t, "--vaults=3", "--epoch=10s", "--samples=4", "--deadline=2m")
+				var delay atomic.Int64
+				for _, name := range c.Names("replica") {
+					c.SetHooks(name, beforeCalls(func(ctx context.Context, _ string) error {
+						sleep.For(ctx, time.Duration(delay.Load()))
+						return nil
+					}))
+				}
+				c.Restart(c.Names()...)
+				c.WaitReady(c.Names()...)
+				delay.Store(int64(each.call))
+				c.SlowDisk(each.sync, "replica")
+				for range 100 {
+					c.Chat(1)
+					time.Sleep(2 * time.Second)
+				}
+				c.WantClean()
+			})
+		})
+	}
 }
