@@ -221,7 +221,7 @@ func (c *sealCheck) status(ctx context.Context, s sealSource, lanes []*releasedL
 		}
 	}
 	status, err := c.asking.await(ctx, s.Status)
-	if err == nil {
+	if c.asking.answer == nil { // It has ended, and may be from before a pause.
 		began = c.askedAt
 	}
 	return status, began, err

@@ -16,7 +16,7 @@ Slowness also made work. Counting the calls of an idle cluster that had a quarte
 
 And every replica proposed any slot that took over a second: 322 calls for endorsements and ballots in place of 117.
 
-**Fix.** A tap's calls outlast the check that began them. A node's calls share one check of each server. Retries, and gossip while the ledger is silent, come ever less often. Replicas wait for a proposer for twelve of their own calls to a majority, which no liar can slow.
+**Fix.** A tap's calls outlast the check that began them, and are dated by their start: at first, one that failed during a pause passed for a check after it. A node's calls share one check of each server. Retries, and gossip while the ledger is silent, come ever less often. Replicas wait for a proposer for twelve of their own calls to a majority, which no liar can slow.
 
 My first guess was that the rival proposers were the whole cause. Removing all that extra work did not raise the rate of a starved cluster: with under 60% of the processor time that it takes when idle, it seals about one epoch in six, before and after. Its 24 processes' regular polls take nearly all of that. It recovers within seconds of getting more. So the test of upgrades now runs two such clusters on its four cores, and not three.
 
