@@ -52,12 +52,12 @@ func (r *revealer) awaitNeglect(ctx context.Context, memory *quorum.Memory) (tap
 	return tap
 }
 
-// left returns how many of an epoch's tasks are not known to have a reveal.
+// left returns how many of an epoch's tasks are not known to have a reveal. It is 0 if the work must begin again.
 func (o *openDraws) left(epoch uint64) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, d := range o.draws {
-		if d.epoch == epoch {
+		if d.epoch == epoch && !d.undone {
 			return len(d.tasks)
 		}
 	}

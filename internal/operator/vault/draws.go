@@ -50,6 +50,9 @@ type openDraw struct {
 	epoch uint64
 	tasks []*task // those that are not known to have a reveal
 	stop  context.CancelFunc
+
+	done   []uint32 // the indexes of the other tasks
+	undone bool     // the latest reply lacked one of those, as it does after the replicas are restored
 }
 
 // add returns the tasks of a draw, and a context that ends once they all have reveals.
@@ -64,7 +67,7 @@ func (o *openDraws) add(
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.draws = append(o.draws, &openDraw{drawn.Draw.Epoch, slices.Clone(tasks), stop})
+	o.draws = append(o.draws, &openDraw{epoch: drawn.Draw.Epoch, tasks: slices.Clone(tasks), stop: stop})
 	return ctx, tasks
 }
 
@@ -75,7 +78,7 @@ func (o *openDraws) list() (epochs []uint64, givenUp uint64) {
 	hope := false
 	for _, d := range o.draws {
 		epochs = append(epochs, d.epoch)
-		hope = hope || d.epoch <= o.pruned || slices.ContainsFunc(d.tasks, func(t *task) bool { return !t.givenUp.Load() })
+		hope = hope || d.undone || d.epoch <= o.pruned || slices.ContainsFunc(d.tasks, func(t *task) bool { return !t.givenUp.Load() })
 		if !hope {
 			givenUp = d.epoch
 		}
@@ -88,12 +91,17 @@ func (o *openDraws) settle(reply *replicapb.RevealedReply) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.draws = slices.DeleteFunc(o.draws, func(d *openDraw) bool {
+		lacks := func(index uint32) bool {
+			return d.epoch > reply.Settled && !wire.ChallengeSet(reply.Revealed[d.epoch]).Has(index)
+		}
+		d.undone = slices.ContainsFunc(d.done, lacks)
 		d.tasks = slices.DeleteFunc(d.tasks, func(t *task) bool {
-			revealed := d.epoch <= reply.Settled || wire.ChallengeSet(reply.Revealed[d.epoch]).Has(t.Index)
-			if revealed {
-				t.settle()
+			if lacks(t.Index) {
+				return false
 			}
-			return revealed
+			t.settle()
+			d.done = append(d.done, t.Index)
+			return true
 		})
 		if len(d.tasks) == 0 {
 			d.stop()
