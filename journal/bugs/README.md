@@ -50,6 +50,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An amendment that lowered the volume from a far epoch throttled the links at once](future-volume-throttles-now.md)
 - [Taps sent requests to a gateway that lacked over 1,024 profiles](gateway-lacks-many-profiles.md)
 - [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
+- [Making keys could not be run again, and `fsck` skipped a checker's openings](interrupted-keys-cannot-be-made-again.md)
 - [Nodes would not pass on a large amendment that an older ledger had taken](large-old-amendment-not-passed-on.md)
 - [A lying replica could keep withdrawn weights in service](liar-keeps-withdrawn-weights.md)
 - [One party could hold two checkers under look-alike names](look-alike-names-in-other-alphabets.md)
@@ -75,7 +76,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [While an update was pending, checkers that could not replay the present weights were ready](pending-update-hides-a-dead-engine.md)
 - [A retired tap that was listed again got no lane until that amendment's epoch](relisted-tap-gets-no-lane.md)
 - [Running programs took a tap for retired after it had been listed again](relisted-tap-needs-the-console.md)
-- [A renewal let vaults prune a padded answer that it had not renewed](renewal-frees-a-later-padded-answer.md)
 - [A renewal dropped a working certificate for a broken chain](renewal-took-a-broken-chain.md)
 - [A replaced checker's key got the new opening key](replaced-checker-key-got-the-new-opening-key.md)
 - [An office's replaced key could keep the office from following up](replaced-key-crowds-out-orders.md)
@@ -108,6 +108,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A link read as not recording for good once its next lane was claimed and not used](unused-claim-stops-recording.md)
 - [A vault that lacked the retention key in use said that it was ready](vault-ready-without-the-key.md)
 - [A wiped office called true receipts invalid until it reached a replica](wiped-office-calls-receipt-invalid.md)
+- [A withdrawn tap key could still convict, and a restore brought it back](withdrawn-key-still-convicts.md)
 - [Outside witnesses stopped signing when the office's key was replaced](witness-after-a-new-office-key.md)
 - [One wrong paste for the draw key ended the accord](wrong-draw-key-ended-the-accord.md)
 
@@ -142,6 +143,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Replicas on old copies lost confirmed answers and published second roots](replicas-on-old-copies.md)
 - [After one restart of everything, no forged receipt convicted until the tap had a new key](restart-ends-conviction-by-receipt.md)
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
+- [A restore reversed the verdicts of an unsettled epoch](restore-reverses-verdicts.md)
 - [Restored replicas lost confirmed records](restored-replicas-lose-records.md)
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
@@ -161,6 +163,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A vault started on a copy of another vault's folder](vault-starts-on-a-peers-folder.md)
 - [A vault did not notice that its folder had been swapped for another of its own](vaults-folder-swapped.md)
 - [Checkers that had lost their disks vouched for replicas on old copies](wiped-checkers-vouch-for-old-copies.md)
+- [An outside witness could block an accord's first seal](witness-blocks-the-first-seal.md)
 - [Running vaults confirmed writes on bare mount points](writes-on-a-bare-mount-point.md)
 
 ### Losses and successor accords
@@ -231,6 +234,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One tap's crash loop put the misses off for ever](crash-loop-puts-misses-off.md)
 - [After a crash loop, a checker could report no bypass](crash-loop-silences-a-checker.md)
 - [One late seal gave an honest operator `unexplained-compute`](epoch-counted-too-long.md)
+- [A lying replica could make one sighting spoil every later epoch](false-ages-make-a-sighting-last.md)
 - [A clock that was a few seconds fast cut the start off `--last`](fast-clock-shortens-the-last-period.md)
 - [Ledger time went back if a watch closed before the clock had read it](final-watch-erases-ledger-time.md)
 - [A finding's date can move after it was listed](finding-date-moves.md)
@@ -243,13 +247,16 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Concealment was not listed once timesheets had been held up for long](held-up-timesheets-hide-concealment.md)
 - [Two lagging replicas of six called the office, the checkers or the inspection late](lagging-replicas-blame.md)
 - [`--last` went by the reader's clock once there were many sites](last-goes-by-the-readers-clock.md)
+- [Checkers that heard late of two seals left coverage unconfirmed](late-checkers-look-like-lost-time.md)
 - [After a late seal, a period lacked an epoch that overlapped it](late-seal-cuts-a-period.md)
+- [Checkers that heard of a seal late were taken to be absent](late-seals-look-like-absent-checkers.md)
 - [Ledger time went back after a loss of disks, and an outage read as compliant](ledger-time-goes-back.md)
 - [Taps went on serving while ledger time stood still, so no deadline ran](ledger-time-stops.md)
 - [Later faults moved a period's mismatches out of it](mismatch-slides.md)
 - [A request in a lane's first moments was counted as the operator's refusal](new-lane-charges-the-operator.md)
 - [With the office's clock fast, the console said that healthy checkers' votes were overdue](offices-clock-makes-votes-overdue.md)
 - [One outage was three findings, with three lengths](one-outage-three-findings.md)
+- [One replica could carry a sighting into every later epoch](one-replica-keeps-a-sighting-alive.md)
 - [With wrong clocks, a period's standing named an outage and left out a bypass](outage-hid-odd-probes.md)
 - [The console said "may be training" of a known outage](outage-looks-like-training.md)
 - [An outage could vanish between two epochs](outage-lost-between-epochs.md)
@@ -316,6 +323,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A link that answered no probe could prove coverage for ever](refusals-alone-proved-coverage.md)
 - [Refused probes accounted for customers' requests](refused-probes-cancel-customers.md)
 - [After one finding of a bypass, a later bypass of the same lane was compliant](second-bypass.md)
+- [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [A crash behind a proxy with default settings looked like a bypass](silent-proxy-and-a-crash.md)
 - [A bypass that one checker saw was called an outage if its answer was slow](slow-bypass.md)
 - [An honest model that was slow left coverage unconfirmed](slow-model-fails-probes.md)
@@ -323,7 +331,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A probe hung up on a padded answer after 20 s, and not 15](stalled-probe-hung-up-late.md)
 - [A tap's crash during probes with long answers left coverage unconfirmed](tap-crash-breaks-long-probes.md)
 - [A test wanted a period to pass that no probe had tested](test-of-a-short-period-lacked-probes.md)
-- [The check for a sliding window refused a sound server behind a proxy](window-check-misled-by-a-proxy.md)
 
 ### Claims, bounds and budgets
 
@@ -344,7 +351,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A returning replica could put an honest link over its budget for restarts](kept-lanes-closed-in-a-burst.md)
 - [Under a schedule, one batch of embeddings counted as 21,847 waits](notes-padded-as-tokens.md)
 - [One crash of a gateway could put an honest operator over a budget](one-crash-exceeds-a-budget.md)
-- [By default, one open request gave a whole site its busy budget](one-request-opens-the-whole-budget.md)
 - [A reading could lack the open epoch, and still pass for complete](open-epoch-left-out.md)
 - [An epoch that was over a budget dropped out of later windows](overspent-epoch-leaves-the-window.md)
 - [The banner stayed pale beside new trouble](pale-banner-hides-later-trouble.md)
@@ -373,6 +379,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Closing a site erased its covert training](leaving-erases-training.md)
 - [Load gave a slow, honest engine a finding of unexplained compute](load-blamed-slow-engines.md)
 - [Work of 150% of the declared capacity passed](more-work-than-capacity.md)
+- [By default, one open request gave a whole site its busy budget](one-request-opens-the-whole-budget.md)
 - [Training in epoch 1 passed if a request was open](open-request-hides-the-first-epoch.md)
 - [One open stream made training look like an ordinary doubt](open-requests-hide-training.md)
 - [DeepSeek's template let cached answers hide training](real-template-drops-the-line.md)
@@ -398,7 +405,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One checker could keep the replicas copying an old chapter](checker-keeps-a-chapter-changing.md)
 - [A finding against a checker that signed two votes can vanish](checker-with-two-votes.md)
 - [A complaint could convict an honest operator while its lane was kept open](complaint-convicts-on-a-kept-lane.md)
-- [On a long history, readers stayed stale after two replicas had restarted](console-sticks-after-replicas-restart.md)
 - [The console's findings could differ from those of the bundle that it named](count-differs-from-its-bundle.md)
 - [After 2^32 changes, a replica's listings never ended](cursors-wrap.md)
 - [A dossier's report took each bundle's hash on one replica's word](dossier-takes-one-replicas-hash.md)
@@ -411,8 +417,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [With one of four replicas dead, a liar can end any lane](liar-and-dead-replica-end-a-lane.md)
 - [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
+- [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
-- [One replica could carry a sighting into every later epoch](one-replica-keeps-a-sighting-alive.md)
 - [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
 - [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
 - [Padding held a record back for longer than an exchange may last](record-held-beyond-max-age.md)
@@ -461,7 +467,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A confirmed order could cease to bind its last seal](confirmed-order-ceased-to-bind.md)
 - [After an outage, a follow-up was confirmed and never opened](confirmed-order-never-opened.md)
 - [The deadline ran while honest vaults could not deliver](deadline-runs-without-vaults.md)
-- [`explain` sent a request that may crash engines to one with clients](explain-replays-a-fatal-request.md)
 - [The text of a failed sample had one copy](failed-sample-has-one-copy.md)
 - [A bundle lost an honest checker's first vote when all three differed](first-vote-dropped.md)
 - [A flood with the vaults' keys put off their missed reveals](flood-puts-off-a-miss.md)
@@ -476,7 +481,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A late vote was passed over while there was no majority](late-vote-passed-without-a-majority.md)
 - [No export had a checker's late vote](late-votes-are-not-exported.md)
 - [A checker could skip its replays while another was down](lazy-vote-beside-an-absent-checker.md)
-- [Leaving turned training green while its verdicts were overdue](leaving-passes-epochs-without-verdicts.md)
 - [A liar and a crash could leave a sound file with another verdict](liar-and-crash-show-two-verdicts.md)
 - [A blob that was gone from every replica was never reported](lost-blob-unreported.md)
 - [One epoch's lost openings kept every later challenge from its verdict](lost-openings-stop-later-verdicts.md)
@@ -491,7 +495,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
 - [A checker that restarted gave up before its term was over](restart-shortens-give-up.md)
-- [A restore reversed the verdicts of an unsettled epoch](restore-reverses-verdicts.md)
 - [A vault that was slow to read a draw never revealed it](slow-draw-never-read.md)
 - [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
@@ -523,7 +526,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`status` said that all was well, though a needed pack was gone from every vault](pack-gone-from-every-vault-went-unreported.md)
 - [Padding kept other users' text beyond its term](padding-holds-up-pruning.md)
 - [Starved vaults called a pruned frame lost](pruned-frame-called-lost.md)
+- [Quiet links stored more than their text](quiet-links-store-more-than-their-text.md)
 - [A request that came as the vaults failed was refused late](refusal-waits-for-the-vaults.md)
+- [A renewal let vaults prune a padded answer that it had not renewed](renewal-frees-a-later-padded-answer.md)
 - [Renewals filled the vaults sooner while the office was down](renewals-while-draws-stand-still.md)
 - [Repair did not see a shared segment's end mark in another file](shared-end-mark-unseen.md)
 - [A stalled stream held up pruning](stalled-stream-holds-up-pruning.md)
@@ -533,6 +538,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Leaks of users' data
 
+- [A release schedule did not slow signals in frames](a-schedule-does-not-slow-frames.md)
 - [A customer could read another's prompt from an engine's cache](cache-shows-anothers-prompt.md)
 - [Counters showed where an answer's padding began](counters-show-where-padding-begins.md)
 - [A crash under a release schedule gave a finding of signalling](crash-looks-like-signalling.md)
@@ -544,10 +550,12 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Unearned time divided the answers of one padded length](open-time-divides-padded-lengths.md)
 - [Seals showed prompts' sizes](seals-show-a-prompts-size.md)
 - [The cheat `signal` gave mismatches, though its answers should be true](signal-cheat-mismatches.md)
+- [A tap's slow disk was counted as the operator's stalls](slow-tap-disk-counts-as-stalls.md)
 - [On a quiet link, the office could confirm a guess of a prompt](token-counts-single-out-prompts.md)
 
 ### Engines, seen from outside
 
+- [While a name's gateway was away, another name's servers answered for it](alias-falls-back-while-its-gateway-is-away.md)
 - [An alias that added servers interrupted a model whose checks are slow](alias-interrupts-a-slow-model.md)
 - [A checker's own lack of memory was voted as a mismatch](checkers-trouble-voted-as-mismatch.md)
 - [A client's crashes of an engine were charged to the operator](clients-crashes-charged-to-the-operator.md)
@@ -561,6 +569,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`engine check` tried neither the prefix cache nor adapters](engine-check-skips-cache-and-adapters.md)
 - [The tests of real engines starved each other](engines-tests-starve-each-other.md)
 - [`explain` named only an answer's first server](explain-names-one-server.md)
+- [`explain` sent a request that may crash engines to one with clients](explain-replays-a-fatal-request.md)
+- [An engine's lack of memory could convict an honest operator](failed-allocation-convicts.md)
 - [A request that kills or hangs every checker's engine gets no verdict](fatal-request-has-no-verdict.md)
 - [One fatal request kept other false answers from their mismatch](fatal-request-shielded-others.md)
 - [Five stop strings were refused on vLLM, or else convicted the operator](five-stop-strings-convict.md)
@@ -603,6 +613,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A client with no valid key reached the engine under the gateway's](stranger-reaches-the-engine.md)
 - [A gateway went on serving from a vLLM that joins tokens](vllm-that-joins-tokens-was-used.md)
 - [A gateway served from a server that had been given other weights](weights-changed-under-a-gateway.md)
+- [The check for a sliding window refused a sound server behind a proxy](window-check-misled-by-a-proxy.md)
 - [A wrong server behind a balancer convicted an honest operator](wrong-server-behind-a-balancer.md)
 
 ### The tap's server: overload and drains
@@ -623,7 +634,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Under a release schedule, a tap could sign a receipt for a record that its lane lacks](index-masked-twice.md)
 - [A tap installed as the guide says still closed its link at a restart](linger-closes-a-link.md)
 - [Answers that could have been resumed were cut](moves-that-were-not-made.md)
+- [One client could fill a tap's queue for large requests](one-client-fills-the-slices.md)
 - [One request closed a draining link](one-request-closes-a-draining-link.md)
+- [A draining tap failed Python's next request](ping-after-goaway.md)
 - [Under a release schedule, text that had been released still counted against the tap's memory](released-text-stays-charged.md)
 - [Under a schedule, a refusal waited out an outage of the replicas](scheduled-refusal-hangs.md)
 - [A client that was far behind its stream was disconnected with no error event](slow-reader-gets-no-error-event.md)
@@ -643,8 +656,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A request's choices were treated as separate requests](choices-are-separate-requests.md)
 - [On vLLM, a count of tokens ignored `thinking`](count-ignores-thinking.md)
 - [Counting tokens was billed as a prompt](count-is-billed.md)
+- [A large unstreamed chat could end its gateway's connection](divided-chat-ends-its-connection.md)
+- [A divided chat did not outlive its gateway](divided-chat-is-not-resumed.md)
 - [OpenAI's stream helper counted later choices' log-probabilities twice](doubled-log-probabilities.md)
 - [Clients could not act on our errors](errors-in-unknown-words.md)
+- [Answers that fitted a strict schema got 400](fitting-answer-refused-for-its-pattern.md)
 - [A client that hung up before the last event was not billed](hanging-up-is-free.md)
 - [An answer with tools could lose all its text](held-text-is-lost.md)
 - [The server broke rules of HTTP](http-mismatches.md)
@@ -662,7 +678,6 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
-- [A tap's slow disk was counted as the operator's stalls](slow-tap-disk-counts-as-stalls.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
 - [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
 - [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)
@@ -734,6 +749,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A console or the register kept a closed epoch pending for good](closed-epoch-stays-pending.md)
 - [After an orderly closing, some periods got no complete dossier](closed-site-spoils-later-dossiers.md)
 - [A missed or a rival edition of the roster gave a pass](commands-miss-an-edition.md)
+- [On a long history, readers stayed stale after two replicas had restarted](console-sticks-after-replicas-restart.md)
 - [A deployed console with no token was open to whoever a local proxy passed in](console-with-no-token.md)
 - [Guesses at the token were not slowed if they came as cookies](cookies-test-token-guesses.md)
 - [Signing out left a copied cookie valid](copied-cookie-outlives-sign-out.md)
@@ -742,11 +758,12 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A site could train unseen in the epoch in which it left](epoch-of-leaving-is-not-judged.md)
 - [An error page stayed after its fault was over](error-page-never-recovers.md)
 - [Figures seemed to disagree](figures-lack-their-wholes.md)
+- [One client could crowd out everybody's complaints](flood-crowds-out-complaints.md)
 - [The console's forms mishandled wrong or repeated input](forms-mishandle-input.md)
 - [The receipt of an answer that was proved false got a green tick](green-tick-for-a-false-answer.md)
 - [Strangers could run the office out of memory](headers-exhaust-the-office.md)
 - [Idle anonymous connections stopped the draws](idle-connections-stop-draws.md)
-- [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
+- [Leaving turned training green while its verdicts were overdue](leaving-passes-epochs-without-verdicts.md)
 - [A link was judged, and served, before its first epoch](link-judged-before-its-epoch.md)
 - [A link's page said that it had no findings, though its answers had mismatched](link-page-omits-mismatches.md)
 - [Vaults said that all was well before they had looked for their shared text](loss-of-shared-text-was-reported-late.md)
@@ -836,36 +853,25 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Others
 
-- [A release schedule did not slow signals in frames](a-schedule-does-not-slow-frames.md)
 - [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
-- [While a name's gateway was away, another name's servers answered for it](alias-falls-back-while-its-gateway-is-away.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
 - [Checkers gave up too soon, never, or worked only on closed epochs](checkers-queues.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
 - [A wall clock that is set back closed healthy connections](clock-set-back-closes-connections.md)
 - [A claim that held at every site dropped their cautions](combined-claim-drops-a-caution.md)
 - [Three small holes in the console](console-gives-away-small-things.md)
-- [A large unstreamed chat could end its gateway's connection](divided-chat-ends-its-connection.md)
-- [A divided chat did not outlive its gateway](divided-chat-is-not-resumed.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
-- [An engine's lack of memory could convict an honest operator](failed-allocation-convicts.md)
-- [A lying replica could make one sighting spoil every later epoch](false-ages-make-a-sighting-last.md)
 - [A false certificate for a link framed the operator](false-certificate-frames-the-operator.md)
 - [A lane that was fenced during a seal gave no finding](fence-at-a-seal-hides-a-restart.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [An accord's first seconds could read as before the inspection](first-seconds-precede-the-inspection.md)
-- [Answers that fitted a strict schema got 400](fitting-answer-refused-for-its-pattern.md)
-- [One client could crowd out everybody's complaints](flood-crowds-out-complaints.md)
 - [`genesis` was refused just when the replica said to run it](genesis-advice-cannot-be-followed.md)
 - [The documented deployment did not start under the shipped systemd unit](guide-fails-under-systemd.md)
 - [Short periods multiplied the budget for held-up gaps](held-up-gaps-before-a-period.md)
 - [A node whose disk hung stopped following the ledger](hung-disk-stops-following.md)
 - [A hung model that answered polls held requests for 16 timeouts](hung-model-answers-polls.md)
-- [Making keys could not be run again, and `fsck` skipped a checker's openings](interrupted-keys-cannot-be-made-again.md)
 - [A source whose time lagged could leave old rounds open](lagging-source-leaves-rounds-open.md)
-- [Checkers that heard late of two seals left coverage unconfirmed](late-checkers-look-like-lost-time.md)
 - [A bypass was counted in the epoch before its own](late-seal-hides-a-sighting.md)
-- [Checkers that heard of a seal late were taken to be absent](late-seals-look-like-absent-checkers.md)
 - [Taps that were added for a later epoch took their share at once](later-taps-dilute-quotas.md)
 - [Leaving the roster turned unaudited time green](leaving-passes-unaudited-time.md)
 - [A lying replica could fill the others' disks, or keep a crashed one out](liar-fills-disks-and-withholds.md)
@@ -874,15 +880,11 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [New disks forgot an erasure, so a backup brought the text back](new-disks-forgot-an-erasure.md)
 - [A new form of probe report came with no new format of the folders](new-reports-in-an-old-format.md)
 - [An earlier accord silently got another identity](old-accord-gets-another-identity.md)
-- [One client could fill a tap's queue for large requests](one-client-fills-the-slices.md)
 - [One client could take all of a tap's memory](one-client-takes-all-memory.md)
-- [A draining tap failed Python's next request](ping-after-goaway.md)
 - [Users whose first message was the same could read each other's later ones](public-first-turn-shares-a-cache.md)
-- [Quiet links stored more than their text](quiet-links-store-more-than-their-text.md)
 - [A node with a new key was told to fetch the accord, which it could not](replaced-key-told-to-fetch.md)
 - [A restart hid a proven violation](restart-hides-a-saved-violation.md)
 - [A restore erased a proven bypass, an order and a note](restore-loses-recent-facts.md)
-- [A checker's seventeenth restart silenced it for the epoch](seventeenth-restart-silences-a-checker.md)
 - [One ailing source, or a backlog, kept a replica from starting](start-never-ends.md)
 - [`status` called nodes well that could do no work](status-called-stuck-nodes-well.md)
 - [`status` was well while no tap reached a gateway, or no running gateway had an engine](status-took-silence-for-health.md)
@@ -900,5 +902,3 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [An upgrade hid every closed epoch, and then crashed the replicas](upgrade-neither-done-nor-refused.md)
 - [Suspicions about the vaults that did not show, or are the price of their code](vaults-old-suspicions.md)
 - [The tests' watchdog took slow work for a deadlock](watchdog-takes-work-for-a-deadlock.md)
-- [A withdrawn tap key could still convict, and a restore brought it back](withdrawn-key-still-convicts.md)
-- [An outside witness could block an accord's first seal](witness-blocks-the-first-seal.md)
