@@ -24,6 +24,7 @@ const (
 type taskFields struct {
 	Task      link.Task
 	inputs    int      // how many the prompt has, in place of messages
+	sizes     []uint32 // of their text, in bytes; for token ids, a guess
 	onlyEcho  bool     // a completion is to have no new tokens
 	base64    bool     // the client wants its embeddings so
 	topN      int      // how many of the best scores it wants; 0 for all
@@ -38,9 +39,10 @@ type Shape struct {
 	Reported    uint8 // log-probabilities for each token
 	OnlyNumbers bool  // it generates no tokens
 
-	Inputs, Choices uint32 // 0 stands for 1
-	MaxTokens       uint32 // of each choice, or 0 if only the request's own limit applies
-	Echoed          uint32 // about how many bytes of the answer repeat its inputs
+	Inputs, Choices uint32   // 0 stands for 1
+	MaxTokens       uint32   // of each choice, or 0 if only the request's own limit applies
+	Echoed          uint32   // about how many bytes of the answer repeat its inputs
+	Echoes          []uint32 // likewise for one choice of each input
 }
 
 // Shape returns that of the request's task.
@@ -52,7 +54,7 @@ func (q *Request) Shape() Shape {
 	}
 	s.Inputs, s.Choices, s.MaxTokens = uint32(q.inputs), uint32(q.Choices()), t.MaxTokens
 	if t.Echo {
-		s.Echoed = max(t.N, 1) * uint32(len(q.Prompt))
+		s.Echoed, s.Echoes = max(t.N, 1)*uint32(len(q.Prompt)), q.sizes
 	}
 	return s
 }
@@ -120,16 +122,17 @@ func (q *Request) readInputs(r *Reader, most int) {
 		if r.peek() != '[' {
 			text := r.Text()
 			r.forbid(len(text) == 0, "", "may not be empty")
-			p.messages = text.append(q.nextInput(r, most))
+			p.messages, q.sizes = text.append(q.nextInput(r, most)), append(q.sizes, uint32(len(r.Unescape(text))))
 			return
 		}
 		ids, before := false, q.inputs
 		for i := range r.Elements() {
 			if i == 0 && (!outer || r.peek() == '0') {
-				p.messages, ids = append(q.nextInput(r, most), '['), true
+				p.messages, q.sizes, ids = append(q.nextInput(r, most), '['), append(q.sizes, 0), true
 			}
 			if ids {
 				p.messages = strconv.AppendInt(separate(p.messages), r.Int(0, maxTokenID), 10)
+				q.sizes[len(q.sizes)-1] += 4
 			} else {
 				read(false)
 			}

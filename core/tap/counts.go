@@ -29,9 +29,10 @@ const (
 type counts struct {
 	model          *wire.Profile
 	prompt, pieces uint32
-	stated         uint32 // how often the prompt's count has risen, which it may once for each input
-	ended          uint32 // choices
-	text, metadata int    // bytes encoded, without notes
+	stated         uint32  // how often the prompt's count has risen, which it may once for each input
+	ended          uint32  // choices
+	paced          float64 // their tokens, under a schedule
+	text, metadata int     // bytes encoded; text is only of the open choice, and without notes
 }
 
 // withCounts returns the next piece to encode, with the counts so far unless it has the final ones.
@@ -61,21 +62,27 @@ func (x *exchange) withCounts(p link.Piece) *link.Piece {
 
 // atPace takes a stream's next text, and returns the tokens that the schedule's pace makes of all that was generated.
 func (n *counts) atPace(text []byte, shape openai.Shape, s wire.Schedule) uint32 {
-	n.text += len(text)
-	for event := range (&link.Decoder{WithNotes: true}).Events(text) {
-		if event.Kind.IsNote() {
-			n.text -= event.NoteSize()
+	var tokens float64
+	for choice := range (link.Piece{Text: text}).Choices() {
+		n.text += len(choice.Text)
+		for event := range (&link.Decoder{WithNotes: true}).Events(choice.Text) {
+			if event.Kind.IsNote() {
+				n.text -= event.NoteSize()
+			}
 		}
-		if event.Kind == link.ChoiceEnd {
-			n.ended++
+		generated := n.text
+		if input := int(n.ended) * len(shape.Echoes) / int(max(shape.Choices, 1)); input < len(shape.Echoes) {
+			generated -= int(shape.Echoes[input])
+		}
+		tokens = float64(max(generated, 0)) / float64(s.Bytes) * s.Tick.Seconds() * float64(s.Pace)
+		if shape.MaxTokens > 0 || shape.OnlyNumbers {
+			tokens = min(tokens, float64(shape.MaxTokens))
+		}
+		if choice.Finish != wire.Open {
+			n.ended, n.paced, n.text = n.ended+1, n.paced+tokens, 0
 		}
 	}
-	echoed := float64(shape.Echoed) * float64(n.ended+1) / float64(max(shape.Choices, 1))
-	tokens := uint32(max(float64(n.text)-echoed, 0) / float64(s.Bytes) * s.Tick.Seconds() * float64(s.Pace))
-	if shape.MaxTokens > 0 || shape.OnlyNumbers {
-		return min(tokens, shape.MaxTokens*(n.ended+1))
-	}
-	return tokens
+	return uint32(n.paced + tokens)
 }
 
 // freeBits returns what the operator can signal under a schedule by an answer's counts, and by its choice of profile.

@@ -20,7 +20,7 @@ func TestAScheduleBillsNeitherNotesNorEchoes(t *testing.T) {
 		shape openai.Shape
 	}{
 		"log-probabilities": {bytes.Repeat(noted, 10), openai.Shape{MaxTokens: 200}},
-		"an echo":           {bytes.Repeat(token, 110), openai.Shape{MaxTokens: 200, Echoed: 400}},
+		"an echo":           {bytes.Repeat(token, 110), openai.Shape{MaxTokens: 200, Echoes: []uint32{400}}},
 		"long tokens":       {bytes.Repeat(token, 50), openai.Shape{MaxTokens: 10}},
 	} {
 		if got := new(counts).atPace(c.text, c.shape, pace); got != 10 {
