@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAFrameThatMayHaveBeenPrunedIsNotCalledLost`.
+**Test.** `TestAFrameThatMayHaveBeenPrunedIsNotCalledLost`. An independent test saw the same in a storm, before this fix. `TestNothingIsCalledLostWhileARestartedTapGetsNoSeal` repeats that on a whole cluster.

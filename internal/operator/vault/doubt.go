@@ -37,7 +37,7 @@ func (r *revealer) awaitNeglect(ctx context.Context, memory *quorum.Memory) (tap
 	// The pause leaves time for the proof to come.
 	for last := (progress{}); sleep.For(ctx, max(r.self.Policy().Deadline.Duration/4, 2*askTapsEvery)); {
 		proved, now := memory.Reminder().Reach(), progress{}
-		if proved.Settled < proved.Sealed && len(r.courier.Servers()) > 1 {
+		if proved.Settled < proved.Sealed {
 			now = progress{proved.Settled + 1, r.draws.left(proved.Settled + 1)}
 		}
 		if now == last && now.epoch > 0 {
