@@ -123,6 +123,7 @@ func TestTheFormsRecordWhatTheInspectorMeant(t *testing.T) {
 		b.script(`$("#deletion-author").value = "Bo"`)
 		b.resubmit("deletion")
 		b.sees("Deleted the note")
+		b.until(`!document.body.innerText.includes("Rang them")`)
 	})
 }
 

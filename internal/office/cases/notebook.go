@@ -153,21 +153,21 @@ func (b *Notebook) Delete(ctx context.Context, ref wire.Hash, by evidence.Remark
 	return trace, err
 }
 
-// copiesOf returns the notes with the same words as one, and that one last.
+// copiesOf returns a note with all its repeats, and that note last.
 func (b *Notebook) copiesOf(ref wire.Hash) (copies []Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	i := slices.IndexFunc(b.notes, func(n Note) bool { return n.Ref == ref })
-	if i < 0 {
+	one := slices.IndexFunc(b.notes, func(n Note) bool { return n.Ref == ref })
+	if one < 0 {
 		return nil
 	}
-	one := b.notes[i]
-	for _, n := range b.notes {
-		if n.Ref != ref && n.ID != traceID && n.Finding == one.Finding && n.Author == one.Author && n.Text == one.Text {
+	originals := b.originals()
+	for i, n := range b.notes {
+		if i != one && originals[i] == originals[one] {
 			copies = append(copies, n)
 		}
 	}
-	return append(copies, one)
+	return append(copies, b.notes[one])
 }
 
 // On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
@@ -176,16 +176,31 @@ func (b *Notebook) On(prefix string) []Note {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	notes := []Note{}
-	sent, latest := map[Note]bool{}, map[string]Note{} // those with an ID, less their time; each author's last
-	for _, n := range b.notes {
-		timeless := n
-		timeless.Time, timeless.Ref = time.Time{}, wire.Hash{}
-		if strings.HasPrefix(n.Finding, prefix) && !sent[timeless] && !n.repeats(latest[n.Author]) {
-			notes, latest[n.Author] = append(notes, n), n
+	for i, original := range b.originals() {
+		if i == original && strings.HasPrefix(b.notes[i].Finding, prefix) {
+			notes = append(notes, b.notes[i])
 		}
-		sent[timeless] = n.ID != ""
 	}
 	return notes
+}
+
+// originals returns, for each note, the index of the one that it repeats, or else its own. The caller holds b.mu.
+func (b *Notebook) originals() []int {
+	originals := make([]int, len(b.notes))
+	sent, latest := map[Note]int{}, map[string]int{} // those with an ID, less their time; each author's last
+	for i, n := range b.notes {
+		timeless := n
+		timeless.Time, timeless.Ref = time.Time{}, wire.Hash{}
+		if first, ok := sent[timeless]; ok && n.ID != "" {
+			originals[i] = first
+		} else if last, ok := latest[n.Author]; ok && n.repeats(b.notes[last]) {
+			originals[i] = last
+		} else {
+			originals[i], latest[n.Author] = i, i
+		}
+		sent[timeless] = originals[i]
+	}
+	return originals
 }
 
 func (n Note) repeats(earlier Note) bool {

@@ -250,3 +250,19 @@ func TestAReplacedKeyAndOneReplicaCannotDeleteANote(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletingANoteTakesOnlyTheRepeatsThatItHides(t *testing.T) {
+	b := NewNotebook(nodetest.New(t, nil).Self("office-0"))
+	for second, id := range map[int64]string{0: "a", 10: "", 100: "b", 200: "a", 300: ""} {
+		n := remark("Rang again")
+		n.Time, n.ID = time.Unix(second, 0), id
+		b.insert(*b.encrypt(n))
+	}
+	var taken []int
+	for _, n := range b.On("") {
+		taken = append(taken, len(b.copiesOf(n.Ref)))
+	}
+	if !slices.Equal(taken, []int{3, 1, 1}) {
+		t.Errorf("deleting each note that is shown would take %v", taken)
+	}
+}
