@@ -166,6 +166,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 					before = nil // A wait is judged by the terms of its own time.
 				}
 				terms, taps, absences = now, now.Names(wire.Tap), nil
+				ahead = 0 // Those probes went to the links of the earlier terms.
 				for _, tap := range taps {
 					if at := slices.Index(before, tap); at >= 0 {
 						absences = append(absences, had[at])

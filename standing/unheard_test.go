@@ -1,16 +1,20 @@
 package standing_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The checkers hear of no seal from epoch 2 until epoch 4 is half over, so their reports of epoch 2 go on until then.
 func TestCheckersThatHearOfSealsLateAreNotTakenToBeAbsent(t *testing.T) {
-	const epoch = 200 * time.Second
+	const epoch, amended = 200 * time.Second, "they did not hear that a link had moved"
 	for name, c := range map[string]struct {
 		length, quiet time.Duration
 		laterRun      uint64
@@ -19,8 +23,18 @@ func TestCheckersThatHearOfSealsLateAreNotTakenToBeAbsent(t *testing.T) {
 		"they went on probing":     {5 * epoch / 2, 0, 0, standing.Holds},
 		"their probes got nothing": {5 * epoch / 2, epoch, 0, standing.Unconfirmed},
 		"they did not run":         {3 * epoch / 2, 0, 1, standing.Unconfirmed},
+		amended:                    {5 * epoch / 2, 0, 0, standing.Unconfirmed},
 	} {
-		in := newInspection(t, 4)
+		nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
+			terms.Policy = accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
+		})
+		if name == amended {
+			nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples += 2 })
+			nodes.Amend(func(terms *wire.Terms) { // from epoch 3
+				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = "http://127.0.0.1:9"
+			})
+		}
+		in := newInspectionOf(nodes.Accord)
 		for _, length := range []time.Duration{epoch, c.length, 0, epoch / 2, epoch} {
 			before := len(in.Reports)
 			in.run(int(epoch / time.Second))

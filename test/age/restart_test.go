@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestAReadingStaysFreshWhileTheReplicasOfALongHistoryRestartInPairs(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 520, 1, 2, false)
 		reader := recount.NewReader(h.Self("office-0"), "")

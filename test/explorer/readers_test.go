@@ -70,7 +70,8 @@ func (r *run) checkReadersAgree(span recount.Span) {
 		for name, s := range map[string]standing.Standing{
 			"the console": console, "the dossier": dossier.Standing(),
 		} {
-			if who, got = name, encode(s); got != want {
+			who, got = name, encode(s)
+			if got != want {
 				return false
 			}
 		}
