@@ -207,7 +207,10 @@ func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchang
 		silent.Stop()
 		begin()
 		measured.first = time.Now()
-		err := p.confirm(ctx, c)
+		var err error
+		if !c.server.runs.sameStartSince(c.sight.lastPassed()) {
+			err = p.confirm(ctx, c)
+		}
 		if err != nil && (!neverSent(err) || c.sight.hasUncheckedSuccessor()) {
 			return false
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // runHeader names a run: one start of a server, during which its weights and flags cannot change. The plugin for vLLM
@@ -15,6 +16,10 @@ import (
 //
 // So a pool checks such a run once, and needs none of the watching of sight.go.
 const runHeader = "Tapseal-Run"
+
+// startHeader has a number that only a restart changes. Our build of llama.cpp gives it. Unlike a run, a request cannot
+// demand it, so it only shows afterwards that a gap in the polls hid nothing.
+const startHeader = "Tapseal-Start"
 
 // readRun returns the run that a response names, if any, and the checksums of the models that its server has loaded.
 // The plugin for vLLM ends runHeader with those, and our build of llama.cpp gives only them. Unlike a run, they are the
@@ -43,6 +48,9 @@ type runLog struct {
 	latest   *string
 	ended    map[string]bool
 	balanced bool // a run has answered again after another had, so a balancer or a router is there
+
+	start string    // see startHeader
+	since time.Time // every response has had it
 }
 
 // note takes in a response. Errors are left out, since a proxy may have made them.
@@ -50,6 +58,9 @@ func (l *runLog) note(r *http.Response) {
 	run, _ := readRun(r.Header)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if start := r.Header.Get(startHeader); r.StatusCode == http.StatusOK && start != l.start {
+		l.start, l.since = start, time.Now()
+	}
 	if run == "" && r.StatusCode != http.StatusOK || l.balanced || l.latest != nil && *l.latest == run {
 		return
 	}
@@ -59,6 +70,13 @@ func (l *runLog) note(r *http.Response) {
 		l.ended[*l.latest] = true
 	}
 	l.latest, l.balanced = &run, l.ended[run]
+}
+
+// sameStartSince reports whether one start of a server has given every response since t.
+func (l *runLog) sameStartSince(t time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.start != "" && !l.since.After(t)
 }
 
 // only returns the one run that answers at the URL, or "" if it has no name or there are several.

@@ -119,6 +119,16 @@ func (s *sight) steadySince(t time.Time) bool {
 	return s.steady.After(t)
 }
 
+// lastPassed returns the start of the last check that passed, or zero if a wrong answer has come since.
+func (s *sight) lastPassed() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.passed.After(s.wrong) {
+		return time.Time{}
+	}
+	return s.passed
+}
+
 func (s *sight) lastCameBack() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -48,9 +48,17 @@ if [[ -z ${STOCK:-} ]]; then
 fi
 
 # The fourth: every response has a checksum of the weights in memory and of the chat template, in Tapseal-Run.
+# Tapseal-Start has a number that only a restart changes.
 sed -i '/^struct common_params;$/a extern std::atomic<size_t> tapseal_loaded;' $server-http.h
 echo 'std::atomic<size_t> tapseal_loaded;' >>$server-http.cpp
 sed -i '/ if (!middleware_validate_api_key(req, res)) {$/i res.set_header("Tapseal-Run", "loaded=" + std::to_string(tapseal_loaded));' $server-http.cpp
+sed -i -f - $server-http.cpp <<'END'
+/^#include <memory>$/a\
+#include <random>
+/^res.set_header("Tapseal-Run", /a\
+static const std::string start = std::to_string(std::random_device()());\
+res.set_header("Tapseal-Start", start);
+END
 sed -i -f - $server-context.cpp <<'END'
 /^#include "server-http.h"$/a\
 const std::vector<std::pair<std::string, ggml_tensor *>> & llama_internal_get_tensor_map(const llama_model *);
