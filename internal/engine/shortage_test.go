@@ -31,6 +31,7 @@ func TestNoFailedAllocationOfLlamaServerConvictsOrChangesAnAnswer(t *testing.T) 
 		return int64(binary.NativeEndian.Uint64(old[:]))
 	}
 	swap(0)
+	t.Chdir(t.TempDir()) // for the server's core dumps
 	t.Setenv("COUNTDOWN", countdown.Name())
 	t.Setenv("LD_PRELOAD", library)
 	config := enginetest.Config{Slots: 1}
