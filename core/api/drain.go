@@ -26,10 +26,8 @@ const (
 //
 //  1. /health fails, and all else goes on while a balancer notices.
 //  2. Clients with open connections are told to leave. HTTP/1 can say so only in a response, so each such connection
-//     may bring one more request. The port closes, so that a balancer tries its next server.
-//  3. Once no call is left, or Options.Drain has passed, the rest are cut.
-//
-// With no balancer, a closed port is an outage, so it stays open. A drain that is too short skips the second stage.
+//     may bring one more request. If there is a balancer, the port closes, so that it tries its next server.
+//  3. Once no call is left, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
 	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
@@ -65,18 +63,20 @@ func (s *server) drain(port io.Closer) {
 func (s *server) serveOn(deadline time.Time) (done bool) {
 	s.leave()
 	owed, busy, balanced := time.Now(), time.Now(), time.Time{}
+	count, other := s.callPlaces.count, func(p *place) bool { return p.call != nil && p.call.otherName }
 	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
-		noOwn := s.ownAhead.Load() < now.Add(3*s.ProbeGap).UnixNano()
-		if noOwn && s.callPlaces.has(func(p *place) bool { return p.late && p.call != nil && p.call.otherName }) {
+		own := s.ownAhead.Load() // If not even probes use the name, a proxy replaces it.
+		if own > 0 && own < now.Add(5*s.ProbeGap).UnixNano() && 2*count(other) >= int(s.calls.Load()) &&
+			count(func(p *place) bool { return p.late && other(p) }) > 0 {
 			owed, balanced = now, cmp.Or(balanced, now)
 			if now.Sub(balanced) >= shortNotice {
 				return false
 			}
 		} else if s.downloads.Load() > 0 {
 			owed, busy = now, now
-		} else if s.callPlaces.has(func(p *place) bool { return !p.late }) {
+		} else if count(func(p *place) bool { return !p.late }) > 0 {
 			owed = now
 		}
 		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
@@ -94,7 +94,7 @@ func (s *server) noteHost(host string) (other bool) {
 	plain := func(s string) string { return strings.TrimSuffix(strings.TrimSuffix(s, ":443"), ":80") }
 	other = s.Name != "" && !strings.EqualFold(plain(host), plain(s.Name))
 	if now := time.Now().UnixNano(); !other {
-		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+int64(s.ProbeGap*2/3), now+int64(100*s.ProbeGap)))
+		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+int64(s.ProbeGap*2/3), now+int64(12*s.ProbeGap)))
 	}
 	return other
 }
@@ -105,8 +105,7 @@ func (s *server) sendsAway(from *socket) bool {
 	return s.leaving.Err() != nil && (s.closed.Load() || !from.late && !s.hurried.Load())
 }
 
-// awaitIdle returns once no call is in progress, or at the deadline. While clients are connected, there must have
-// been none for the given time.
+// awaitIdle returns at the deadline, or once no call is left: for the given time, if clients are connected.
 func (s *server) awaitIdle(deadline time.Time, quiet time.Duration) {
 	for busy := time.Now(); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if s.calls.Load()+s.downloads.Load() > 0 {

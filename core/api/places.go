@@ -132,14 +132,15 @@ func (p *place) compare() {
 	}
 }
 
-func (ps *places) has(wanted func(*place) bool) bool {
+func (ps *places) count(wanted func(*place) bool) (n int) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	e := ps.all.held.Front()
-	for e != nil && !wanted(e.Value.(*place)) {
-		e = e.Next()
+	for e := ps.all.held.Front(); e != nil; e = e.Next() {
+		if wanted(e.Value.(*place)) {
+			n++
+		}
 	}
-	return e != nil
+	return n
 }
 
 // giveUp frees p's place, unless it has none.

@@ -174,3 +174,20 @@ func TestALinksOnlyGatewayWaitsForItsOldAnswersAndNotForNewOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestOneStreamUnderAnotherNameDoesNotCloseALinkWithOthersOpen(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--taps=2")
+		const alias = "http://127.0.0.3:80"
+		c.Redirect(alias, c.Node("tap-0").Public)
+		go c.Post("tap-0", bubble.Request("Another customer's", 350, true))
+		time.AfterFunc(10*time.Second, func() { c.Post(alias, bubble.Request("A stranger's", 200, true)) })
+		answered := make(chan bubble.Answer, 1)
+		time.AfterFunc(28*time.Second, func() { answered <- c.Post("tap-0", short) })
+		stopDuring(t, c, "tap-0")
+		if a := <-answered; !a.Whole() {
+			t.Errorf("a customer got status %d", a.Status)
+		}
+	})
+}
