@@ -99,7 +99,7 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 		// With no share declared for serving, a cheat can leave the same record, so the grade may be over budget.
 		for _, serving := range []int{0, 100} {
 			t.Run(fmt.Sprint(name, ", serving ", serving), func(t *testing.T) {
-				if name == "beyond the cap" || serving > 0 && name != "seeds" {
+				if name == "beyond the cap" || serving == 0 && name != "seeds" {
 					longtest.Only(t)
 				}
 				bubble.Test(t, func(t *testing.T) {
