@@ -66,6 +66,8 @@ func (d *decider) checkProposal(ctx context.Context, f *evidence.Certificate) er
 		return err
 	case data.Archive != nil:
 		return d.checkBundle(ctx, state, data.Archive)
+	case f.Slot.Matter == evidence.Reveals && !d.guard.mayReveal(state):
+		return fmt.Errorf("%w: most replicas have restarted, and must first hear from two checkers", rules.ErrNotYet)
 	}
 	return d.holdOpenings(ctx, f.Slot.Epoch, data.Openings)
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // A reminder proves how far the seals had come, and nothing of the facts since. So the offices and the checkers get
@@ -22,7 +24,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	if len(given.GetFacts()) > 0 && s.local().AwaitsVaults() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
-			return err != nil || !s.local().TakesSpare(f, caller.Role)
+			return err != nil || !s.local().TakesSpare(f, caller.Role, s.guard.mayReveal(s.local()))
 		})
 		if err := s.copier.savePage(ctx, caller.Name, facts); err != nil {
 			return nil, err
@@ -32,6 +34,15 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 		return nil, nil
 	}
 	return &pb.Spares{Cursor: s.cursorAt(0), Owed: true}, nil
+}
+
+// mayReveal reports whether this replica may endorse reveals. After a cold start it first hears two checkers. Any
+// verdict that it has forgotten has the vote of one of those, which brings its copy.
+func (g *guard) mayReveal(state rules.State) bool {
+	silent := slices.DeleteFunc(state.Accord.Names(wire.Checker), func(name string) bool {
+		return !state.AwaitsVaults() || !state.HasReminded(name) || g.wait.Load().said(name).Heard
+	})
+	return !state.AwaitsReminders() && len(silent) < 2
 }
 
 // listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice

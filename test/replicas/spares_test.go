@@ -93,3 +93,47 @@ func TestARestoreReversesNoVerdictOfAnUnsettledEpoch(t *testing.T) {
 		bubble.Eventually(t, "the bundle", func() bool { return c.Progress().Frozen >= 1 })
 	})
 }
+
+// Only the two checkers that voted have copies, and they start last.
+func TestRestoredReplicasAwaitTheCopiesOfACheckerThatVoted(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=40", "--epoch=10s", "--deadline=15s",
+			"--cheat=other-model=0.6", "--cheat=withhold=0.4", "--policy=probe=1000h")
+		c.Chat(40)
+		time.Sleep(3 * time.Second)
+		c.Kill("office", "checker-0")
+		c.WaitSealed(1)
+		restore := c.backUpAll("replica")
+		c.Restart("office")
+		bubble.Eventually(t, "the draw", func() bool { return c.Progress().Drawn > 0 })
+		c.Kill("office")
+		time.Sleep(7 * time.Second)
+		before := c.Epochs()[0].Verdicts()
+		c.Kill("vault", "tap", "checker")
+		restore()
+		c.Restart("replica", "tap", "office", "checker-0")
+		time.Sleep(6 * time.Second)
+		c.Restart("checker-1")
+		time.Sleep(4 * time.Second)
+		if after := c.Epochs()[0].Verdicts(); after != before || before.Mismatch == 0 {
+			t.Fatalf("the verdicts were %+v, and are %+v", before, after)
+		}
+	})
+}
+
+func TestNoRevealIsMissedWhileTheReplicasAwaitCheckersCopies(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=4s", "--deadline=3s", "--policy=probe=1000h")
+		c.Chat(4)
+		time.Sleep(2 * time.Second)
+		c.Kill("office", "checker-1", "checker-2")
+		c.WaitSealed(1)
+		c.Kill("replica")
+		c.Restart("replica", "office")
+		time.Sleep(30 * time.Second)
+		c.Restart("checker-1", "checker-2")
+		c.WantClean()
+	})
+}

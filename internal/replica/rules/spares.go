@@ -46,12 +46,13 @@ func (s State) LastFailing(counts *VoteCountCache) uint64 {
 }
 
 // TakesSpare reports whether a replica should take a copy back from a node of a role, after a cold start.
-func (s State) TakesSpare(f wire.Fact, role wire.Role) bool {
+// mayReveal says that it may be deciding batches of reveals again.
+func (s State) TakesSpare(f wire.Fact, role wire.Role, mayReveal bool) bool {
 	c, _ := f.(*evidence.Certificate)
 	switch {
 	case evidence.AuditedEpoch(f) == 0: // A later timesheet would pass for that of another seal.
 		return evidence.NeedsSpare(f, role) && (c == nil || !c.IsTimesheet() || c.Slot.Epoch <= s.LastSealed())
-	case !s.AwaitsReminders(): // It may be deciding the slot again.
+	case mayReveal:
 		return false
 	case c == nil:
 		return true
