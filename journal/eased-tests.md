@@ -18,7 +18,10 @@ An independent reading of c5d421db found tests that had been eased, deleted or l
 | Five of the explorer's tests had 4 to 20 seeds, and runs with engines only chats | Each has 100, and the other APIs are back. The further seeds have not yet run |
 | An idle cluster could make 200 calls of `Saved` a second, from 120 | It makes 121 to 124. The limit is 135 |
 | Six probes could wake twelve servers, from six | One run in 462 woke seven. The limit is eight |
-| The soak deleted the text of answers that were still open | It waits until no exchange is open |
+| The soak deleted the text of answers that were still open | It waits until no exchange is open. It then deleted the text of one that was still being padded, 16 s after its end, so the alarm and the misses were true. It now first waits until the vaults have pruned all large text. Its checks are unchanged |
+| The fake clock could stand still for only a minute of real time | That still holds for a deadlock. Work gets [five minutes of processor time](bugs/watchdog-takes-work-for-a-deadlock.md) |
+| A lone slow stream was expected to fail to fit its text's size | Deleted, since [no design can](bugs/quiet-links-store-more-than-their-text.md). The test that found the bug is unchanged, and passes |
+| Audited text with three shards left had to stop writes | Only text with none does, and a test of a whole cluster puts eight old disks back together |
 | The soak called `unproven` a violation | It allows that only past the window, and under a key that its own verifier finds replaced |
 | The twin of the pieces' encoder knew no notes | It has its own rules for them |
 | A fuzzer wanted `Covers` to check who signed a comment | It asks that of `CheckBodies`, and all else of both |
@@ -33,7 +36,7 @@ An independent reading compared the tests of 5fffa98d and 2c0875ed. It did not r
 |---|---|
 | Clients with seeds | It runs on default terms again, and with `serving_percent` too, as does the test of a burst. Only the grade on default terms differs from the old tests, which wanted amber for [a record that a cheat can leave too](rule-sets.md#open-requests) |
 | Filler's samples by work | The old ratio is checked again, on a seal's real samples. It fixed their number, under which no rule could pass. Only a rehearsal, with no volume, still has a fixed number |
-| Retiring an office | It asks the command's guard, not the ledger, and the long test uses `--force` |
+| Retiring an office | It asks the command's guard, not the ledger, and the long test uses `--force`. The ledger could promise no more, since an office can copy a new draw key anywhere |
 | An answer to what every server rejects | Only for servers that sign as our builds do. The old one, which never passed, was wrong: the same unsigned response can be a checker's own proxy's, and `TestEveryResponseEndsAsAnAnswerOrAClearError` demands that it convict nobody |
 | A link against the bare engine | For llama.cpp alone, it wants no log-probability of a token with no text. A link always streams from its engine, and that one streams none |
 | A hostile exporter, and replies that pass no tap | They want the fact reported, not prevented. The reading found the arguments for both sound. The first now also wants the dossier to be incomplete |

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/test/promises/rig"
 	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
@@ -67,14 +68,17 @@ func (r *run) agentLoad(ctx context.Context, open *sync.WaitGroup) {
 	}
 }
 
-// loneCall stops the load until the audit has caught up with it, and sends a conversation's first call. It returns that
-// conversation, and the epoch in which its text was born.
-func (f *fault) loneCall() (c conversation, born uint64) {
+// fallQuiet stops the load, and waits until the audit has caught up with it.
+func (f *fault) fallQuiet() {
 	f.quiet.Store(true)
 	sleep(f.ctx, 10*time.Second)                               // for the ordinary calls
 	for f.exchanging.Load() > 0 && sleep(f.ctx, time.Second) { // Heavy ones last for minutes, and each has a timeout.
 	}
 	f.awaitAudit(f.ctx)
+}
+
+// loneCall sends a conversation's first call. It returns that conversation, and the epoch in which its text was born.
+func (f *fault) loneCall() (c conversation, born uint64) {
 	born = f.awaitPruned(f.awaitPruned(0)+1) + 1
 	c = longConversation(f.rng)
 	f.send(f.ctx, c.call(0, 10))
@@ -92,13 +96,21 @@ func (f *fault) awaitPruned(epoch uint64) (pruned uint64) {
 
 // lostSources takes from every vault some text that no draw needs, and then repeats it. The gateways still know it.
 func (f *fault) lostSources() {
+	f.fallQuiet()
+	// An answer that has ended can be drawn while its tap pads it, for up to twice its time. Its renewals are large files.
+	const longestPadding = 15 * time.Minute
+	keepsSome := func(n *rig.Node) bool { return len(largeFiles(n, ".shards")) > 0 }
+	for began := time.Now(); time.Since(began) < longestPadding && sleep(f.ctx, time.Second); {
+		if !slices.ContainsFunc(f.rig.Role("vault"), keepsSome) {
+			break
+		}
+	}
 	c, _ := f.loneCall()
 	defer f.quiet.Store(false)
 	f.awaitPruned(f.history.published(time.Now()) + 2)
 	resume, start := f.stop(f.rig.Role("office"), syscall.SIGKILL), f.stop(f.rig.Role("vault"), syscall.SIGTERM)
 	for _, n := range f.rig.Role("vault") {
-		large, _ := filepath.Glob(filepath.Join(n.Data, "shards", "5*"))
-		for _, path := range large {
+		for _, path := range largeFiles(n, "") {
 			must(os.Remove(path))
 		}
 	}
@@ -110,8 +122,15 @@ func (f *fault) lostSources() {
 	f.awaitAudit(f.ctx)
 }
 
+// largeFiles returns the files in which a vault keeps large requests and renewals.
+func largeFiles(vault *rig.Node, suffix string) []string {
+	paths, _ := filepath.Glob(filepath.Join(vault.Data, "shards", "5*"+suffix))
+	return paths
+}
+
 // oldSources wipes four vaults in turn, while only a long call's recipe keeps its source.
 func (f *fault) oldSources() {
+	f.fallQuiet()
 	c, born := f.loneCall()
 	defer f.quiet.Store(false)
 	var long sync.WaitGroup
