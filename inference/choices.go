@@ -143,7 +143,7 @@ func StartTask(x *link.Exchange, emit func(*link.Piece), start func(*link.Exchan
 		var running []*backlog
 		for choice := range task.split(x) {
 			b := &backlog{grown: make(chan struct{}, 1)}
-			choice.Retrace = x.Retrace[min(j.metadata, len(x.Retrace)):]
+			choice.Retrace = x.Retrace[min(j.metadata+len(j.next.Metadata), len(x.Retrace)):]
 			alone := len(choice.Retrace) > 0 // Only its end shows where the next choice's part begins.
 			context.AfterFunc(ctx, start(choice, b.add))
 			running = append(running, b)

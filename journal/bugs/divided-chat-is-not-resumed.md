@@ -6,8 +6,8 @@
 
 **Cause.** The second gateway must repeat the pieces that were committed. But the tap kept the batches behind an answer only for streams, since no other answer used to have pieces.
 
-**Fix.** It keeps them for every such answer.
+**Fix.** It keeps them for every such answer. A test of that fix still got 503 with eight choices: each retraced the first one's batches, since only emitted metadata was skipped. What waits to be emitted is now skipped too.
 
 **Cost.** A byte a token, while the call is open.
 
-**Test.** `TestALargeUnstreamedChatOutlivesItsGatewayBetweenTwoPieces`, and in the long tier `TestDividedAnswersKeepToTheProtocolThroughHangUpsSlowVaultsAndALostGateway`.
+**Test.** `TestEachChoiceOfAnUnstreamedAnswerRetracesItsOwnBatches`, `TestALargeUnstreamedChatOutlivesItsGatewayBetweenTwoPieces`, and in the long tier `TestDividedAnswersKeepToTheProtocolThroughHangUpsSlowVaultsAndALostGateway`.
