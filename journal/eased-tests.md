@@ -53,4 +53,5 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 | Clocks go back during an outage | Still only for machines that know their age. If every machine has booted again, and its clock has lost just the outage, no replica has any input that differs from a quick restart. `TestCheckersClocksShowAnOutageThatTheReplicasLost` has that case |
 | A stream is stored and replayed once | It raced, in 2 runs of 120: a reading waits for the verdicts only of earlier votes. It reads once more |
 | A moved tap leaves within half a second | It raced, in 9 runs of 100: an answer under way gets a second, and a probe could be one. It has no probes, and the same limit |
+| A seal waits for a witness after a cold start | **Weaker.** It opens a lane first, since [no witness holds up a first start](bugs/witness-blocks-the-first-seal.md) |
 | Upgrades | Two clusters run at once, and not three: see [slow replicas](bugs/slow-replicas-stop-the-taps.md) |
