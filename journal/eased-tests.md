@@ -7,7 +7,7 @@ An independent reading of c5d421db found tests that had been eased, deleted or l
 | The test of a lost lane accepted the loss | It wants the answer sealed, since [taps send records again](taking-records-back.md). A tap's last second is a known issue |
 | A restart behind HAProxy got 150 s, from 120 | Kept. The longest answer takes 63.5 s, and an HTTP/1.1 connection may bring two. It still has no recorded pass |
 | The test of an overloaded audit wants the links to stop | Kept, for [its reasons](bugs/overloaded-audit-stops-service.md). No test shows that 500 samples a second can be kept up |
-| An upgrade could certify 50 timesheets a second, from 100 | Restored, and not yet run |
+| An upgrade could certify 50 timesheets a second, from 100 | Restored, and it passes |
 | The liar's run checked only single gaps | It also compares a link's whole charge with the most that one honest replica signed. Readers drop old watches, so the test sees them as they are signed |
 | Replacing a key of every role could stop the seals | `enact` refuses that without `--force` |
 | Long jobs passed by skipping | `.ci/long` needs root, and fails a job that wants more cores than there are |
