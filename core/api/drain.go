@@ -67,8 +67,8 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
-		own := s.ownAhead.Load() // If not even probes use the name, a proxy replaces it.
-		if own > 0 && own < now.Add(5*s.ProbeGap).UnixNano() && 2*count(other) >= int(s.calls.Load()) &&
+		own := time.Duration(s.ownAhead.Load() - now.UnixNano()) // If not even probes use the name, a proxy replaces it.
+		if -15*s.ProbeGap < own && own < 5*s.ProbeGap && 2*count(other) >= int(s.calls.Load()) &&
 			count(func(p *place) bool { return p.late && other(p) }) > 0 {
 			owed, balanced = now, cmp.Or(balanced, now)
 			if now.Sub(balanced) >= shortNotice {
