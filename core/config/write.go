@@ -4,18 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 )
-
-// Create durably writes v to a new TOML file. It fails if the file exists.
-func Create(path string, v any, mode os.FileMode) error {
-	if _, err := os.Lstat(path); err == nil {
-		return &os.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
-	}
-	return Replace(path, v, mode) // A failure leaves nothing in the way of another try.
-}
 
 // Replace is [ReplaceFile] for a TOML file.
 func Replace(path string, v any, mode os.FileMode) error {

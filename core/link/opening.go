@@ -25,11 +25,8 @@ func (o *Opening) Hashes(a *wire.Accord) Hashes {
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
 func (o *Opening) Opens(a *wire.Accord, sample wire.Sample, r *wire.Record) bool {
-	if o.Answer.checkWhole() != nil {
-		return false
-	}
 	digest, ok := Committed(sample, r, o.Leaves)
-	return ok && digest == o.Hashes(a).Digest(r.Nonce)
+	return ok && o.Answer.checkWhole() == nil && digest == o.Hashes(a).Digest(r.Nonce)
 }
 
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.

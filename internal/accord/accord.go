@@ -92,7 +92,7 @@ func LoadTerms(path string) (t wire.Terms, err error) {
 }
 
 // Save writes terms to a file that must not exist yet.
-func Save(path string, t wire.Terms) error { return config.Create(path, t, 0o644) }
+func Save(path string, t wire.Terms) error { return CreateFile(path, t, 0o644) }
 
 // LoadModel reads a file that holds one model's name and profile. It does not validate them.
 func LoadModel(path string) (m wire.Model, err error) {
@@ -101,7 +101,7 @@ func LoadModel(path string) (m wire.Model, err error) {
 }
 
 // SaveModel writes a model's name and profile to a file that must not exist yet.
-func SaveModel(path string, m wire.Model) error { return config.Create(path, m, 0o644) }
+func SaveModel(path string, m wire.Model) error { return CreateFile(path, m, 0o644) }
 
 // SetPolicy changes one field of a policy. The setting names the field by its TOML key, as in
 // "grace=5s".

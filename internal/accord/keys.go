@@ -28,7 +28,7 @@ func keep(s *config.Secrets, earlier []wire.Key) {
 }
 
 // SaveSecrets writes a key file, which must not exist yet.
-func SaveSecrets(s config.Secrets, path string) error { return config.Create(path, s, 0o600) }
+func SaveSecrets(s config.Secrets, path string) error { return CreateFile(path, s, 0o600) }
 
 // NewSecret returns 32 random bytes.
 func NewSecret() (k wire.Key) {

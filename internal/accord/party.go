@@ -151,7 +151,7 @@ func ShareOpeningKey(dir string, checkers []string, previous config.Secrets) err
 			return err
 		}
 	}
-	write := config.Create
+	write := CreateFile
 	_, err = os.Lstat(filepath.Join(dir, openingName+".age"))
 	if previous.Opening != (wire.Key{}) || errors.Is(err, fs.ErrNotExist) { // An earlier run may have been cut short.
 		write = config.Replace

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -14,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/checker/kept"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -22,18 +21,14 @@ import (
 // If every replica loses an opening, the vaults hand it in again, but a cheat's would not. So a checker keeps each
 // opening that it has not found to match, still encrypted, until its epoch is archived.
 
-const (
-	keptFolder   = "openings"
-	keptName     = "%010d-%x" // an epoch and a blob's hash
-	restoreEvery = 2 * time.Second
-)
+const restoreEvery = 2 * time.Second
 
 // keepUnlessMatched saves a blob, unless its rulings are all matches. It has none if the replay failed.
 func (c *checker) keepUnlessMatched(r *wire.Reveal, blob []byte, rs rulings) {
 	if len(rs) > 0 && !slices.ContainsFunc(rs, func(r ruling) bool { return r.reason != evidence.Replayed }) {
 		return
 	}
-	folder, name := nodedisk.Of(c.self, keptFolder), fmt.Sprintf(keptName, r.Epoch, r.Blob[:])
+	folder, name := nodedisk.Of(c.self, kept.Folder), kept.Name(r.Epoch, r.Blob[:])
 	if _, err := folder.Size(name); err == nil {
 		return
 	}
@@ -44,7 +39,7 @@ func (c *checker) keepUnlessMatched(r *wire.Reveal, blob []byte, rs rulings) {
 
 // restoreOpenings gives the replicas those kept openings that they have lost, and deletes the rest in time.
 func (c *checker) restoreOpenings(ctx context.Context) {
-	folder := nodedisk.Of(c.self, keptFolder)
+	folder := nodedisk.Of(c.self, kept.Folder)
 	for replicas := ledger.NewWary(c.self); sleep.Beat(ctx, restoreEvery); replicas.AskAnother() {
 		names, _ := folder.List() // After any error, the next round tries again.
 		if len(names) == 0 {
@@ -52,7 +47,7 @@ func (c *checker) restoreOpenings(ctx context.Context) {
 		}
 		archived, _ := replicas.LastArchived(ctx)
 		for _, name := range names {
-			if name < fmt.Sprintf(keptName, archived+1, "") {
+			if name < kept.Name(archived+1, nil) {
 				_ = folder.Remove(name)
 			}
 		}
@@ -60,7 +55,7 @@ func (c *checker) restoreOpenings(ctx context.Context) {
 			return r.Lost(ctx, new(pb.Empty))
 		})
 		for _, o := range lost.GetOpenings() {
-			blob, _ := disk.ReadFile(folder, fmt.Sprintf(keptName, o.Epoch, o.Hash))
+			blob, _ := disk.ReadFile(folder, kept.Name(o.Epoch, o.Hash))
 			if hash := sha256.Sum256(blob); slices.Equal(hash[:], o.Hash) {
 				if _, err := replicas.Reveal(ctx, o.Epoch, quorum.Opening{Index: o.Index, Blob: blob}); err != nil {
 					break
@@ -68,12 +63,4 @@ func (c *checker) restoreOpenings(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// KeptOpenings matches the files in a checker's data folder that hold such openings, and not their drafts.
-var KeptOpenings = keptFolder + "/*-" + strings.Repeat("[0-9a-f]", 2*sha256.Size)
-
-// IsIntact reports whether such a file still has the hash that is in its name.
-func IsIntact(name string, blob []byte) bool {
-	return strings.HasSuffix(name, fmt.Sprintf("%x", sha256.Sum256(blob)))
 }

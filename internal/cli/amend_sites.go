@@ -72,7 +72,7 @@ func (c accordTermsCmd) runForSites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return config.Create(c.Out, shared, 0o644)
+	return accord.CreateFile(c.Out, shared, 0o644)
 }
 
 func (c accordProposeCmd) runForSites(ctx context.Context) error {

@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/checker/kept"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -123,8 +123,8 @@ func (c fsckCmd) checkOtherFiles(a *wire.Accord) (rows []fsckRow) {
 		}
 		return nil
 	})
-	check("openings", checker.KeptOpenings, func(name string, data []byte) error {
-		if !checker.IsIntact(name, data) {
+	check("openings", kept.Pattern, func(name string, data []byte) error {
+		if !kept.IsIntact(name, data) {
 			return errors.New("this spare copy is damaged, and goes once its epoch is archived")
 		}
 		return nil

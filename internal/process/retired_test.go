@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -24,7 +25,7 @@ func TestARetiredNodeThatMustNotExitIsReadyUntilItsAccordChanges(t *testing.T) {
 	var f process.Flags
 	f.Accord, f.Key, f.Data = filepath.Join(dir, "accord.toml"), filepath.Join(dir, "key"), filepath.Join(dir, "data")
 	ports, err := cluster.FreePorts(1)
-	if err := errors.Join(err, config.UpdateAccord(f.Accord, c.Accord), config.Create(f.Key, c.Secrets["gateway-0"], 0o600), os.Mkdir(f.Data, 0o700)); err != nil {
+	if err := errors.Join(err, config.UpdateAccord(f.Accord, c.Accord), accord.CreateFile(f.Key, c.Secrets["gateway-0"], 0o600), os.Mkdir(f.Data, 0o700)); err != nil {
 		t.Fatal(err)
 	}
 	retire := func(context.Context, *node.Self) error { return node.ErrRetired }
