@@ -227,7 +227,6 @@ Where a later entry replaced all or part of one, the answer says so.
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
 | [eased-tests](eased-tests.md) | What became of the tests that had been eased? | Most are strict again, and the rest were checked |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after c5d421db cost? | A little disk, and no delay beyond the noise |
-| [untried-leads](untried-leads.md) | What might the latest fixes have broken? | Ten leads from reading, none yet run |
 
 ## Where the system departs from the first plan
 

@@ -153,3 +153,13 @@ The gate took 13 minutes on 32 cores, of which the README's command took 578 s b
 A third run, of the same code, failed two tests that had passed twice. Neither is mended.
 `TestTheAuditMovesAndLinksServeOnSlowDisks` had one request refused with 503, after 60 s.
 `TestStatusNamesGatewaysWhileTheirIdleWorkerIsDown` still saw a gateway named after its worker was back. Only a finished unit clears that state, so it probably stays on a gateway that gets no more seeds.
+
+## The gate on a slow host
+
+At `fda4d767` the gate took 2,192 s, where the same code had taken 923 s, and ten tests failed. Nothing measured the host meanwhile. Two failures were faults of the product: [taps stopped beside slow replicas](bugs/slow-replicas-stop-the-taps.md), and [a divided chat ended its connection](bugs/divided-chat-ends-its-connection.md). Two were races in tests. The logs suggest that the other six were short of processor time.
+
+The gate's stages had run side by side, so real clusters shared the machine with the race detector and the compiler. Now it compiles first, and the race detector waits for the ordinary tests.
+
+`TestThreeThousandSamplesCatchOneInAThousand` passed at that commit, in 332 s on 32 shared cores: it caught the cheat in 96 epochs of 100.
+
+The soak's hour, at a later commit, failed after 23 minutes and 187 faults. Its scenario `lost-sources` seems to have deleted an answer that was still being padded. The scenario is [changed](eased-tests.md), and the hour has not run again.

@@ -495,6 +495,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Overloaded vaults repeated each other's work](overloaded-vaults-repeat-work.md)
 - [A power cut while a tap saved spare openings lost those that it had saved before](power-cut-loses-saved-spares.md)
 - [A checker that restarted gave up before its term was over](restart-shortens-give-up.md)
+- [After a restore amid its reveals, an epoch never settled](restore-amid-reveals-sticks.md)
 - [A vault that was slow to read a draw never revealed it](slow-draw-never-read.md)
 - [Behind one epoch that could not be archived, lost openings were neither reported nor mended](spares-withheld-behind-a-stuck-epoch.md)
 - [A disk that was filled to the last block freed no openings](sweep-needs-a-sync.md)
@@ -676,6 +677,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A case's replies were not counted as signalling](replies-were-not-counted.md)
 - [A Response failed OpenAI's schema](responses-failed-the-schema.md)
 - [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
+- [Under a schedule, an echo of several prompts had wrong running counts](scheduled-echoes-are-misbilled.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
@@ -854,6 +856,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Others
 
 - [A compliant standing advised "Ask the operator why", and did not say about what](advice-without-its-warning.md)
+- [A burst's finished answers waited for the whole queue](burst-waits-behind-a-check.md)
 - [The chart's pods had no headless Service, requested nothing, and had a fixed time to drain](chart-broke-kubernetes-conventions.md)
 - [Checkers gave up too soon, never, or worked only on closed epochs](checkers-queues.md)
 - [A node that started with a clock past 2157 stayed out of service after it was put right](clock-past-2157.md)
