@@ -18,6 +18,7 @@ const (
 type Note struct {
 	Ciphertext []byte
 	Deletes    wire.Hash // if there is no ciphertext, the Ref of the note that this one replaces
+	Record     []byte    // with Deletes, a ciphertext that says who deleted it
 	wire.Signed
 }
 
@@ -39,10 +40,11 @@ func (n *Note) Key() string { return "note/" + n.Ref().String() }
 
 func (n *Note) Body(c *canon.Coder) {
 	c.Bytes(&n.Ciphertext)
-	c.Require(len(n.Ciphertext) <= MaxNoteSize, "the note is too long")
 	if n.IsDeletion() {
 		n.Deletes.Code(c)
+		c.Bytes(&n.Record)
 	}
+	c.Require(len(n.Ciphertext)+len(n.Record) <= MaxNoteSize, "the note is too long")
 }
 
 // Verify checks that the office signed the note, with any key that it has had.

@@ -10,6 +10,8 @@
 | After a probe, send more on its connection | That changes the number of probes, from which readers bound how much traffic was only probes, in old periods too. |
 | **Let the next probe use the last one's connection, half of the time** | Chosen. Probes stay a Poisson process. A connection is kept for five seconds, as the libraries do, so none is lost unnoticed in a firewall. |
 
+curl also speaks HTTP/2, so [its frames are imitated too](bugs/front-picks-out-curl.md).
+
 Options are added to a request only if the tap's own parser and check of features take them. Probes are as large as customers' requests only where they are rare: with epochs of ten minutes or more.
 
 **What it costs.** One more library, in the checker alone. While a tap runs, something that takes over only new connections is seen a probe or two later.

@@ -37,7 +37,9 @@ type customer struct {
 	born      time.Time
 	headers   map[string]string // of its last request
 	transport *http.Transport
-	ownBytes  bool             // the connections are each a [libraryConn]
+	http2     *http.Transport // if not nil, connections are each a [libraryConn], and transport has only those in HTTP/1.1
+	inHTTP2   bool            // which of the two the link chose last
+	passed    atomic.Pointer[passedConn]
 	signed    *wire.Connection // the last statement, which a tap gives only in a connection's first response
 }
 
@@ -53,8 +55,7 @@ func newCustomer(base *http.Transport, link string, l *library) *customer {
 	if l.hello == "" || err != nil || via != nil && to.Scheme == "http" { // Such a proxy writes the request anew.
 		return c
 	}
-	c.ownBytes, c.transport.Proxy = true, nil
-	c.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+	connect := func(ctx context.Context) (*libraryConn, error) {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		conn, err := dialThrough(ctx, base, via, addressOf(to))
@@ -63,32 +64,80 @@ func newCustomer(base *http.Transport, link string, l *library) *customer {
 		} else if to.Scheme == "http" {
 			return &libraryConn{Conn: conn}, nil
 		}
-		return l.shakeHands(ctx, conn, &utls.Config{ServerName: to.Hostname(), RootCAs: cmp.Or(base.TLSClientConfig, new(tls.Config)).RootCAs})
+		return l.shakeHands(ctx, conn, &utls.Config{
+			ServerName: to.Hostname(), RootCAs: cmp.Or(base.TLSClientConfig, new(tls.Config)).RootCAs,
+			DynamicRecordSizingDisabled: true, // Only Go begins with short records.
+		})
 	}
+	c.transport.Proxy = nil
+	c.http2 = withCurlsHTTP2(c.transport)
+	c.transport.DialContext, c.http2.DialContext = c.dialFor(false, connect), c.dialFor(true, connect)
 	return c
+}
+
+// A passedConn is on its way from one of a customer's transports to the other. Only the handshake tells which is needed.
+type passedConn struct {
+	conn    *libraryConn
+	closing *time.Timer // whoever stops it owns conn
+}
+
+var errOtherProtocol = errors.New("the link chose the other version of HTTP")
+
+// dialFor returns the dialer of one of the customer's transports.
+func (c *customer) dialFor(http2 bool, connect func(context.Context) (*libraryConn, error)) func(
+	context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, _, _ string) (_ net.Conn, err error) {
+		var conn *libraryConn
+		if passed := c.passed.Swap(nil); passed != nil && passed.closing.Stop() {
+			conn = passed.conn
+		} else if conn, err = connect(ctx); err != nil {
+			return nil, err
+		}
+		if (conn.frames != nil) != http2 {
+			c.passed.Store(&passedConn{conn, time.AfterFunc(idleFor, func() { conn.Close() })})
+			return nil, errOtherProtocol
+		}
+		return conn, nil
+	}
+}
+
+func (c *customer) closeIdleConnections() {
+	c.transport.CloseIdleConnections()
+	if c.http2 != nil {
+		c.http2.CloseIdleConnections()
+	}
 }
 
 // RoundTrip implements [http.RoundTripper].
 func (c *customer) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !c.ownBytes {
+	if c.http2 == nil {
 		return c.transport.RoundTrip(r)
 	}
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return nil, err
 	}
-	request := c.library.write(r, body)
+	request := c.library.arrange(r, body)
 	var conn *libraryConn
 	r = r.Clone(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		conn = got.Conn.(*libraryConn)
-		conn.request.Store(&request)
+		conn.request.Store(request)
 	}}))
-	r.URL.Scheme, r.Body = "http", io.NopCloser(bytes.NewReader(body))
-	response, err := c.transport.RoundTrip(r)
-	if err == nil {
-		response.TLS = conn.state
+	r.URL.Scheme = "http"
+	for ; ; c.inHTTP2 = !c.inHTTP2 {
+		transport, try := c.transport, *r
+		if c.inHTTP2 {
+			transport = c.http2
+		}
+		try.Body = io.NopCloser(bytes.NewReader(body))
+		response, err := transport.RoundTrip(&try)
+		if err == nil {
+			response.TLS = conn.state
+		}
+		if !errors.Is(err, errOtherProtocol) {
+			return response, err
+		}
 	}
-	return response, err
 }
 
 // A libraryConn lets package http keep a connection and read its responses, though that can write neither a library's
@@ -97,12 +146,16 @@ type libraryConn struct {
 	net.Conn
 	state   *tls.ConnectionState // nil without TLS
 	binding *wire.Connection     // unsigned; nil before TLS 1.3
-	request atomic.Pointer[[]byte]
+	frames  *curlFrames          // nil in HTTP/1.1
+	request atomic.Pointer[libraryRequest]
 }
 
 func (c *libraryConn) Write(b []byte) (int, error) {
+	if c.frames != nil {
+		return len(b), c.frames.rewrite(b, c.request.Load())
+	}
 	if request := c.request.Swap(nil); request != nil {
-		if n, err := c.Conn.Write(*request); err != nil {
+		if n, err := c.Conn.Write(request.inHTTP1()); err != nil {
 			return min(n, len(b)), err
 		}
 	}
@@ -110,7 +163,7 @@ func (c *libraryConn) Write(b []byte) (int, error) {
 }
 
 // shakeHands begins TLS with the library's first message. It closes conn if that fails.
-func (l *library) shakeHands(ctx context.Context, conn net.Conn, config *utls.Config) (_ net.Conn, err error) {
+func (l *library) shakeHands(ctx context.Context, conn net.Conn, config *utls.Config) (_ *libraryConn, err error) {
 	defer func() {
 		if err != nil {
 			conn.Close()
@@ -137,10 +190,14 @@ func (l *library) shakeHands(ctx context.Context, conn net.Conn, config *utls.Co
 		return nil, err
 	}
 	state := secure.ConnectionState()
-	return &libraryConn{
+	own := &libraryConn{
 		Conn: secure, state: &tls.ConnectionState{PeerCertificates: state.PeerCertificates},
 		binding: api.ConnectionOf(state.Version, state.ExportKeyingMaterial),
-	}, nil
+	}
+	if state.NegotiatedProtocol == "h2" { // Only curl offers it.
+		own.frames = newCurlFrames(secure)
+	}
+	return own, nil
 }
 
 func addressOf(u *url.URL) string {
@@ -223,7 +280,7 @@ func (idle *idleCustomers) take(base *http.Transport, link string, d probeTempla
 	last, _ := idle.byKind.LoadAndDelete(kind)
 	c, _ := last.(*customer)
 	if c != nil && (rand.N(2) == 0 || time.Since(c.born) >= epoch) {
-		c.transport.CloseIdleConnections()
+		c.closeIdleConnections()
 		c = nil
 	}
 	if c == nil {

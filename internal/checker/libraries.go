@@ -15,7 +15,7 @@ import (
 // and Go's order of headers to the tap.
 
 // hellos has the first TLS record that each library sends, as captured from a listener on "localhost". They are of
-// Python 3.11 with OpenSSL 3.0, and of Node 20.
+// Python 3.11 and curl with OpenSSL 3.0, and of Node 20.
 //
 //go:embed hellos
 var hellos embed.FS
@@ -32,6 +32,7 @@ const (
 	onPython      = stainlessHost + "X-Stainless-Runtime: CPython\nX-Stainless-Runtime-Version: 3.11.7\n"
 	onNode        = stainlessHost + "X-Stainless-Runtime: node\nX-Stainless-Runtime-Version: v20.20.2\n"
 	httpxStart    = "Host:\nAccept-Encoding: gzip, deflate\nConnection: keep-alive\n"
+	curlStart     = "Host:\nUser-Agent:\nAccept: */*\n"
 	fetchStart    = "host:\nconnection: keep-alive\n"
 	fetchEnd      = "authorization:\ncontent-type:\naccept-language: *\nsec-fetch-mode: cors\n" +
 		"accept-encoding: gzip, deflate\ncontent-length:\n"
@@ -53,7 +54,9 @@ var libraries = []*library{
 		"Connection: keep-alive\nAuthorization:\nContent-Length:\nContent-Type:\n"},
 	{"OpenAI/Go 3.105.0", "", "Accept: application/json\nX-Stainless-Lang: go\nX-Stainless-Package-Version: 3.105.0\n" +
 		stainlessHost + "X-Stainless-Runtime: go\nX-Stainless-Runtime-Version: go1.26.8\n"},
-	{"curl/8.5.0", "", "Accept: */*\n"},
+	// curl sends headers in the order of its arguments.
+	{"curl/7.88.1", "curl.bin", curlStart + "Content-Type:\nAuthorization:\nContent-Length:\n"},
+	{"curl/7.88.1", "curl.bin", curlStart + "Authorization:\nContent-Type:\nContent-Length:\n"},
 }
 
 func openAIPython(async string) string {
@@ -81,11 +84,13 @@ func randomLibrary(api probeAPI) *library {
 	}
 }
 
-// libraryOf returns the library that a User-Agent names, in any version, or else one that adds nothing to package http.
+// libraryOf returns a library that a User-Agent names, in any version, or else one that adds nothing to package http.
 func libraryOf(agent string) *library {
 	unversioned := func(agent string) string { return strings.TrimRight(agent, "0123456789.") }
-	if i := slices.IndexFunc(libraries, func(l *library) bool { return unversioned(l.agent) == unversioned(agent) }); i >= 0 {
-		return libraries[i]
+	for _, i := range rand.Perm(len(libraries)) {
+		if unversioned(libraries[i].agent) == unversioned(agent) {
+			return libraries[i]
+		}
 	}
 	return new(library)
 }
@@ -99,17 +104,39 @@ func (l *library) addHeaders(h http.Header) {
 	}
 }
 
-// write returns a request in HTTP/1.1, as the library would send it.
-func (l *library) write(r *http.Request, body []byte) []byte {
+// A header is a name, in a library's case, and a value.
+type header struct{ name, value string }
+
+// A libraryRequest is a request as a library would send it.
+type libraryRequest struct {
+	method, path string
+	headers      []header // the first is Host
+	body         []byte
+}
+
+// arrange puts a request's headers in the library's order. Those that it does not list go before the length.
+func (l *library) arrange(r *http.Request, body []byte) *libraryRequest {
 	left := r.Header.Clone()
 	left.Set("Host", r.Host)
 	left.Set("Content-Length", strconv.Itoa(len(body)))
-	out := fmt.Appendf(nil, "%s %s HTTP/1.1\r\n", r.Method, r.URL.RequestURI())
-	for _, line := range slices.Concat(strings.Split(l.head, "\n"), slices.Sorted(maps.Keys(left))) {
-		if name, _, _ := strings.Cut(line, ":"); left.Get(name) != "" {
-			out = fmt.Appendf(out, "%s: %s\r\n", name, left.Get(name))
-			left.Del(name)
+	take := func(lines []string) (taken []header) {
+		for _, line := range lines {
+			if name, _, _ := strings.Cut(line, ":"); left.Get(name) != "" {
+				taken = append(taken, header{name, left.Get(name)})
+				left.Del(name)
+			}
 		}
+		return taken
 	}
-	return append(append(out, "\r\n"...), body...)
+	listed := take(strings.Split(l.head, "\n"))
+	length := slices.IndexFunc(listed, func(h header) bool { return strings.EqualFold(h.name, "Content-Length") })
+	return &libraryRequest{r.Method, r.URL.RequestURI(), slices.Insert(listed, length, take(slices.Sorted(maps.Keys(left)))...), body}
+}
+
+func (r *libraryRequest) inHTTP1() []byte {
+	out := fmt.Appendf(nil, "%s %s HTTP/1.1\r\n", r.method, r.path)
+	for _, h := range r.headers {
+		out = fmt.Appendf(out, "%s: %s\r\n", h.name, h.value)
+	}
+	return append(append(out, "\r\n"...), r.body...)
 }

@@ -1,15 +1,12 @@
 package checker
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -29,27 +26,4 @@ func TestABypassUnderTheOperatorsOwnProxyIsProved(t *testing.T) {
 		err = errors.New("it is unproven")
 	}
 	knownbug.Shows(t, err, "unproven")
-}
-
-func TestAProbeThatNamesCurlDoesNotShakeHandsLikeGo(t *testing.T) {
-	a, handshakes := newBench(t).Accord, make(chan string, 2)
-	link := httptest.NewUnstartedServer(http.NotFoundHandler())
-	link.TLS = &tls.Config{GetConfigForClient: func(h *tls.ClientHelloInfo) (*tls.Config, error) {
-		handshakes <- fingerprint(h)
-		return nil, nil
-	}}
-	link.StartTLS()
-	defer link.Close()
-	for _, agent := range []string{"curl/8", "OpenAI/Go 3"} {
-		c := newCustomer(link.Client().Transport.(*http.Transport), link.URL, libraryOf(agent))
-		s := &sender{accord: func() *wire.Accord { return a }}
-		if x := s.send(t.Context(), link.URL, probeTemplate{customer: c}, time.Minute); x.err != nil {
-			t.Fatal(x.err)
-		}
-	}
-	var err error
-	if curl, plain := <-handshakes, <-handshakes; curl == plain {
-		err = errors.New("it has Go's handshake")
-	}
-	knownbug.Shows(t, err, "Go's handshake")
 }

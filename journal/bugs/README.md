@@ -297,6 +297,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One fault during probes that outlasted the gap budget left coverage unconfirmed](fault-ends-very-long-probes.md)
 - [A forged receipt passed the probes if no complaint could be made of it](forged-receipt-for-lane-zero.md)
 - [A front could tell probes from customers](front-picks-out-probes.md)
+- [A front could tell probes from curl](front-picks-out-curl.md)
 - [A gateway's crashes left an honest operator's coverage unconfirmed](gateway-crashes-break-probes.md)
 - [A link that answers few streamed probes could keep its coverage](held-probes-never-count.md)
 - [A bypass that held its streams open was compliant](held-streams-hide-bypass.md)
@@ -776,6 +777,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [New violations arrived already acknowledged](new-violations-arrive-acknowledged.md)
 - [Two offices took a ninth reply](ninth-reply.md)
 - [A note could not be deleted, though it held a user's text](note-cannot-be-deleted.md)
+- [A deleted note came back when its form was sent again](note-returns-with-its-form.md)
+- [At the limit on notes, none could be deleted](notes-at-their-limit.md)
 - [An office could enact a roster that gave its place to a stranger](office-enacts-a-strangers-key.md)
 - [An office's outage used up the receipt window](office-outage-uses-up-the-window.md)
 - [An office could subtract its own traffic, and read an answer's length](office-subtracts-its-own-traffic.md)

@@ -2,6 +2,7 @@ package cases_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -42,17 +43,51 @@ func TestADeletedNoteLeavesEveryReplicaAndNoBackupBringsItBack(t *testing.T) {
 				defer cancel()
 				var held []evidence.Note
 				c.Ledger().FollowNotes(ctx, replica, time.Second, func(page []evidence.Note) { held = append(held, page...) })
-				return len(held) == 4 && len(slices.DeleteFunc(held, func(n evidence.Note) bool { return n.IsDeletion() })) == 2
+				return len(held) == 3 && len(slices.DeleteFunc(held, func(n evidence.Note) bool { return n.IsDeletion() })) == 1
 			})
 		}
-		restarted := cases.NewNotebook(c.As("office-0"))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		restarted.Run(ctx)
-		for _, b := range []*cases.Notebook{book, restarted} {
+		for _, b := range []*cases.Notebook{book, readBook(t, c)} {
 			if got := b.On(""); len(got) != 2 || got[0].Text != "harmless" || got[1].Author != "Bo" || b.Missing().Unreadable > 0 {
 				t.Errorf("the notes are %+v, and it lacks %+v", got, b.Missing())
 			}
+		}
+	})
+}
+
+// readBook returns the book of an office that has just started.
+func readBook(t *testing.T, c *bubble.Cluster) *cases.Notebook {
+	book := cases.NewNotebook(c.As("office-0"))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	book.Run(ctx)
+	return book
+}
+
+func TestADeletedNoteStaysAwayWhenItsFormIsSentAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=1m")
+		send := func(book *cases.Notebook, id, text string) (cases.Note, error) {
+			time.Sleep(time.Second)
+			return book.Add(t.Context(), cases.Note{Finding: "x", Author: "Ada", Text: text, ID: id, Time: time.Now()})
+		}
+		book, unaware := readBook(t, c), readBook(t, c)
+		added, _ := send(book, "form", "a user's text")
+		if _, err := book.Delete(t.Context(), added.Ref, evidence.Remark{Author: "Bo", Time: time.Now()}); err != nil {
+			t.Fatal(err)
+		}
+		for _, b := range []*cases.Notebook{book, readBook(t, c)} {
+			if _, err := send(b, "form", "a user's text"); !errors.As(err, new(cases.InvalidError)) {
+				t.Errorf("sending it again gave the error %v", err)
+			}
+		}
+		send(unaware, "form", "a user's text")
+		if got := readBook(t, c).On(""); len(got) != 1 || got[0].Author != "Bo" {
+			t.Errorf("the notes are %+v", got)
+		}
+		send(book, "another form", "a user's text")
+		send(book, "form", "corrected")
+		if got := readBook(t, c).On(""); len(got) != 3 || got[1].ID != "another form" {
+			t.Errorf("after two new ones, the notes are %+v", got)
 		}
 	})
 }

@@ -45,6 +45,14 @@ func (n *Note) tidy() error {
 	return err
 }
 
+// form returns a hash that is the same each time that the note is sent, or "" if it has no ID. A form's random ID salts it.
+func (n Note) form() string {
+	if n.ID == "" {
+		return ""
+	}
+	return wire.Hash(sha256.Sum256(fmt.Appendf(nil, "%x %x %x %x", n.ID, n.Finding, n.Author, n.Text))).String()
+}
+
 const (
 	formatVersion = 3
 	paddingStep   = 512 // so that a bare acknowledgement looks to a replica like a short remark

@@ -33,6 +33,7 @@ type Notebook struct {
 	mu         sync.Mutex
 	seen       map[wire.Hash]bool // by Ref; true if the note is counted as unreadable
 	notes      []Note             // oldest first
+	deleted    map[string]bool    // the forms of deleted notes; see [Note.form]
 	unread     []string           // the replicas whose notes have not all been read since the office started
 	unreadable int                // notes that the office signed, but cannot decrypt
 }
@@ -41,7 +42,7 @@ type Notebook struct {
 func NewNotebook(self *node.Self) *Notebook {
 	return &Notebook{
 		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
-		seen: map[wire.Hash]bool{}, unread: self.Accord().Names(wire.Replica),
+		seen: map[wire.Hash]bool{}, deleted: map[string]bool{}, unread: self.Accord().Names(wire.Replica),
 	}
 }
 
@@ -75,15 +76,17 @@ func (b *Notebook) markRead(replica string) {
 func (b *Notebook) insert(page ...evidence.Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for i := range page {
-		ref := page[i].Ref()
-		if page[i].IsDeletion() {
-			b.forget(ref)
+	for _, stored := range page {
+		isDeletion := stored.IsDeletion()
+		if isDeletion {
+			b.forget(stored.Deletes)
+			stored.Ciphertext = stored.Record // which is read as a note
 		}
+		ref := stored.Ref()
 		if _, seen := b.seen[ref]; seen {
 			continue
 		}
-		n, err := b.decrypt(&page[i])
+		n, err := b.decrypt(&stored)
 		n.Ref, b.seen[ref] = ref, err != nil
 		if err != nil {
 			if b.unreadable == 0 {
@@ -91,6 +94,9 @@ func (b *Notebook) insert(page ...evidence.Note) {
 			}
 			b.unreadable++
 			continue
+		}
+		if isDeletion {
+			b.deleted[n.ID], n.ID = n.ID != "", traceID
 		}
 		b.notes = append(b.notes, n)
 	}
@@ -111,12 +117,14 @@ func (b *Notebook) Add(ctx context.Context, n Note) (Note, error) {
 	if n.ID == traceID {
 		return n, InvalidError("That id is reserved.")
 	}
-	return b.add(ctx, n)
-}
-
-func (b *Notebook) add(ctx context.Context, n Note) (Note, error) {
 	if err := n.tidy(); err != nil {
 		return n, err
+	}
+	b.mu.Lock()
+	deleted := b.deleted[n.form()]
+	b.mu.Unlock()
+	if deleted {
+		return n, InvalidError("That note was saved, and has since been deleted.")
 	}
 	stored := b.encrypt(n)
 	if err := b.ledger.Save(ctx, stored); err != nil {
@@ -128,7 +136,7 @@ func (b *Notebook) add(ctx context.Context, n Note) (Note, error) {
 }
 
 // Delete replaces a note, and any repeats of it, with one that says who deleted it. It returns that one, whose author and
-// time are those of by. After an error it is safe to call it again.
+// time are those of by. It needs no room for another note. After an error it is safe to call it again.
 func (b *Notebook) Delete(ctx context.Context, ref wire.Hash, by evidence.Remark) (Note, error) {
 	copies := b.copiesOf(ref)
 	if len(copies) == 0 {
@@ -138,19 +146,28 @@ func (b *Notebook) Delete(ctx context.Context, ref wire.Hash, by evidence.Remark
 	if gone.ID == traceID {
 		return Note{}, InvalidError("The record of a deletion cannot be deleted.")
 	}
-	trace, err := b.add(ctx, Note{
+	trace := Note{
 		Finding: gone.Finding, Time: by.Time, Author: by.Author, Verified: by.Verified, ID: traceID,
 		Text: fmt.Sprintf("Deleted the note %.8s, of %s UTC.", ref, gone.Time.Format(time.DateTime)),
-	})
-	for i := 0; i < len(copies) && err == nil; i++ {
-		deletion := &evidence.Note{Deletes: copies[i].Ref}
-		b.self.Sign(deletion)
-		err = b.ledger.Save(ctx, deletion)
-		if err == nil {
-			b.insert(*deletion)
-		}
 	}
-	return trace, err
+	if err := trace.tidy(); err != nil {
+		return trace, err
+	}
+	for i, n := range copies {
+		record := trace
+		record.ID = n.form()
+		stored := b.encrypt(record)
+		if i == 0 { // The others' records only repeat this one.
+			trace.Ref = stored.Ref()
+		}
+		deletion := &evidence.Note{Deletes: n.Ref, Record: stored.Ciphertext}
+		b.self.Sign(deletion)
+		if err := b.ledger.Save(ctx, deletion); err != nil {
+			return trace, err
+		}
+		b.insert(*deletion)
+	}
+	return trace, nil
 }
 
 // copiesOf returns a note with all its repeats, and that note last.
@@ -184,14 +201,17 @@ func (b *Notebook) On(prefix string) []Note {
 	return notes
 }
 
-// originals returns, for each note, the index of the one that it repeats, or else its own. The caller holds b.mu.
+// originals returns, for each note, the index of the one that it repeats, or else its own. That is -1 if it repeats a
+// deleted one, which an office can save before it has read the deletion. The caller holds b.mu.
 func (b *Notebook) originals() []int {
 	originals := make([]int, len(b.notes))
 	sent, latest := map[Note]int{}, map[string]int{} // those with an ID, less their time; each author's last
 	for i, n := range b.notes {
 		timeless := n
 		timeless.Time, timeless.Ref = time.Time{}, wire.Hash{}
-		if first, ok := sent[timeless]; ok && n.ID != "" {
+		if len(b.deleted) > 0 && b.deleted[n.form()] {
+			originals[i] = -1
+		} else if first, ok := sent[timeless]; ok && n.ID != "" {
 			originals[i] = first
 		} else if last, ok := latest[n.Author]; ok && n.repeats(b.notes[last]) {
 			originals[i] = last

@@ -29,6 +29,7 @@ type replica struct {
 	mu      sync.Mutex
 	notes   [][]byte
 	refuses bool
+	onlyOne bool // its limit on notes is 1
 	asked   int
 }
 
@@ -39,7 +40,8 @@ func (r *replica) Status(context.Context, *pb.StatusRequest) (*pb.Progress, erro
 func (r *replica) Save(_ context.Context, req *pb.Submission) (*pb.Results, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.refuses {
+	key := func(note []byte) string { return must(evidence.ParseFact(note)).Key() }
+	if r.refuses || r.onlyOne && len(r.notes) > 0 && key(r.notes[0]) != key(req.Facts[0]) {
 		return nil, status.Error(codes.InvalidArgument, "no")
 	}
 	if !slices.ContainsFunc(r.notes, func(note []byte) bool { return slices.Equal(note, req.Facts[0]) }) {
@@ -265,4 +267,20 @@ func TestDeletingANoteTakesOnlyTheRepeatsThatItHides(t *testing.T) {
 	if !slices.Equal(taken, []int{3, 1, 1}) {
 		t.Errorf("deleting each note that is shown would take %v", taken)
 	}
+}
+
+func TestANoteCanBeDeletedThoughTheReplicasTakeNoMore(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serve(t, c, &replica{onlyOne: true}, &replica{onlyOne: true}, &replica{onlyOne: true})
+		b := NewNotebook(c.Self("office-0"))
+		added := must(b.Add(t.Context(), remark("a user's text")))
+		if _, err := b.Add(t.Context(), remark("another")); err == nil {
+			t.Fatal("the replicas are not full")
+		}
+		_, err := b.Delete(t.Context(), added.Ref, evidence.Remark{Author: "Bo", Time: time.Now()})
+		if got := b.On(""); err != nil || len(got) != 1 || got[0].Author != "Bo" {
+			t.Errorf("after the error %v, the notes are %+v", err, got)
+		}
+	})
 }
