@@ -226,6 +226,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [newcomer](newcomer.md) | Do the documents alone suffice to read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [stranger](stranger.md) | What does a first reading get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
 | [eased-tests](eased-tests.md) | What became of the tests that had been eased? | Most are strict again, and the rest were checked |
+| [promises-reviewed](promises-reviewed.md) | Which weakened promises are back, and which documents disagreed? | The first five never changed. Each other has an answer |
+| [why-the-limits-stay](why-the-limits-stay.md) | Is each limit one that no design removes? | Six were bugs, and are now known issues |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after c5d421db cost? | A little disk, and no delay beyond the noise |
 
 ## Where the system departs from the first plan

@@ -46,4 +46,4 @@ Doing without the office is worse still. An operator with a mismatch on its way 
 
 ## What remains
 
-With one stolen key of a replica or a checker in force, there is no margin for a second. [The limits](../docs/limits.md) say who can refuse. If a treaty wants a refusal overruled, the fitting change is a named arbiter as a third signer, with any two sufficing. That is a choice of whom to trust, which the parties have not made.
+With one stolen key of a replica or a checker in force, there is no margin for a second. [The known issues](../docs/known-issues.md) say who can refuse. If a treaty wants a refusal overruled, the fitting change is a named arbiter as a third signer, with any two sufficing. That is a choice of whom to trust, which the parties have not made.

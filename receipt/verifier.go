@@ -58,8 +58,8 @@ type Config struct {
 	Console string
 
 	// AccordID pins the accord by its identity, 64 hexadecimal digits that never change. Get them from somebody whom
-	// you trust, and never from the operator. Then the console cannot make a false receipt pass.
-	// It is required, unless Accord is set.
+	// you trust, and never from the operator. Then the console cannot make a false receipt pass,
+	// unless it hides that a stolen key was replaced. It is required, unless Accord is set.
 	AccordID string
 
 	// Accord is a copy that you trust already. It pins the accord as AccordID does.

@@ -24,7 +24,7 @@ type PlanFlags struct {
 	Samples        uint32        `default:"${byEpoch=200}" placeholder:"N" help:"Samples to draw from an epoch of that length (default: 200, or for \"accord assemble\" 3,000 an hour)."`
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion. \"accord assemble\" requires it, since filler could otherwise dilute them."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
-	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
+	MaxSamples     uint32        `placeholder:"N" help:"The samples that an epoch's traffic may call for. Taps answer 429 to more. One huge answer can still take the policy's headroom times as many (default: 32 times --samples)."`
 	Deadline       time.Duration `default:"${byEpoch=10s}" placeholder:"DURATION" help:"Time that the operator has to reveal an epoch's samples (default: 10s, or for \"accord assemble\" 2m, and 10m in an epoch of an hour)."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them."`

@@ -111,6 +111,17 @@ func TestASecondGenesisOnEveryReplicaHidesNoLossInTheFirstEpoch(t *testing.T) {
 
 // inventFounders puts so many random ids in place of the founders in a replica's answers.
 func inventFounders(n int) rpc.Hooks {
+	return editAnswers(func(answer *lanepb.Answer) {
+		if len(answer.GetFounders()) > 0 {
+			answer.Founders = nil
+			for range n {
+				answer.Founders = append(answer.Founders, uint64(rand.Uint32())) // These sort first.
+			}
+		}
+	})
+}
+
+func editAnswers(edit func(*lanepb.Answer)) rpc.Hooks {
 	return rpc.Hooks{Service: func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
 		lying := *service
 		lying.Methods = slices.Clone(service.Methods)
@@ -119,11 +130,8 @@ func inventFounders(n int) rpc.Hooks {
 				s any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor,
 			) (any, error) {
 				reply, err := m.Handler(s, ctx, read, next)
-				if answer, _ := reply.(*lanepb.Answer); len(answer.GetFounders()) > 0 {
-					answer.Founders = nil
-					for range n {
-						answer.Founders = append(answer.Founders, uint64(rand.Uint32())) // These sort first.
-					}
+				if answer, ok := reply.(*lanepb.Answer); ok {
+					edit(answer)
 				}
 				return reply, err
 			}
