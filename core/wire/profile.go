@@ -116,7 +116,7 @@ var TaskFeatures = []Feature{
 	Completions, Suffix, PromptLogprobs, Logprobs, SeveralChoices, LogitBias, MinTokens, Regex, CountTokens, Rerank,
 }
 
-var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|no_chat|late_nonce|checked_nonce|short_call_ids)$`)
+var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|no_chat|late_nonce|checked_nonce|short_call_ids|hidden_bits)$`)
 
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
@@ -223,7 +223,7 @@ func (m *Model) Check() error {
 		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
 			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
+			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, hidden_bits, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
 			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, MaxInput, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)

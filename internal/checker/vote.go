@@ -140,9 +140,14 @@ const minTracedMetadata = 2 * wire.MaxMetadataPerToken
 //
 // The trace ends where the committed metadata does, however an engine divides its output. So it is the same for all who
 // reproduce the whole opening, with one exception: an answer that was cut after very little metadata, or none. That marks
-// no end, and an engine with other weights could match it by chance.
+// no end, and an engine with other weights could match it by chance. Embeddings are always replayed to their end, so there
+// the numbers of a prefix stand in for the metadata.
 func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed result) *evidence.Trace {
-	if !slices.Equal(replayed.hashes, claimed) || len(opening.Answer.Metadata) < minTracedMetadata {
+	committed := len(opening.Answer.Metadata)
+	if link.Embeds(opening.Exchange.Prompt) {
+		committed += len(opening.Answer.Text)
+	}
+	if !slices.Equal(replayed.hashes, claimed) || committed < minTracedMetadata {
 		return nil
 	}
 	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}

@@ -373,3 +373,15 @@ func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 		}
 	}
 }
+
+// A sample by byte opens only the first pieces of a large answer, and the metadata is in the last.
+func TestAPrefixOfEmbeddingsHasATrace(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	o.Exchange.Prompt, o.Exchange.Stream = (&link.Task{Kind: link.Embed}).Prompt([]byte(`{"inputs":["river","stone"]}`)), false
+	text := model.Answer(model.Named("nano"), &o.Exchange, 4).Text
+	o.Answer = link.Piece{Profile: nano.Digest(), Text: text[:len(text)/2]}
+	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
+	if got := rs.on(byRequest); err != nil || got.reason != evidence.Replayed || got.trace == nil {
+		t.Errorf("the vote is %q, with the trace %v and the error %v", got.reason, got.trace, err)
+	}
+}

@@ -92,6 +92,9 @@ type answer struct {
 	inEcho  bool            // the engine has yet to echo the input
 	awaited int             // how many vectors or scores the engine's next response must have
 
+	hidesBits bool     // see [hiddenBits]
+	counted   []uint32 // the ids of the tokens, if they came with their count
+
 	readWhole func(io.Reader) error  // reads the next response, if that is no stream
 	fits      func(text []byte) bool // if set, it must allow an answer that the model has ended
 	emitted   []byte                 // the text so far, if fits or recovers is set

@@ -5,35 +5,143 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
-func TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		results := `{"embedding":"1AAAAA=="},{"embedding":"2AAAAA=="}`
+// tracedTask is what a replay of a task gives.
+type tracedTask struct {
+	link.Piece
+	trace wire.Hash
+}
+
+func (r tracedTask) floats() (all []float32) {
+	for note := range (&link.Decoder{WithNotes: true}).Events(r.Text) {
+		all = append(all, note.Floats()...)
+	}
+	return all
+}
+
+func traceTask(t *testing.T, s *Server, m *wire.Model, kind link.TaskKind, rest string) (r tracedTask, err error) {
+	x := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: kind}).Prompt([]byte(rest))}}
+	r.trace, err = s.Replayer(m).Replay(t.Context(), x, make([]byte, 32), func(p *link.Piece) bool { r.Extend(p); return true })
+	return r, err
+}
+
+const riverInput = `{"query":"a","inputs":["river"]}`
+
+// replayGiving replays an exchange on an engine that gives those numbers for its input, and always the same for others.
+func replayGiving(t *testing.T, numbers []float32, accepts ...wire.Feature) tracedTask {
+	kind, result := link.Embed, fmt.Sprintf(`{"embedding":"%s"}`, link.FloatsNote(numbers).Text)
+	if len(numbers) == 1 {
+		kind, result = link.Rerank, fmt.Sprintf(`{"relevance_score":%v}`, numbers[0])
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /", respond(200, `{"data":[{"id":"m","owned_by":"vllm","max_model_len":100}]}`))
+	mux.HandleFunc("POST /", func(w http.ResponseWriter, r *http.Request) {
+		results := `{"relevance_score":1},{"relevance_score":2}`
 		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("river")) {
-			results = `{"embedding":"0AAAAA=="}`
+			results = result
 		}
 		fmt.Fprintf(w, `{"data":[%s],"usage":{"total_tokens":1}}`, results)
-	}))
+	})
+	server := httptest.NewServer(mux)
 	defer server.Close()
-	m := &wire.Model{Profile: wire.Profile{Engine: VLLM, MetadataPerToken: 1}}
-	replayer := target{Server: mustServer(t, server.URL, Options{}), model: m, digest: wire.Hash{1}}
-	prompt := (&link.Task{Kind: link.Embed}).Prompt([]byte(`{"inputs":["river"]}`))
-	x := &link.Exchange{Request: link.Request{MaxTokens: 1, Prompt: prompt}}
-	honest, err := replayer.replay(t.Context(), x, nil, func(*link.Piece) bool { return true })
+	m := describe(t, oddRouter(t, false))
+	m.Accepts = accepts
+	r, err := traceTask(t, mustServer(t, server.URL, Options{}), m, kind, riverInput)
 	if err != nil {
 		t.Fatal(err)
 	}
-	lazy, err := replayer.traceOfNumbers(t.Context(), new(link.Exchange), link.Embed) // It has only the salt.
-	if lazy == honest {
+	return r
+}
+
+// A lazy checker copies the exchange's numbers from the opening, and computes only the others.
+func TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed(t *testing.T) {
+	for _, numbers := range [][]float32{{0.1, -0.2, 0.3}, {0.1}, {-7.3}} {
+		honest := replayGiving(t, numbers, hiddenBits)
+		lazy := replayGiving(t, honest.floats(), hiddenBits)
+		if !bytes.Equal(lazy.Text, honest.Text) || lazy.trace == honest.trace {
+			t.Errorf("the trace of %v needs no replay", numbers)
+		}
+		if bytes.Equal(lazy.Metadata, honest.Metadata) {
+			t.Errorf("the lowest bits of %v are not audited", numbers)
+		}
+		for i, got := range honest.floats() {
+			if math.Abs(float64(got/numbers[i]-1)) > 0x1p-15 {
+				t.Errorf("%v became %v", numbers[i], got)
+			}
+		}
+	}
+}
+
+func TestAnEarlierProfileAndNearCertaintyKeepEveryBit(t *testing.T) {
+	earlier := replayGiving(t, []float32{0.1, 0.3})
+	const trace = "7584bfbc673c9a90"
+	if !slices.Equal(earlier.floats(), []float32{0.1, 0.3}) || wire.Hash(earlier.Metadata) != (wire.Hash{}) ||
+		fmt.Sprintf("%x", earlier.trace[:8]) != trace {
+		t.Errorf("its known answers would fail: %v, %x, %x", earlier.floats(), earlier.Metadata, earlier.trace[:8])
+	}
+	if got := replayGiving(t, []float32{0.999999}, hiddenBits).floats(); got[0] != 0.999999 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestTheTraceOfHalfPrecisionNumbersNeedsAReplay(t *testing.T) {
+	honest := replayGiving(t, []float32{0.75}, hiddenBits)
+	var err error
+	if replayGiving(t, honest.floats(), hiddenBits).trace == honest.trace {
 		err = errors.New("the trace needs no replay")
 	}
 	knownbug.Shows(t, err, "needs no replay")
+}
+
+func TestTheTraceOfACountNeedsItsTokens(t *testing.T) {
+	m := describe(t, oddRouter(t, true))
+	count := func(response string) (tracedTask, error) {
+		mux := http.NewServeMux()
+		mux.Handle("GET /", respond(200, `{"data":[{"id":"m","owned_by":"vllm","max_model_len":100}]}`))
+		mux.Handle("POST /tokenize", respond(200, response))
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		return traceTask(t, mustServer(t, server.URL, Options{}), m, link.Count, "{"+probeChat)
+	}
+	honest, err := count(`{"count":2,"tokens":[7,8]}`)
+	if lazy, _ := count(`{"count":2,"tokens":[0,0]}`); err != nil || lazy.trace == honest.trace {
+		t.Errorf("the trace needs no replay: %v", err)
+	}
+	if _, err := count(`{"count":2}`); err == nil {
+		t.Error("a checker whose proxy drops the ids would be called lazy")
+	}
+}
+
+func TestTwoLlamaServersAgreeOnTheTracesOfNumbers(t *testing.T) {
+	t.Parallel()
+	config := enginetest.Config{Flags: []string{"--embeddings", "--pooling", "last"}}
+	one, other := startLlama(t, config), startLlama(t, config)
+	m := describe(t, one)
+	if !slices.Contains(m.Accepts, hiddenBits) || m.Check() != nil {
+		t.Errorf("it accepts %v: %v", m.Accepts, m.Check())
+	}
+	agreed := func(kind link.TaskKind, rest string) tracedTask {
+		first, err := traceTask(t, one, m, kind, rest)
+		if second, _ := traceTask(t, other, m, kind, rest); err != nil || first.trace != second.trace {
+			t.Errorf("they differ on %s: %v", rest, err)
+		}
+		return first
+	}
+	agreed(link.Embed, riverInput)
+	a := agreed(link.Count, `{"messages":[{"role":"user","content":"a"}]}`)
+	b := agreed(link.Count, `{"messages":[{"role":"user","content":"b"}]}`)
+	if a.Usage != b.Usage || a.trace == b.trace {
+		t.Errorf("counts of %v and %v do not show their tokens", a.Usage, b.Usage)
+	}
 }

@@ -78,7 +78,7 @@ func (t *target) checkLine(ctx context.Context, d dialect, x *link.Exchange, h h
 			Prompt string   `json:"prompt"`     // llama.cpp
 			Tokens []string `json:"token_strs"` // vLLM
 		}
-		err := json.UnmarshalRead(io.LimitReader(response, 8*maxMessage), &rendered, lenient)
+		err := json.UnmarshalRead(io.LimitReader(response, maxTokenList), &rendered, lenient)
 		nonce, text := x.TextSalt, rendered.Prompt+strings.Join(rendered.Tokens, "")
 		if err != nil || rendered.Prompt == "" && rendered.Tokens == nil {
 			return errors.New("the engine does not show what its chat template makes of a request")

@@ -2,9 +2,7 @@ package engine
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -28,8 +26,9 @@ type numbers struct {
 	Usage   struct {
 		Total uint32 `json:"total_tokens"`
 	} `json:"usage"`
-	InputTokens uint32 `json:"input_tokens"` // llama.cpp's count
-	Count       uint32 `json:"count"`        // vLLM's
+	InputTokens uint32   `json:"input_tokens"` // llama.cpp's count
+	Count       uint32   `json:"count"`        // vLLM's
+	Counted     []uint32 `json:"tokens"`       // with their ids
 }
 
 type inputResult struct {
@@ -41,11 +40,10 @@ type inputResult struct {
 // fetchNumbers is generate for such a task.
 func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Task, h http.Header, a *answer) error {
 	a.task, a.finish, a.usage = task, wire.Stop, new(wire.Usage)
+	a.hidesBits = slices.Contains(t.model.Accepts, hiddenBits)
 	d.hasMaxInput = declaredMaxInput(t.model) != ""
 	if task.Kind == link.Count {
-		chat := *a.x
-		chat.Prompt, chat.Seed, d.path = task.Rest, new(uint64), d.countPath
-		body, err := t.prepare(ctx, &d, &chat, 1, 1)
+		body, err := t.prepareCount(ctx, &d, a)
 		if err != nil {
 			return err
 		}
@@ -70,17 +68,11 @@ func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Ta
 	return a.complete()
 }
 
-// traceOfNumbers returns the trace for embeddings or scores. An opening has all that the engine said of those, so the
-// trace hashes the numbers for two more inputs, which follow from the exchange's salt.
-func (t *target) traceOfNumbers(ctx context.Context, x *link.Exchange, kind link.TaskKind) (trace wire.Hash, _ error) {
-	salt := sha256.Sum256(append([]byte("tapseal/v2/engine-trace\n\x02"), x.MetaSalt[:]...))
-	rest := fmt.Appendf(nil, `{"query":"%x","inputs":["%x","%x"]}`, salt[:4], salt[4:10], salt[10:16])
-	more := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: kind}).Prompt(rest)}}
-	a := newAnswer(more, t.model, t.digest, func(p *link.Piece) bool { trace = sha256.Sum256(p.Text); return true })
-	if err := t.generate(ctx, more, t.ownHeader(), a); err != nil {
-		return trace, fmt.Errorf("computing a trace: %v", err) // not wrapped, since no refusal of this is the operator's
-	}
-	return trace, nil
+// prepareCount returns the body of the request for a count, and gives d its path.
+func (t *target) prepareCount(ctx context.Context, d *dialect, a *answer) ([]byte, error) {
+	chat := *a.x
+	chat.Prompt, chat.Seed, d.path = a.task.Rest, new(uint64), d.countPath
+	return t.prepare(ctx, d, &chat, 1, 1)
 }
 
 var errBadNumbers = errors.New("the engine's response is cut off or malformed, or lacks a result")
@@ -95,12 +87,15 @@ func (a *answer) readNumbers(response io.Reader) error {
 	} else if a.mayBegin != nil && !a.mayBegin() {
 		return errMayNotBegin
 	}
-	a.usage.Prompt += tokens
+	a.usage.Prompt, a.counted = a.usage.Prompt+tokens, m.Counted
 	slices.SortFunc(results, func(a, b inputResult) int { return a.Index - b.Index })
 	for _, r := range results {
 		vector := link.Event{Text: []byte(r.Embedding)}.Floats()
 		if r.Score != nil {
 			vector = []float32{*r.Score}
+		}
+		if a.hidesBits {
+			a.state.hide(vector)
 		}
 		if !a.encode(link.Floats, string(link.FloatsNote(a.task.Shorten(vector)).Text)) {
 			return errUnfit

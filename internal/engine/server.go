@@ -45,6 +45,8 @@ const (
 	statusTimeout = 5 * time.Second
 	// maxMessage is the most bytes in one event of a stream, or in any other response.
 	maxMessage = 16 << 20
+	// maxTokenList is the same for a response that lists a prompt's tokens.
+	maxTokenList = 8 * maxMessage
 	// longPrompt is the size in bytes above which a prompt waits its turn to be checked. A shorter one takes under a millisecond.
 	longPrompt = 4 << 10
 )
@@ -489,8 +491,19 @@ func (t *target) replay(
 	if t.computed != nil && !t.ourBuild {
 		*t.computed = a.computedTokens
 	}
-	if a.task != nil && (a.task.Kind == link.Embed || a.task.Kind == link.Rerank) {
-		return t.traceOfNumbers(ctx, x, a.task.Kind)
+	if a.task == nil || a.task.Generates() {
+		return a.state.traceSum(), nil
 	}
-	return a.state.traceSum(), nil
+	traceOf := t.traceOfNumbers
+	if a.task.Kind == link.Count {
+		if len(metadata) == 0 { // No vote needs its trace, and that of a known answer is fixed by the profile.
+			return a.state.traceSum(), nil
+		}
+		traceOf = t.traceOfCount
+	}
+	trace, err := traceOf(ctx, a)
+	if err != nil { // It is not wrapped, since no refusal of this is the operator's.
+		return wire.Hash{}, fmt.Errorf("computing a trace: %v", err)
+	}
+	return trace, nil
 }

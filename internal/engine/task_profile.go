@@ -149,5 +149,8 @@ func (s *Server) addVectorAnswer(ctx context.Context, m *wire.Model, start strin
 	for note := range (&link.Decoder{WithNotes: true}).Events(alone.Text) {
 		size = len(note.Floats())
 	}
+	if !slices.Contains(m.Accepts, hiddenBits) {
+		m.Accepts = append(m.Accepts, hiddenBits)
+	}
 	return size, s.addTaskAnswer(ctx, m, prompt(inputs...))
 }

@@ -4,6 +4,6 @@
 
 **Fix.** A replay also asks for the numbers of two inputs that follow from the exchange's salt, and the trace is their hash.
 
-**What remains.** A checker could compute those two and skip the rest. Every number that an engine gives for the real inputs is in the opening, so no trace can show that they were replayed. Vectors before their scaling would, but scores have no such form.
+**What remains.** A checker could compute those two and [skip the rest](numbers-need-no-replay.md).
 
 **Test.** `TestTheTraceOfVectorsAndScoresDoesNotFollowFromTheAnswer`, in `internal/engine`.

@@ -10,6 +10,6 @@
 
 A liar can now hold up verdicts by false tags while another checker is down. It could do that before, by not voting. Links serve meanwhile, until the replicas' disks are full, and a new third checker ends the wait: `TestALazyCheckerBesideAnAbsentOneDelaysOnlyTheVerdicts`.
 
-**What is left.** Work that a checker need not do cannot be proved by a secret result. A count of tokens needs no model, and [an embedding's every number](guessable-trace-of-vectors.md) is in its answer. Keeping the answer from the checkers would close that, but they could then not tell a false answer from a bad opening, which accuses a tap and not the operator. The other two checkers' replays still decide every verdict. A trace of the real inputs with a salted change would double an honest checker's work, and a lazy one would save as much as now. An opening in two steps, with the answer only after a signed result, is not built. So this is a known issue.
+**What is left.** [Some embeddings and scores](../traces-of-numbers.md#what-is-left).
 
 **Test.** `TestAVoteWithoutAReplayMakesNoVerdictWhileACheckerIsDown`, in `internal/replica/rules`.

@@ -1,6 +1,7 @@
 package engines
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -84,8 +85,11 @@ func TestEveryAPIGivesTheEnginesOwnAnswer(t *testing.T) {
 	count := bare("chat/completions", `"max_tokens":1,`+chat, "usage.prompt_tokens")
 	want(count, "messages/count_tokens", `"system":"Be brief.","messages":[`+user+`]`, "input_tokens")
 	const inputs = `"input":["A river","A stone wall"],"encoding_format":"base64"`
-	for _, path := range []string{"data.1.embedding", "usage.prompt_tokens"} {
-		want(bare("embeddings", inputs, path), "embeddings", inputs, path)
+	want(bare("embeddings", inputs, "usage.prompt_tokens"), "embeddings", inputs, "usage.prompt_tokens")
+	vector, _ := base64.StdEncoding.DecodeString(bare("embeddings", inputs, "data.1.embedding"))
+	for i := 0; i < len(vector); i += 4 {
+		vector[i] &^= 1 // Each number's lowest bit is only in the trace.
 	}
+	want(base64.StdEncoding.EncodeToString(vector), "embeddings", inputs, "data.1.embedding")
 	c.WantClean()
 }
