@@ -20,6 +20,7 @@ import (
 type keysWithdrawCmd struct {
 	ClientFlags
 	Tap       string         `arg:"" help:"The tap whose key may be stolen."`
+	Key       wire.Key       `placeholder:"HEX" help:"Which key, if the tap has had several."`
 	Signature wire.Signature `placeholder:"HEX" help:"As the office or a checker, pass on what the operator has signed."`
 }
 
@@ -37,39 +38,84 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	}
 	self, err := c.Self()
 	if err != nil {
-		return fmt.Errorf("%w\nThe key is still in force. Have the office or any checker run:\n"+
-			"  tapseal keys withdraw --dir D %s --signature %x", err, c.Tap, w.Signature)
+		args := c.Tap
+		if c.namesKey() {
+			args += fmt.Sprintf(" --key %x", c.Key[:])
+		}
+		return fmt.Errorf("%w\nThe key is not withdrawn yet. Have the office or any checker run:\n"+
+			"  tapseal keys withdraw --dir D %s --signature %x", err, args, w.Signature)
 	}
 	defer self.Close()
 	client := ledger.New(self)
 	if err := errors.Join(client.Save(ctx, w), client.CatchUp(ctx)); err != nil {
 		return err
 	}
-	if tap, listed := self.Accord().Node(c.Tap); listed && tap.Key != w.TapKey {
-		return errors.New(`that key had been replaced already: to withdraw the new one, first run "tapseal accord fetch"`)
+	switch tap, listed := self.Accord().Node(c.Tap); {
+	case listed && tap.Key == w.TapKey:
+		fmt.Printf("The key is withdrawn. %s serves nothing until an amendment gives it another.\n", c.Tap)
+	case tapKeys(self.Accord(), c.Tap)[0] == w.TapKey:
+		fmt.Printf("The key is withdrawn. %s is retired.\n", c.Tap)
+	case c.namesKey():
+		fmt.Printf("The key is withdrawn. That does not touch %s's newest key.\n", c.Tap)
+	default: // The operator may have meant the new key, and signed with an accord.toml that lacks it.
+		return fmt.Errorf("the key %x is withdrawn, but %s has a newer one, which this does not touch: if that is stolen, "+
+			`the operator must run "tapseal accord fetch", and name it with --key`, w.TapKey[:], c.Tap)
 	}
-	fmt.Printf("The key is withdrawn. %s serves nothing until an amendment gives it another.\n", c.Tap)
 	return nil
 }
 
+func (c keysWithdrawCmd) namesKey() bool { return c.Key != wire.Key{} }
+
+// withdrawal never chooses between a tap's keys. Any of them may be the stolen one, and a withdrawal cannot be undone.
 func (c keysWithdrawCmd) withdrawal(a *wire.Accord) (*evidence.Withdrawal, error) {
-	tap, _ := a.LastListed(c.Tap)
-	if tap.Role != wire.Tap {
+	keys := tapKeys(a, c.Tap)
+	if len(keys) == 0 {
 		return nil, fmt.Errorf("the accord has no tap %q", c.Tap)
 	}
-	signed := wire.Signed{Signer: evidence.Operator, Signature: c.Signature}
-	w := &evidence.Withdrawal{Tap: c.Tap, TapKey: tap.Key, Signed: signed}
-	if c.Signature == (wire.Signature{}) {
-		operator, err := config.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
-		if err != nil {
-			return nil, err
+	if c.namesKey() {
+		if !slices.Contains(keys, c.Key) {
+			return nil, fmt.Errorf(`%s has never had that key: check it, or run "tapseal accord fetch"`, c.Tap)
 		}
-		wire.Sign(a, w, evidence.Operator, operator.SigningKey())
+		keys = []wire.Key{c.Key}
 	}
+	if c.Signature != (wire.Signature{}) {
+		signed := wire.Signed{Signer: evidence.Operator, Signature: c.Signature}
+		for _, key := range keys {
+			if w := (&evidence.Withdrawal{Tap: c.Tap, TapKey: key, Signed: signed}); w.Verify(a) == nil {
+				return w, nil
+			}
+		}
+		return nil, errNotTheOperators
+	}
+	if len(keys) > 1 {
+		choices := fmt.Sprintf("\n  --key %x    its newest, without which it serves nothing", keys[0][:])
+		for _, key := range keys[1:] {
+			choices += fmt.Sprintf("\n  --key %x    the one before that", key[:])
+		}
+		return nil, fmt.Errorf("%s has had several keys, so nothing was signed. Name the stolen one:%s", c.Tap, choices)
+	}
+	operator, err := config.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
+	if err != nil {
+		return nil, err
+	}
+	w := &evidence.Withdrawal{Tap: c.Tap, TapKey: keys[0]}
+	wire.Sign(a, w, evidence.Operator, operator.SigningKey())
 	if w.Verify(a) != nil {
-		return nil, errors.New(`that is not the operator's signature for this tap's key: run "tapseal accord fetch"`)
+		return nil, errNotTheOperators
 	}
 	return w, nil
+}
+
+var errNotTheOperators = errors.New(`that is not the operator's signature for this tap's key: run "tapseal accord fetch"`)
+
+// tapKeys returns every key that a tap has had, newest first. The tap may be retired.
+func tapKeys(a *wire.Accord, tap string) (keys []wire.Key) {
+	for terms := range a.Since(0) {
+		if n, _ := terms.Node(tap); n.Role == wire.Tap && !slices.Contains(keys, n.Key) {
+			keys = append(keys, n.Key)
+		}
+	}
+	return keys
 }
 
 func keysFolder(dir string) string { return filepath.Dir(site.Dir(dir).Key(accord.OperatorName)) }

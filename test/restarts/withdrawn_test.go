@@ -20,7 +20,8 @@ import (
 
 // withdraw has a checker pass on a withdrawal of tap-0's key.
 func withdraw(t *testing.T, c *bubble.Cluster, by ed25519.PrivateKey) error {
-	w := &evidence.Withdrawal{Tap: "tap-0", TapKey: c.Node("tap-0").Key}
+	tap, _ := c.Accord().LastListed("tap-0")
+	w := &evidence.Withdrawal{Tap: tap.Name, TapKey: tap.Key}
 	wire.Sign(c.Accord(), w, evidence.Operator, by)
 	return ledger.New(c.As("checker-1")).Save(t.Context(), w)
 }
@@ -65,6 +66,25 @@ func TestAWithdrawnTapKeyConvictsNobody(t *testing.T) {
 		c.WaitAnswer("tap-1", short)
 		c.WaitSealed(c.Amend(c.NewKey("tap-0")))
 		c.WaitAnswer("tap-0", short)
+	})
+}
+
+func TestARetiredTapsKeyCanBeWithdrawn(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=4", "--epoch=3s")
+		answer := c.WaitAnswer("tap-0", short)
+		c.WaitSealed(c.Amend(c.Retire("tap-0")))
+		if err := withdraw(t, c, c.Secrets(evidence.Operator).SigningKey()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		complainOfForgery(t, c, answer)
+		bubble.Eventually(t, "a finding", func() bool { return hasFinding(c, evidence.ReceiptUnproven) || hasFinding(c, evidence.ReceiptMissing) })
+		c.WaitAnswer("tap-1", short)
+		if sum := c.Settle(); hasFinding(c, evidence.ReceiptMissing) || sum.Match != sum.Challenges {
+			t.Errorf("the verdicts are %+v, and the findings %v", sum, c.Findings())
+		}
 	})
 }
 
