@@ -37,14 +37,19 @@ type journal struct {
 type position struct {
 	generation      uint64
 	offset          int64
-	file, syncPoint disk.File // open from the generation's first group until rotate
+	file, syncPoint disk.File      // open from the generation's first group until rotate
+	previous        disk.SyncPoint // where the generation before this one ended
 }
 
 // A group's header is its generation (8 bytes), the checksum of all that follows (4), and the length of its entries (4).
 const groupHeader = 16
 
-// syncPointFile holds a [disk.SyncPoint], whose tag is the generation.
-const syncPointFile = "journal.synced"
+// These files each hold a [disk.SyncPoint], whose tag is the generation. There are two because, while a snapshot is being
+// written, a start needs all of two generations.
+const (
+	syncPointFile         = "journal.synced"
+	previousSyncPointFile = "journal.ended"
+)
 
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
@@ -142,6 +147,7 @@ func (p *position) write(d disk.Disk, group []byte) (err error) {
 	if syncPoint := (disk.SyncPoint{Size: p.offset, Tag: p.generation}); p.syncPoint != nil {
 		_, _ = p.syncPoint.WriteAt(syncPoint.Encode(), 0)
 	} else { // A sync point that cannot be written is only behind.
+		disk.WriteSyncPoint(d, previousSyncPointFile, p.previous)
 		disk.WriteSyncPoint(d, syncPointFile, syncPoint)
 		p.syncPoint, _ = d.Open(syncPointFile, disk.WriteExisting)
 	}
@@ -161,7 +167,7 @@ func (j *journal) rotate() (generation uint64) {
 			_ = f.Close() // All that counts is synced.
 		}
 	}
-	j.at = position{generation: j.at.generation + 1}
+	j.at = position{generation: j.at.generation + 1, previous: disk.SyncPoint{Size: j.at.offset, Tag: j.at.generation}}
 	return j.at.generation
 }
 

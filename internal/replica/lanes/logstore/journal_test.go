@@ -37,3 +37,33 @@ func TestNothingIsConfirmedIntoAJournalThatARestartWouldNotFind(t *testing.T) {
 		}
 	}
 }
+
+// Zeros are what a journal's file holds when it is new, so they are a problem only in place of something that counts.
+func TestZerosInTheJournalAreReportedWheneverTheyLoseARecord(t *testing.T) {
+	for _, stop := range []string{"clean", "crash", "crash after a snapshot", "crash within a snapshot"} {
+		for zeroed := range uint64(2) {
+			d, w := disk.Folder(t.TempDir()), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
+			must(t, Create(d, accord))
+			s, other := open(t, d), writer{lane: wire.LaneID{Tap: "tap-1", Number: 1}}
+			must(t, w.commit(s, 3))
+			switch stop {
+			case "crash after a snapshot":
+				must(t, s.Snapshot())
+			case "crash within a snapshot":
+				s.journal.rotate()
+			}
+			must(t, other.commit(s, 3))
+			if stop == "clean" {
+				_, err := s.Close()
+				must(t, err)
+			}
+			zeroed += s.journal.at.generation
+			must(t, d.Write(journalFile(zeroed), 0, make([]byte, 4<<10)))
+			s, problems, err := load(d, verify, 4<<10)
+			must(t, err)
+			if lost := len(s.Lanes()) < 2; lost != (len(problems) > 0) {
+				t.Errorf("%s, with %s zeroed: it has the lanes %v, and reports %v", stop, journalFile(zeroed), s.Lanes(), problems)
+			}
+		}
+	}
+}

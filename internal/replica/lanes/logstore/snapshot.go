@@ -119,7 +119,7 @@ func SetAside(d disk.Disk, journalSize int64) error {
 	if free, _, err := d.Space(); err != nil || free < 16*uint64(journalSize) {
 		return nil
 	}
-	return errors.Join(rename(syncPointFile), rename(journalFile(0)), rename(journalFile(1)))
+	return errors.Join(rename(syncPointFile), rename(previousSyncPointFile), rename(journalFile(0)), rename(journalFile(1)))
 }
 
 // load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.
@@ -200,6 +200,10 @@ func readJournal(d disk.Disk, first uint64, size int64) (groups [][]byte, losses
 	if err != nil {
 		return nil, nil, withRemedy(err)
 	}
+	previous, err := disk.ReadSyncPoint(d, previousSyncPointFile)
+	if err != nil {
+		return nil, nil, withRemedy(err)
+	}
 	if ahead := syncPoint.Tag - first; syncPoint.Size > 0 && 1 < ahead && ahead < 1<<32 { // The generations of other starts are far away.
 		losses = append(losses, errors.New("the lanes' snapshot is older than their journal"))
 	}
@@ -219,7 +223,8 @@ func readJournal(d disk.Disk, first uint64, size int64) (groups [][]byte, losses
 			end += int64(groupHeader + len(group))
 		}
 		cut := first != unusedGeneration && int64(len(content.Bytes)) < size
-		if damaged || cut || syncPoint.Tag == generation && end < syncPoint.Size {
+		endsBefore := func(p disk.SyncPoint) bool { return p.Tag == generation && end < p.Size }
+		if damaged || cut || endsBefore(syncPoint) || endsBefore(previous) {
 			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d groups", len(sound))))
 		}
 	}
