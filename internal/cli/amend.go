@@ -199,7 +199,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
+	return writeOut(c.Out, []byte(accord.EncodeAmendment(m)+"\n"))
 }
 
 var errNoChange = errors.New("changes nothing: edit it first")

@@ -100,7 +100,7 @@ func (c accordProposeCmd) runForSites(ctx context.Context) error {
 	} else if proposals == nil {
 		return fmt.Errorf("nothing was proposed: %w", lag)
 	}
-	if err := os.WriteFile(c.Out, proposals, 0o644); err != nil || lag == nil {
+	if err := writeOut(c.Out, proposals); err != nil || lag == nil {
 		return err
 	}
 	return fmt.Errorf("%w; %s has the others: once that is enacted, run this again", lag, c.Out)

@@ -78,7 +78,7 @@ type caseShowCmd struct {
 func (c caseShowCmd) Run(ctx context.Context) error {
 	p, found, err := c.find(ctx, wire.Office, wire.Checker, operatorRole)
 	if err == nil && c.Out != "" {
-		err = os.WriteFile(c.Out, found.File(p.accord), 0o644)
+		err = writeOut(c.Out, found.File(p.accord))
 	}
 	if err != nil {
 		return err

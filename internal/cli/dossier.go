@@ -139,7 +139,7 @@ func (c verifyCmd) writeReport(render func() ([]byte, error)) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.Report, page, 0o644)
+	return writeOut(c.Report, page)
 }
 
 func sameFile(path, other string) bool {

@@ -45,7 +45,7 @@ func (c exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("epoch %d: %w", *c.Epoch, err)
 	}
-	return os.WriteFile(c.Out, data, 0o644)
+	return writeOut(c.Out, data)
 }
 
 func (c exportCmd) evidence(ctx context.Context, epoch uint64) ([]byte, error) {
@@ -77,7 +77,7 @@ func (c exportCmd) evidence(ctx context.Context, epoch uint64) ([]byte, error) {
 	full, err := ledger.New(self).WithLateVotes(ctx, bundle)
 	if full != nil {
 		fmt.Fprintf(os.Stderr, "Some votes came too late for that bundle. %s.late has them too.\n", c.Out)
-		err = os.WriteFile(c.Out+".late", wire.Marshal(full), 0o644)
+		err = writeOut(c.Out+".late", wire.Marshal(full))
 	}
 	return wire.Marshal(bundle), err
 }

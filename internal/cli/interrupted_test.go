@@ -44,6 +44,30 @@ func TestMakingKeysCanBeRunAgainWhereverItWasCutShort(t *testing.T) {
 	}
 }
 
+func TestAWriteThatIsCutShortSpoilsNoEarlierOutput(t *testing.T) {
+	if path := os.Getenv("OUT_ON_A_FULL_DISK"); path != "" {
+		if writeOut(path, []byte("second")) == nil || writeOut(path+".new", []byte("second")) == nil {
+			t.Fatal("the disk is not full")
+		}
+		return
+	}
+	path := filepath.Join(t.TempDir(), "proposal")
+	full := exec.Command("sh", "-c", `ulimit -f 0 && exec "$0" -test.run "$1"`, os.Args[0], t.Name())
+	full.Env = append(os.Environ(), "OUT_ON_A_FULL_DISK="+path)
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), writeOut(path, []byte("first")), full.Run()); err != nil {
+		t.Fatal(err)
+	}
+	text, _ := os.ReadFile(path)
+	files, _ := filepath.Glob(path + "*")
+	if info, _ := os.Stat(path); string(text) != "first" || len(files) != 1 || info.Mode() != 0o600 {
+		t.Errorf("it holds %q, with the mode %v, among %v", text, info.Mode(), files)
+	}
+	err := errors.Join(os.Symlink(path, path+".link"), writeOut(path+".link", []byte("third")))
+	if text, _ := os.ReadFile(path); err != nil || string(text) != "third" {
+		t.Errorf("through a link: %q, %v", text, err)
+	}
+}
+
 func TestASuccessorBringsNoWithdrawnKeyBack(t *testing.T) {
 	a, f := nodetest.New(t, nil).Accord, lossFlags{Dir: t.TempDir()}
 	tap, _ := a.Node("tap-0")

@@ -335,21 +335,27 @@ func (c lossResumeCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	dir := site.Dir(c.Dir)
+	left, err := dir.HasLeft(loss.Predecessor)
+	if err != nil {
+		return err
+	}
+	if left && a.ID() == successor.ID() {
+		describe(a)
+		fmt.Println(`This host has switched already, so nothing was changed. Another loss needs another "tapseal loss declare".`)
+		return config.SyncName(dir.Accord()) // That is the last step of a switch.
+	}
 	if err = evidence.CheckSuccessor(a, successor, loss); err == nil {
 		successor, err = successor.WithLoss(loss)
 	} else if a.ID() == successor.ID() {
-		err = fmt.Errorf("%w; this host has switched already; %s", err, site.FinishSwitch)
+		err = fmt.Errorf("%w; if no node here has ever run under the successor, put the old accord.toml back first", err)
 	}
-	if err == nil { // first, since the office's folder is then the successor's
-		err = site.Dir(c.Dir).CheckNotLeft(a)
-	}
-	if err == nil {
+	if err == nil && !left { // After that, the office's folder is the successor's.
 		err = c.checkCurrent(a, loss)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	dir := site.Dir(c.Dir)
 	if err := dir.Succeed(a, successor, c.data("")); err != nil {
 		return err
 	}

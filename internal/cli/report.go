@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -55,7 +54,7 @@ func (c reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.Out, page, 0o644); err != nil {
+	if err := writeOut(c.Out, page); err != nil {
 		return err
 	}
 	fmt.Printf("%s. %s\n", capitals(report.Overall), report.Because)

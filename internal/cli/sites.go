@@ -203,7 +203,7 @@ func (c reportCmd) runForSites(ctx context.Context) error {
 	}
 	page, err := console.NewSitesReport(q.accord, j, q.period, time.Now()).File()
 	if err == nil {
-		err = os.WriteFile(c.Out, page, 0o644)
+		err = writeOut(c.Out, page)
 	}
 	if err == nil {
 		fmt.Printf("%s. %s\n\nWrote %s, for %d sites.\n", capitals(j.Overall), typed.Printable(j.Because), c.Out,

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
@@ -21,16 +22,33 @@ import (
 // the node's name. Nothing is deleted: the old accord's file and the old data folders are kept, with the
 // start of the old accord's identity appended to their names.
 //
-// The commit point is the saving of the old accord under its new name. After a crash before that point,
-// Succeed can be run again. After that point it refuses to run. That is because it writes each replica's
-// genesis, the replica's first state, and a second genesis could start a second history. Its errors then
-// say how to finish by hand.
+// The commit point is the last step, a rename that makes the successor this host's accord. After a crash before that,
+// Succeed starts afresh. After it, Succeed refuses to run, even if the old accord is put back. That is because it writes
+// each replica's genesis, the replica's first state, and a second genesis could start a second history.
 func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
-	if err := d.CheckNotLeft(ended); err != nil {
+	kept, next := d.switchFiles(ended.ID())
+	if left, err := d.HasLeft(ended.ID()); err != nil {
+		return err
+	} else if left {
+		return fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s", kept, d.Accord())
+	}
+	if err := d.renewFolders(successor, data, endedSuffix(ended.ID())); err != nil {
 		return err
 	}
-	suffix := endedSuffix(ended)
-	kept := d.Accord() + suffix
+	if err := config.UpdateAccord(next, successor); err != nil {
+		return err
+	}
+	if err := config.UpdateAccord(kept, ended); err != nil {
+		return err
+	}
+	if err := os.Rename(next, d.Accord()); err != nil {
+		return err
+	}
+	return config.SyncName(d.Accord())
+}
+
+// renewFolders gives each node an empty data folder, and then each replica its genesis.
+func (d Dir) renewFolders(successor *wire.Accord, data, suffix string) error {
 	names := d.KeyNames()
 	for _, name := range names {
 		if _, isNode := successor.Node(name); isNode {
@@ -38,12 +56,6 @@ func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 				return err
 			}
 		}
-	}
-	if err := config.UpdateAccord(kept, ended); err != nil {
-		return err
-	}
-	if err := config.UpdateAccord(d.Accord(), successor); err != nil {
-		return err
 	}
 	for _, name := range names {
 		if n, _ := successor.Node(name); n.Role != wire.Replica {
@@ -54,30 +66,37 @@ func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 			err = replica.Genesis(successor, secrets, filepath.Join(data, name))
 		}
 		if err != nil {
-			return fmt.Errorf(`%w; the successor is in place, so run "tapseal genesis" for %s and any other replica here that lacks one`, err, name)
+			return fmt.Errorf("%s: %w; mend that, and run this again", name, err)
 		}
 	}
 	return nil
 }
 
-// FinishSwitch is what may be left to do after a crash in [Dir.Succeed].
-const FinishSwitch = `if the switch was cut short, run "tapseal genesis" for each replica here that has never had one under the successor`
+func endedSuffix(ended wire.Hash) string { return "." + ended.String()[:12] }
 
-func endedSuffix(ended *wire.Accord) string { return "." + ended.ID().String()[:12] }
+// switchFiles returns where an ended accord is kept, and where its successor waits until the commit point.
+func (d Dir) switchFiles(ended wire.Hash) (kept, next string) {
+	kept = d.Accord() + endedSuffix(ended)
+	return kept, kept + ".next"
+}
 
-// CheckNotLeft returns an error if [Dir.Succeed] has already moved this host on from an accord.
-func (d Dir) CheckNotLeft(ended *wire.Accord) error {
-	kept := d.Accord() + endedSuffix(ended)
-	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s; %s", kept, d.Accord(), FinishSwitch))
+// HasLeft reports whether [Dir.Succeed] has passed its commit point in moving this host on from an accord.
+func (d Dir) HasLeft(ended wire.Hash) (bool, error) {
+	kept, next := d.switchFiles(ended)
+	_, err := os.Stat(kept)
+	if errors.Is(err, fs.ErrNotExist) || exists(next) {
+		return false, nil
 	}
-	return nil
+	return err == nil, err
 }
 
 // setAside puts an empty folder in place of a stopped node's data folder, unless that holds nothing. The new one has the same
 // owner, and is on the same disk, even if the node reaches it by a link. One that was missing gets the owner of its parent.
 func setAside(folder, suffix string) error {
-	entry, err := os.Lstat(folder)
+	if err := finishSettingAside(folder, suffix); err != nil {
+		return err
+	}
+	_, err := os.Lstat(folder)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !missing {
 		return err
@@ -102,16 +121,63 @@ func setAside(folder, suffix string) error {
 	if err != nil {
 		return err
 	}
-	owner, _ := disk.OwnerOf(old)
-	if user, _ := disk.OwnerOf(entry); user != 0 && user != owner { // A user could otherwise have root move any folder.
-		return fmt.Errorf("%s is a link to a folder of another user's; make the link as root, and run this again", folder)
+	if err := checkLinksOwner(folder, old); err != nil {
+		return err
 	}
 	if folder, err = filepath.EvalSymlinks(folder); err != nil {
 		return err
 	}
-	if err := os.Rename(folder, folder+suffix); err != nil {
+	aside := folder + suffix
+	for n := 2; exists(aside); n++ { // An earlier run was cut short.
+		aside = fmt.Sprintf("%s%s.%d", folder, suffix, n)
+	}
+	if err := os.Rename(folder, aside); err != nil {
 		return fmt.Errorf("%w; move the folder's contents elsewhere, and run this again", err)
 	}
+	return makeLike(folder, old)
+}
+
+// finishSettingAside makes the new folder, if a crash came just after the old one was renamed.
+func finishSettingAside(folder, suffix string) error {
+	target := folder
+	if to, err := os.Readlink(folder); err == nil && filepath.IsAbs(to) {
+		target = to
+	} else if err == nil {
+		target = filepath.Dir(folder) + "/" + to // Join would resolve ".." without following links.
+	}
+	target = strings.TrimRight(target, "/")
+	old, err := os.Lstat(target + suffix)
+	if err != nil || !old.IsDir() || exists(target) {
+		return nil
+	}
+	if err := checkLinksOwner(folder, old); err != nil {
+		return err
+	}
+	return makeLike(target, old)
+}
+
+// checkLinksOwner refuses one user's link to another's folder. A user could otherwise have root move any folder.
+func checkLinksOwner(path string, folder fs.FileInfo) error {
+	entry, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner, _ := disk.OwnerOf(folder)
+	if user, _ := disk.OwnerOf(entry); user != 0 && user != owner {
+		return fmt.Errorf("%s is a link to a folder of another user's; make the link as root, and run this again", path)
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// makeLike makes a folder with the mode and the owner of another.
+func makeLike(folder string, old fs.FileInfo) error {
 	if err := os.Mkdir(folder, old.Mode().Perm()); err != nil {
 		return err
 	}

@@ -49,3 +49,13 @@ func TestRootLeavesANodesFolderToItsOwner(t *testing.T) {
 		t.Error("the user has had a folder of root's moved")
 	}
 }
+
+func TestAFolderIsReplacedThoughACrashFollowedItsRename(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "vault-0"), filepath.Join(t.TempDir(), "data")
+	if err := errors.Join(os.MkdirAll(target+".old/shards", 0o700), os.Symlink(target, link), setAside(link, ".old")); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(link); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("the new folder is %v, %v", info, err)
+	}
+}

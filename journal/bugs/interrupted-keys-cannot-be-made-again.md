@@ -8,7 +8,7 @@
 
 **Fix.** They are written as drafts. While a `.pub` is missing, `keys new` keeps the keys that exist, says so, and makes the rest. `fsck` checks all three.
 
-`loss resume` still refuses a second run after its commit point, since it cannot tell a genesis that it never wrote from one that is lost, and a second could start a second history. It now says how to finish.
+`loss resume` had [the same fault](loss-resume-could-not-be-repeated.md).
 
 **Cost.** None.
 

@@ -178,7 +178,14 @@ func (c *realCluster) acceptLoss(lost harness.Answer) {
 
 	// The acceptance does not serve for a second loss, even on a host whose old accord has been put back.
 	c.Down()
-	wantRefused("good for one accord, once", "loss", "resume", file)
+	wiped := site.Dir(c.Dir).Data("replica-0")
+	c.must(os.RemoveAll(wiped))
+	if result := c.Run("loss", "resume", file); result.Exit != 0 || !strings.Contains(result.Stdout, "nothing was changed") {
+		t.Errorf("a second run gave %+v", result)
+	}
 	c.must(config.UpdateAccord(site.Dir(c.Dir).Accord(), c.accord))
 	wantRefused("has already left that accord", "loss", "resume", file)
+	if _, err := os.Stat(wiped); err == nil {
+		t.Error("a lost disk got a second genesis")
+	}
 }
