@@ -219,7 +219,7 @@ func (r *Reply) Body(c *canon.Coder) {
 	r.Case.code(c)
 	c.U8(&r.Number)
 	canon.Enum(c, &r.Cause, ReplyCause(len(replyCauses)-1))
-	c.U16(&r.Day)
+	codeU16(c, &r.Day)
 	c.Bytes(&r.Explanation)
 	c.Require(len(r.Explanation) == 0 || len(r.Explanation) == ExplanationSize, "the explanation has another length")
 }

@@ -48,7 +48,7 @@ func (s Slot) String() string {
 	return fmt.Sprintf("%s/%010d/%010d", names[s.Matter], s.Epoch, s.Number)
 }
 
-func (s *Slot) code(c *canon.Coder) {
+func (s *Slot) Code(c *canon.Coder) {
 	canon.Enum(c, &s.Matter, Time)
 	c.U64(&s.Epoch)
 	c.U64(&s.Number)
@@ -70,7 +70,7 @@ func (e *Endorsement) Verify(a *wire.Accord) error {
 }
 
 func (e *Endorsement) Body(c *canon.Coder) {
-	e.Slot.code(c)
+	e.Slot.Code(c)
 	e.Value.Code(c)
 	c.Bool(&e.Cosigned)
 }
@@ -96,7 +96,7 @@ func (f *Certificate) Key() string {
 }
 
 func (f *Certificate) Body(c *canon.Coder) {
-	f.Slot.code(c)
+	f.Slot.Code(c)
 	c.Bytes(&f.Value)
 	c.Bool(&f.Cosigned)
 	canon.List(c, &f.Others, func(s *wire.Signed, c *canon.Coder) {

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -107,9 +108,9 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 		wire.CodeDuration(c, &r.Length)
 		canon.List(c, &r.Doubts, func(d *LinkDoubt, c *canon.Coder) {
 			c.Name(&d.Tap)
-			c.U16(&d.Bypassed)
-			c.U16(&d.Odd)
-			c.U16(&d.Broken)
+			codeU16(c, &d.Bypassed)
+			codeU16(c, &d.Odd)
+			codeU16(c, &d.Broken)
 			wire.CodeDuration(c, &d.Quiet)
 		})
 		c.Require(r.isOfSecondForm(), "a report with no length or doubts must have the first form")
@@ -124,7 +125,7 @@ func (r *ProbeReport) Body(c *canon.Coder) {
 			if first >= withExcused {
 				codeSmall(c, n)
 			} else {
-				c.U16(n)
+				codeU16(c, n)
 			}
 		}
 		if first == withExcused {
@@ -149,7 +150,7 @@ func codeSmall(c *canon.Coder, n *uint16) {
 	small := uint8(min(*n, math.MaxUint8))
 	c.U8(&small)
 	if small == math.MaxUint8 {
-		c.U16(n)
+		codeU16(c, n)
 		c.Require(*n >= math.MaxUint8, "a small count must take one byte")
 	} else if c.Reading() {
 		*n = uint16(small)
@@ -223,4 +224,14 @@ func (r *ProbeReport) Failure(tap string) LinkFailure {
 // one of them says, it lies between the figures of the other two.
 func MedianChecker[T cmp.Ordered](figures []T) T {
 	return slices.Sorted(slices.Values(figures))[len(figures)/2]
+}
+
+// codeU16 codes two bytes.
+func codeU16(c *canon.Coder, v *uint16) {
+	var digits [2]byte
+	binary.BigEndian.PutUint16(digits[:], *v)
+	c.Fixed(digits[:])
+	if c.Reading() {
+		*v = binary.BigEndian.Uint16(digits[:])
+	}
 }

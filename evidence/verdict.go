@@ -117,7 +117,7 @@ func (v *Vote) Body(c *canon.Coder) {
 	}
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
 	if reason&namesModel != 0 {
-		c.U16(&v.Model)
+		codeU16(c, &v.Model)
 		c.Require(v.Model != 0, "models are numbered from 1")
 	}
 	v.Tags.code(c)

@@ -93,15 +93,6 @@ func (c *Coder) U8(v *uint8) {
 	}
 }
 
-// U16 codes two bytes.
-func (c *Coder) U16(v *uint16) {
-	if !c.reading {
-		c.buf = binary.BigEndian.AppendUint16(c.buf, *v)
-	} else if b := c.take(2); b != nil {
-		*v = binary.BigEndian.Uint16(b)
-	}
-}
-
 // U32 codes four bytes.
 func (c *Coder) U32(v *uint32) {
 	if !c.reading {

@@ -11,10 +11,3 @@ func Each[T any](items []T, do func(int, T)) {
 	}
 	calls.Wait()
 }
-
-// Map is like Each, and returns the results in the order of the items.
-func Map[T, R any](items []T, do func(T) R) []R {
-	results := make([]R, len(items))
-	Each(items, func(i int, item T) { results[i] = do(item) })
-	return results
-}

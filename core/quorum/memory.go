@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -110,15 +112,15 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	defer reminding.Wait()
 	for _, name := range m.self.Accord().Names(wire.Replica) {
 		reminding.Go(func() {
-			var nonce uint64
+			var nonce, pledge uint64
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
 				r, era := *m.kept, m.era
-				req := &pb.Reminder{Nonce: nonce, KeptRunning: m.keptRunning()}
+				req := &pb.Reminder{Nonce: nonce, Pledge: pledge, KeptRunning: m.keptRunning()}
 				m.mu.Unlock()
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
-				nonce = reply.GetNonce()
+				nonce, pledge = reply.GetNonce(), max(pledge, reply.GetPledge())
 				sleep.For(ctx, wire.StandbyEvery-time.Since(began))
 			}
 		})
@@ -189,12 +191,10 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 // disks are old copies. The replica then stops for good, and the error wraps [ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
 	send := func() (*pb.Reminded, error) {
-		req := &pb.Reminder{
-			Data: canon.Encode(r.Code), Nonce: req.GetNonce(), Tap: req.GetTap(), KeptRunning: req.GetKeptRunning(),
-			Witnessed: req.GetWitnessed(), Spares: req.GetSpares(),
-		}
+		sent := &pb.Reminder{Data: canon.Encode(r.Code)}
+		proto.Merge(sent, req)
 		return Call(ctx, c, func(ctx context.Context, replica pb.ReplicaClient) (*pb.Reminded, error) {
-			return replica.Remind(ctx, req)
+			return replica.Remind(ctx, sent)
 		})
 	}
 	reply, err := send()

@@ -32,6 +32,3 @@ func Knows(call context.Context, m proto.Message) bool {
 
 // Repeated returns the context for a call that is made again and again, so that its answer may be a moment old.
 func Repeated(ctx context.Context) context.Context { return Knowing(ctx, nil) }
-
-// IsRepeated reports whether the call being served is [Repeated].
-func IsRepeated(call context.Context) bool { return Knows(call, nil) }

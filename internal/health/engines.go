@@ -21,9 +21,11 @@ const slowAdvice = "look at that server's machine and log, or take it out of the
 func surveyEngines(ctx context.Context, inside *node.Self) (lines []Line) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	slow := parallel.Map(inside.Accord().Names(wire.Gateway), func(name string) []*fleetpb.SlowServer {
+	gateways := inside.Accord().Names(wire.Gateway)
+	slow := make([][]*fleetpb.SlowServer, len(gateways))
+	parallel.Each(gateways, func(i int, name string) {
 		reply, _ := fleetpb.NewFleetClient(inside.RPC.Dial(name)).Slow(ctx, new(fleetpb.Question))
-		return reply.GetServers() // A gateway that does not answer has a line of its own.
+		slow[i] = reply.GetServers() // A gateway that does not answer has a line of its own.
 	})
 	printable := func(text string) string { return strings.Trim(strconv.Quote(text), `"`) }
 	rounded := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Round(time.Millisecond) }

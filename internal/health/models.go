@@ -119,7 +119,8 @@ func pollWithin(ctx context.Context, limit time.Duration, self *node.Self, role 
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	names := self.Accord().Names(role)
-	answers := parallel.Map(names, func(name string) State { return ask(ctx, self, wire.Node{Name: name}, question) })
+	answers := make([]State, len(names))
+	parallel.Each(names, func(i int, name string) { answers[i] = ask(ctx, self, wire.Node{Name: name}, question) })
 	for i, answer := range answers {
 		if answer == OK {
 			yes = append(yes, names[i])

@@ -129,7 +129,7 @@ func (s *Spares) exchange(replica string, send func(*pb.Spares) (*pb.Reminded, e
 	s.mu.Lock()
 	last := s.listed[replica]
 	s.mu.Unlock()
-	reply, err := send(&pb.Spares{Cursor: last.GetCursor(), Failing: last.GetFailing()})
+	reply, err := send(&pb.Spares{Cursor: last.GetCursor(), Failing: last.GetFailing(), Stamp: last.GetStamp()})
 	if asked := reply.GetSpares(); asked.GetOwed() {
 		for facts, owed := s.all(), true; owed && err == nil; {
 			n := 0

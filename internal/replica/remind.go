@@ -131,7 +131,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	s.guard.noteHeard(wait, caller.Name, rules.Memory{
 		Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
-		Witnessed: req.Witnessed,
+		Witnessed: req.Witnessed, Pledge: req.Pledge,
 	})
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, came)
@@ -148,11 +148,17 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if req.Nonce != notice.nonce || s.local().AwaitsVaults() {
 		notice = nil
 	}
-	reply.Spares = s.listSpares(ctx, req.Spares, notice)
+	reply.Spares = s.listSpares(ctx, req, notice)
+	if reply.Spares != nil {
+		reply.Spares.Stamp = s.reminders.stamp()
+	}
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
 	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.Names(wire.Vault), unknown)
 	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.AwaitsVaults()
+	if state.Pledge() > req.Pledge && s.store.Sync() == nil {
+		reply.Pledge = state.Pledge()
+	}
 	return reply, nil
 }
 

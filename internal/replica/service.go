@@ -159,7 +159,7 @@ func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progre
 	if len(metadata.ValueFromIncomingContext(ctx, quorum.CheckKey)) > 0 {
 		return new(pb.Progress), toStatus(s.copier.checkInTouch(ctx))
 	}
-	read := s.copier.polling(req.Known == nil && !rpc.IsRepeated(ctx))
+	read := s.copier.polling(req.Known == nil && !isRepeated(ctx))
 	return answerNow(ctx, read, func(state rules.State) (reply *pb.Progress, _ error) {
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
 			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
@@ -181,7 +181,7 @@ func (s *service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progre
 }
 
 func (s *service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
-	return answerQueued(ctx, s, s.copier.polling(!rpc.IsRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
+	return answerQueued(ctx, s, s.copier.polling(!isRepeated(ctx)), func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
 		for _, l := range state.Links(s.fencer.lastHeard()) {
 			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
@@ -479,3 +479,6 @@ func (s *service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Re
 		return reply, nil
 	})
 }
+
+// isRepeated reports whether the call being served is [rpc.Repeated].
+func isRepeated(call context.Context) bool { return rpc.Knows(call, nil) }

@@ -46,9 +46,9 @@ func (g *guard) mayReveal(state rules.State) bool {
 }
 
 // listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice
-// is replaced. The notice is nil for no wait, and known is nil if the caller keeps none.
-func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice) (listed *pb.Spares) {
-	failing := known.GetFailing()
+// is replaced or there is a new pledge. The notice is nil for no wait.
+func (s *service) listSpares(ctx context.Context, req *pb.Reminder, n *notice) (listed *pb.Spares) {
+	known, failing := req.Spares, req.Spares.GetFailing()
 	for revision, over := s.revisionAt(known.GetCursor()), sleep.NextBeat(quorum.PollHold); ; {
 		var changed <-chan struct{}
 		if state := s.local(); known != nil {
@@ -59,7 +59,7 @@ func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice) (
 			listed.Facts, revision = state.SparesPage(rpc.Caller(ctx).Role, revision, failing)
 			listed.Cursor = s.cursorAt(revision)
 		}
-		if n == nil || len(listed.GetFacts()) > 0 {
+		if n == nil || len(listed.GetFacts()) > 0 || s.local().Pledge() > req.Pledge {
 			return listed
 		}
 		select {

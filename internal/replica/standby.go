@@ -41,8 +41,18 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 	progress := s.progress(state)
 	reply := &pb.StandByReply{Progress: progress.Message(), Nonce: nonce[:], Revealed: progress.revealed}
 	reply.Prompt, reply.Unfetched = prompt, s.revealer.stopwatch.Unfetched(s.uptime())
+	reply.Progress.Pledging = s.guard.checkPledgeHeld(state) != nil
 	reply.LostOpening = s.losses.first(state.LastArchived())
+	reply.LongPrompt, reply.PromptRoom = s.promptLimits(state)
 	return reply, nil
+}
+
+// promptLimits divides this replica's room for openings, so that clients' prompts cannot fill its disk. Half is for the
+// samples that are still to be opened, which gives the length up to which any number of prompts fit. The taps share the
+// other half, for longer ones.
+func (s *service) promptLimits(state rules.State) (long, room uint64) {
+	p, half := s.progress(state), s.lanes.RoomForOpenings()/2
+	return half / max((p.Sealed+1-p.Settled)*p.samples, 1), half / uint64(max(len(state.Accord.Names(wire.Tap)), 1))
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,

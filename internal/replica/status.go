@@ -12,6 +12,7 @@ import (
 type progress struct {
 	quorum.Status
 	revealed map[uint64][]byte
+	samples  uint64 // how many an epoch is likely to get
 	revision uint64
 }
 
@@ -23,6 +24,10 @@ func (s *service) progress(state rules.State) progress {
 			Sealed: state.LastSealed(), Published: state.LastSealed(), Drawn: state.LastDrawn(),
 			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(), Released: state.Released(),
 		}}
+		p.samples = uint64(state.OpenPolicy().Samples)
+		if seal := state.Seal(p.Sealed); seal != nil {
+			p.samples = max(p.samples, uint64(seal.SampleCount(state.Accord)))
+		}
 		s.latest.Store(new(p))
 	}
 	p.Time = state.Now()

@@ -152,6 +152,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
 - [An epoch got a second root although somebody remembered the first](second-root-beside-cut-off-checkers.md)
+- [An epoch got a second root while the only node that knew the first was away](second-root-that-only-the-absent-knew.md)
 - [An epoch got a second root though a node remembered the first](second-root-though-a-node-remembers.md)
 - [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)
@@ -422,6 +423,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A lying replica could make `standing` verify the whole history](liar-has-the-history-verified.md)
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
+- [A liar's false bundles stopped the links for good](false-bundles-fill-the-reserve.md)
+- [One client's long prompts filled the replicas, and stopped every link](long-prompts-fill-the-replicas.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
 - [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
 - [In a backlog, the evidence of every epoch took two seconds](readers-waited-for-every-verdict.md)
@@ -440,6 +443,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A stolen tap's key can stop its link, and frame the operator](stolen-taps-key.md)
 - [A tap that stopped cleanly could lose the record of a padded answer](stopping-tap-loses-a-held-record.md)
 - [Three sound replicas waited for a dead one](three-replicas-wait-for-a-dead-one.md)
+- [Three sound replicas stayed down if every lane was fenced](three-replicas-wait-behind-fences.md)
 - [`verify` called a true but unfinished bundle unsound](unfinished-bundle-called-unsound.md)
 - [A lying replica could have the others archive a bundle with all its amendments](unpacked-bundle-archived.md)
 

@@ -12,6 +12,6 @@ We built the wait for every node, always. Four tests of service then failed, sin
 
 **Cost.** After a restart of most replicas, an absent office or checker stops the seals until it runs, perhaps on an empty folder. So does a witness that lies, until the office runs without it. A cheat can put off the audit of the open epoch for ever, by keeping a vault away, but serves nothing meanwhile and is never confirmed.
 
-**What is left.** A seal from which every office and checker was cut off, and which was therefore never drawn, can be made again while the taps that saw it are away. To every node that is present, that looks just like an outage of the replicas with a dead tap, after which service must go on. The only other way is to seal nothing while no office or checker can hear, which would stop every link during a far commoner fault. A witness that does not answer in 5 s is not awaited.
+**What is left.** A witness that does not answer in 5 s is not awaited. A seal from which every office and checker was cut off needed [another fix](second-root-that-only-the-absent-knew.md).
 
-**Test.** `TestNodesThatKeptRunningDoNotStandInForAnAbsentOne`, `TestAfterAColdStartASealWaitsForWhoeverMayRemember` and `TestAnOfficeWithNoLogLearnsHowManyEpochsItsWitnessesHold`. `TestASealThatOnlyAnAbsentTapSawIsNotMadeAgain` shows what is left.
+**Test.** `TestNodesThatKeptRunningDoNotStandInForAnAbsentOne`, `TestAfterAColdStartASealWaitsForWhoeverMayRemember` and `TestAnOfficeWithNoLogLearnsHowManyEpochsItsWitnessesHold`.

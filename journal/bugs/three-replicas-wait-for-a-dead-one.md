@@ -10,6 +10,6 @@
 
 **Cost.** Two old copies can pass unnoticed if no tap committed, and nothing was sealed or settled, after they were made. Other facts of that time are then missing until the fourth returns, and a slot of that time can be decided again.
 
-They still wait if every lane was fenced before they stopped. Nothing then dates the disks to within an epoch, and a batch of reveals that was decided twice could spoil that epoch when the fourth returns.
+[A later fix](three-replicas-wait-behind-fences.md) narrows that, and also lets them start if every lane was fenced.
 
 **Test.** `TestThreeReplicasGoOnWithoutTheFourthIfTheOtherNodesVouchForThem`, and `TestThreeOldCopiesWaitForTheFourthReplica`.

@@ -4,6 +4,9 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +29,59 @@ func TestOneClientsLargeOpeningsKeepNoOtherClientOut(t *testing.T) {
 			if a := c.Post("tap-0", bubble.Request("Hello", 1, false)); !a.Whole() {
 				broken = fmt.Errorf("a small request got status %d", a.Status)
 				c.waitFull()
+			}
+		}
+		c.must(broken)
+		c.makeRoom("replica")
+		c.WaitAnswer("tap-0", bubble.Request(strings.Repeat("a", 512<<10), 1, false))
+	})
+}
+
+// No opening is stored until the epoch has ended, so the taps must count what they have taken.
+func TestABurstOfLongPromptsIsServedAsFarAsItsOpeningsFit(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 2, smallDisks: true}, "--vaults=3", "--epoch=5s", "--samples=100", "--policy=probe=1000h")
+		c.leaveFree(reserve*3/2+9<<20, "replica")
+		time.Sleep(2 * time.Second)
+		answers, served := make([]bubble.Answer, 32), 0
+		long := func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 1<<20)) }
+		var clients sync.WaitGroup
+		for i := range answers {
+			clients.Go(func() { answers[i] = c.Post(c.Names("tap")[i%2], bubble.Request(long(i), 1, false)) })
+		}
+		clients.Wait()
+		for _, a := range answers {
+			if a.Whole() {
+				served++
+			} else if a.Status != http.StatusTooManyRequests {
+				t.Errorf("a long prompt got status %d", a.Status)
+			}
+		}
+		if served != 4 {
+			t.Errorf("%d prompts of 1 MiB were served, with room for 9", served)
+		}
+		if a := c.Post("tap-0", bubble.Request(strings.Repeat("a", 40<<10), 1, false)); !a.Whole() {
+			t.Errorf("a prompt of which any number would fit got status %d", a.Status)
+		}
+		c.WantClean()
+		c.WaitAnswer("tap-0", bubble.Request(long(0), 1, false))
+	})
+}
+
+// A tap cannot know beforehand how long an answer will be.
+func TestOneClientsLongAnswersKeepNoOtherClientOut(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--vaults=3", "--policy=probe=1000h")
+		c.Kill("replayer-1", "replayer-2")
+		c.leaveFree(reserve+2<<20, "replica")
+		var broken error
+		for i := 0; i < 40 && broken == nil; i++ {
+			c.Post("tap-0", bubble.Request(fmt.Sprint(i), 20_000, false))
+			time.Sleep(time.Second / 2)
+			if a := c.Post("tap-0", bubble.Request("Hello", 1, false)); !a.Whole() {
+				broken = fmt.Errorf("a small request got status %d", a.Status)
 			}
 		}
 		knownbug.Shows(t, broken, "status 503")

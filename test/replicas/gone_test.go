@@ -82,6 +82,64 @@ func TestThreeSoundReplicasStartThoughEveryLaneWasFenced(t *testing.T) {
 		heal()
 		c.Restart("replica-0", "replica-1", "replica-2")
 		time.Sleep(15 * time.Second)
-		knownbug.Shows(t, c.Ready("replica-0"), "waiting for all other replicas")
+		c.must(c.Ready("replica-0"))
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.Restart("replica-3")
+		c.WaitReady("replica")
 	})
+}
+
+func TestThreeOldCopiesWaitThoughNoTapHasServedSince(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct {
+		cutOff    []string
+		untilCopy time.Duration
+	}{
+		"before the fence":     {[]string{"tap"}, time.Second},
+		"after the fence":      {[]string{"tap"}, 4 * time.Second},
+		"nobody was listening": {[]string{"tap", "office", "checker"}, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, _ := restoreThreeAfterACut(t, "--epoch=1m", test.untilCopy, test.cutOff...)
+				if err := c.Ready("replica-0"); err == nil || !strings.Contains(err.Error(), "waiting for all other replicas") {
+					t.Fatalf("an old copy says %v", err)
+				}
+				c.Restart("replica-3")
+				c.WaitReady("replica")
+			})
+		})
+	}
+}
+
+// But for the pledges, this would look just like a crash of the replicas at the moment of the cut.
+func TestASealThatOnlyAnAbsentReplicaSawIsNotMadeAgain(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, sealed := restoreThreeAfterACut(t, "--epoch=4s", time.Second/2, "tap", "office", "checker")
+		if sealed > 0 && c.Metric("replica-0", "replica_published_epoch") > 0 {
+			t.Fatal("epoch 1 has a second root")
+		}
+		c.Restart("replica-3")
+		c.WaitReady("replica")
+		c.WaitSealed(c.Progress().Sealed + 1)
+	})
+}
+
+// restoreThreeAfterACut leaves the fourth replica dead, with a disk that is six seconds newer and has so many seals.
+func restoreThreeAfterACut(t *testing.T, epoch string, untilCopy time.Duration, cutOff ...string) (*testCluster, float64) {
+	c := unwatched(t, "--taps=1", "--vaults=3", epoch, "--policy=silence=2s", "--policy=probe=1000h")
+	three := c.Names("replica")[:3]
+	time.Sleep(2 * time.Second)
+	heal := c.Isolate(cutOff...)
+	time.Sleep(untilCopy)
+	restore := c.backUpAll(three...)
+	time.Sleep(6 * time.Second)
+	sealed := c.Metric("replica-3", "replica_published_epoch")
+	c.Kill("replica")
+	restore()
+	heal()
+	c.Restart(three...)
+	time.Sleep(15 * time.Second)
+	return c, sealed
 }

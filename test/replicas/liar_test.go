@@ -50,6 +50,18 @@ func TestALiarsFalseBundlesAreSweptFromFullDisks(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 1, smallDisks: true}, "--vaults=3", "--policy=probe=1000h")
 		c.storeJunk(lanes.Permanent)
+		c.WaitReady("replica-1", "replica-2", "replica-3")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WantClean()
+	})
+}
+
+func TestALiarsFalseBundlesStopNoLinkOnNearlyFullDisks(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 1, smallDisks: true}, "--vaults=3", "--policy=probe=1000h")
+		c.Kill("office") // so that no epoch is archived meanwhile
+		c.storeJunk(lanes.Permanent)
 		knownbug.Shows(t, c.Ready("replica-1"), "the disk is full")
 	})
 }

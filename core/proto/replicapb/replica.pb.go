@@ -7,12 +7,11 @@
 package replicapb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -288,6 +287,8 @@ type StandByReply struct {
 	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
 	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
 	LostOpening   uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived and needs an opening that is gone from every replica
+	LongPrompt    uint64                 `protobuf:"varint,7,opt,name=long_prompt,json=longPrompt,proto3" json:"long_prompt,omitempty"`                                                     // the disk could not hold every sample's opening if prompts were longer than this
+	PromptRoom    uint64                 `protobuf:"varint,8,opt,name=prompt_room,json=promptRoom,proto3" json:"prompt_room,omitempty"`                                                     // how many bytes of such prompts the tap may take until another epoch is settled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,20 @@ func (x *StandByReply) GetUnfetched() bool {
 func (x *StandByReply) GetLostOpening() uint64 {
 	if x != nil {
 		return x.LostOpening
+	}
+	return 0
+}
+
+func (x *StandByReply) GetLongPrompt() uint64 {
+	if x != nil {
+		return x.LongPrompt
+	}
+	return 0
+}
+
+func (x *StandByReply) GetPromptRoom() uint64 {
+	if x != nil {
+		return x.PromptRoom
 	}
 	return 0
 }
@@ -546,6 +561,7 @@ type Reminder struct {
 	KeptRunning   bool                   `protobuf:"varint,7,opt,name=kept_running,json=keptRunning,proto3" json:"kept_running,omitempty"` // since a majority that was in no doubt answered it, so that it rests on no disk
 	Witnessed     uint64                 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                        // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
 	Spares        *Spares                `protobuf:"bytes,9,opt,name=spares,proto3" json:"spares,omitempty"`
+	Pledge        uint64                 `protobuf:"varint,10,opt,name=pledge,proto3" json:"pledge,omitempty"` // the highest that this process has had from the replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +645,13 @@ func (x *Reminder) GetSpares() *Spares {
 	return nil
 }
 
+func (x *Reminder) GetPledge() uint64 {
+	if x != nil {
+		return x.Pledge
+	}
+	return 0
+}
+
 // Spares are recent facts of which an office or a checker keeps copies.
 type Spares struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -636,6 +659,7 @@ type Spares struct {
 	Cursor        uint64                 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"`  // how far the replica has listed them
 	Owed          bool                   `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`       // the caller has yet to hand some back, so the reminder does not count
 	Failing       uint64                 `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"` // the listing includes the audit of the unsettled epochs up to this one
+	Stamp         []byte                 `protobuf:"bytes,5,opt,name=stamp,proto3" json:"stamp,omitempty"`      // the replica's latest rules.Stamp, which the caller hands back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +720,13 @@ func (x *Spares) GetFailing() uint64 {
 		return x.Failing
 	}
 	return 0
+}
+
+func (x *Spares) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
@@ -923,6 +954,7 @@ type Reminded struct {
 	Wanted        *WantedRecords         `protobuf:"bytes,5,opt,name=wanted,proto3" json:"wanted,omitempty"`                                  // if set, the reminder has not counted, and the other fields are empty
 	InDoubt       bool                   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`                // since a cold start, it has not heard enough nodes to seal an epoch
 	Spares        *Spares                `protobuf:"bytes,7,opt,name=spares,proto3" json:"spares,omitempty"`
+	Pledge        uint64                 `protobuf:"varint,8,opt,name=pledge,proto3" json:"pledge,omitempty"` // see rules.State.Pledge
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1036,13 @@ func (x *Reminded) GetSpares() *Spares {
 		return x.Spares
 	}
 	return nil
+}
+
+func (x *Reminded) GetPledge() uint64 {
+	if x != nil {
+		return x.Pledge
+	}
+	return 0
 }
 
 // A Booking holds places in the quota of follow-ups, for orders that an office is about to sign.
@@ -1326,8 +1365,9 @@ type Progress struct {
 	Settled       uint64                 `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	Frozen        uint64                 `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	Amendments    uint64                 `protobuf:"varint,7,opt,name=amendments,proto3" json:"amendments,omitempty"`
-	Released      uint64                 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"` // see wire.Progress
-	Reminder      []byte                 `protobuf:"bytes,9,opt,name=reminder,proto3" json:"reminder,omitempty"`  // the tap's wire.Reminder, if the caller asked for proof
+	Released      uint64                 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`  // see wire.Progress
+	Reminder      []byte                 `protobuf:"bytes,9,opt,name=reminder,proto3" json:"reminder,omitempty"`   // the tap's wire.Reminder, if the caller asked for proof
+	Pledging      bool                   `protobuf:"varint,10,opt,name=pledging,proto3" json:"pledging,omitempty"` // in a StandByReply: a seal awaits reminders, which a tap sends soon after any progress
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1463,13 @@ func (x *Progress) GetReminder() []byte {
 		return x.Reminder
 	}
 	return nil
+}
+
+func (x *Progress) GetPledging() bool {
+	if x != nil {
+		return x.Pledging
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2139,14 +2186,18 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
 	"\vas_archived\x18\x0f \x01(\bR\n" +
 	"asArchived\x12\x16\n" +
-	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xba\x02\n" +
+	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xfc\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06prompt\x18\x03 \x01(\bR\x06prompt\x12G\n" +
 	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x12\x1c\n" +
 	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x12!\n" +
-	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x1a;\n" +
+	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x12\x1f\n" +
+	"\vlong_prompt\x18\a \x01(\x04R\n" +
+	"longPrompt\x12\x1f\n" +
+	"\vprompt_room\x18\b \x01(\x04R\n" +
+	"promptRoom\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\")\n" +
@@ -2161,7 +2212,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xf1\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x89\x02\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
@@ -2169,12 +2220,15 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
 	"\fkept_running\x18\a \x01(\bR\vkeptRunning\x12\x1c\n" +
 	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12/\n" +
-	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"d\n" +
+	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x16\n" +
+	"\x06pledge\x18\n" +
+	" \x01(\x04R\x06pledge\"z\n" +
 	"\x06Spares\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04owed\x18\x03 \x01(\bR\x04owed\x12\x18\n" +
-	"\afailing\x18\x04 \x01(\x04R\afailing\"y\n" +
+	"\afailing\x18\x04 \x01(\x04R\afailing\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\fR\x05stamp\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -2190,7 +2244,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\rWantedRecords\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\x8c\x02\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xa4\x02\n" +
 	"\bReminded\x12\x1c\n" +
 	"\tmilestone\x18\x01 \x01(\fR\tmilestone\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
@@ -2198,7 +2252,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\x126\n" +
 	"\x06wanted\x18\x05 \x01(\v2\x1e.tapseal.replica.WantedRecordsR\x06wanted\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12/\n" +
-	"\x06spares\x18\a \x01(\v2\x17.tapseal.replica.SparesR\x06spares\"G\n" +
+	"\x06spares\x18\a \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x16\n" +
+	"\x06pledge\x18\b \x01(\x04R\x06pledge\"G\n" +
 	"\aBooking\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -2227,7 +2282,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06halted\x18\x14 \x01(\bR\x06halted\x12\x1d\n" +
 	"\n" +
 	"cold_notes\x18\x15 \x01(\fR\tcoldNotes\x12\x1a\n" +
-	"\bchapters\x18\x16 \x01(\fR\bchapters\"\xf4\x01\n" +
+	"\bchapters\x18\x16 \x01(\fR\bchapters\"\x90\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -2239,7 +2294,9 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"amendments\x18\a \x01(\x04R\n" +
 	"amendments\x12\x1a\n" +
 	"\breleased\x18\b \x01(\x04R\breleased\x12\x1a\n" +
-	"\breminder\x18\t \x01(\fR\breminder\"V\n" +
+	"\breminder\x18\t \x01(\fR\breminder\x12\x1a\n" +
+	"\bpledging\x18\n" +
+	" \x01(\bR\bpledging\"V\n" +
 	"\rStatusRequest\x12/\n" +
 	"\x05known\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\x05known\x12\x14\n" +
 	"\x05prove\x18\x02 \x01(\bR\x05prove\"X\n" +

@@ -61,6 +61,7 @@ type Relay struct {
 	heard    vaultCalls           // what it then found
 
 	vaultsWanted time.Time // when VaultsHeard was last called
+	longPrompts  uint64    // the bytes that TakePrompt has counted since an epoch was last settled
 
 	lost      map[wire.Hash]lostOpening // see restore.go
 	restoring int                       // the bytes of those that vaults have handed back
@@ -259,6 +260,9 @@ func (r *Relay) learn(replica string, latest reply) {
 		return r.agreed(known, func(a reply) uint64 { return field(a.Progress) })
 	}
 	s := &r.status
+	if agreed(0, (*pb.Progress).GetSettled) > s.Settled {
+		r.longPrompts = 0
+	}
 	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
 	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
 	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)

@@ -124,7 +124,9 @@ func (inc *incarnation) servePutBlobs(from int, q *pb.PutBlobs, a *pb.Answer) er
 		return nil
 	}
 	over := inc.isOverShare(shareID{replica: from})
-	err := inc.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return inc.hasRoomForBlobs(q.Epoch, size) && !over })
+	err := inc.storeBlobs(q.Epoch, q.Blobs, func(size int) bool {
+		return inc.hasRoomForBlobs(q.Epoch, size) && !over && (q.Epoch != Permanent || inc.leavesRoomForBundles(from, size))
+	})
 	if err == nil {
 		inc.charge(shareID{replica: from}, q.Epoch, q.Blobs)
 	}

@@ -14,9 +14,9 @@ import (
 // pass a liar's blobs on, and must still be able to send their own.
 
 const (
-	sharesPerDisk = 16
-	leastShare    = 64 << 20
-	leastCharge   = 16 << 10 // since each blob also takes memory
+	sharesOfRoom = 16
+	leastShare   = 64 << 20
+	leastCharge  = 16 << 10 // since each blob also takes memory
 )
 
 // shares is kept only in memory.
@@ -43,7 +43,7 @@ func (inc *incarnation) isOverShare(id shareID) bool {
 	if s == nil {
 		return false
 	}
-	limit := max(inc.space.Load().total/sharesPerDisk, leastShare)
+	limit := max(inc.space.Load().above(newWork)/sharesOfRoom, leastShare)
 	if s.used < min(limit, 2*s.settled+leastShare) {
 		return false
 	}
@@ -66,6 +66,23 @@ func (inc *incarnation) isOverShare(id shareID) bool {
 		inc.wantsSweep.Store(true)
 	}
 	return s.used >= limit
+}
+
+// leavesRoomForBundles reports whether a replica's unnamed bundles, with size bytes more, take no more room than they
+// leave. False bundles are deleted only as true ones are archived, so a liar must not take the last room for those.
+func (inc *incarnation) leavesRoomForBundles(from, size int) bool {
+	inc.shares.mu.Lock()
+	defer inc.shares.mu.Unlock()
+	needed, s := 2*uint64(size), inc.shares.of[shareID{replica: from}]
+	room := inc.space.Load().above(archiving)
+	if s != nil && needed+s.used > room {
+		for _, hash := range inc.Unnamed(Permanent, slices.Collect(maps.Keys(s.blobs[Permanent]))) {
+			if inc.blobs.Has(Permanent, hash) {
+				needed += s.blobs[Permanent][hash]
+			}
+		}
+	}
+	return needed <= room
 }
 
 // charge adds stored blobs to a share.

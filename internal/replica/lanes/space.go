@@ -36,10 +36,13 @@ const (
 var ErrFull = errors.New("the disk is full but for the reserve that lets the audit finish")
 
 // space is a measurement of the disk.
-type space struct{ free, reserve, total uint64 }
+type space struct{ free, reserve uint64 }
 
 // fits reports whether a write of the given priority and size may be made.
 func (s *space) fits(p priority, size int) bool { return s.free >= s.reserve*uint64(p)/8+uint64(size) }
+
+// above returns how many bytes writes of the given priority may still take.
+func (s *space) above(p priority) uint64 { return s.free - min(s.free, s.reserve*uint64(p)/8) }
 
 // measureSpace updates inc.space, and logs when the disk becomes full.
 func (inc *incarnation) measureSpace() error {
@@ -47,7 +50,7 @@ func (inc *incarnation) measureSpace() error {
 	if err != nil {
 		return err
 	}
-	now := &space{free, min(reserve, total/8), total}
+	now := &space{free, min(reserve, total/8)}
 	was := inc.space.Swap(now)
 	if !now.fits(newWork, 0) && (was == nil || was.fits(newWork, 0)) {
 		inc.log.Error("taking no new work until the audit has freed some space", "problem", ErrFull, "free", free)
@@ -81,6 +84,15 @@ func (inc *incarnation) copyPriority() priority {
 		return newWork
 	}
 	return catchingUp
+}
+
+// RoomForOpenings returns how many more bytes long prompts may take. It leaves other requests half a reserve.
+func (s *Store) RoomForOpenings() uint64 {
+	inc := s.current.Load()
+	if inc == nil {
+		return 0
+	}
+	return inc.space.Load().above(newWork + newWork/2)
 }
 
 // ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.

@@ -59,17 +59,14 @@ func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []str
 // Any node may be the only one that remembers a seal, since even those that kept running may have been cut off from it.
 // So all are awaited, for ever. One that has lost its disk is heard once it starts on an empty folder.
 //
-// Vaults hear only through taps, so if every tap has kept running, [State.AwaitedVaults] will do for them. If every
-// office and checker has, it will do for the taps too: a seal that none of those saw was never drawn.
+// Vaults hear only through taps, so if every tap has kept running, [State.AwaitedVaults] will do for them. If the
+// pledges show that no seal is forgotten (pledge.go), it will do for the taps too.
 //
 // An outside witness cannot prove what it says, so it does not hold up an accord's first start. Its conflict still shows.
 func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) (awaited []string) {
 	tapsRan := !slices.ContainsFunc(s.tapsInService(), func(tap string) bool { return !said(tap).KeptRunning })
-	inspectors := append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...)
-	inspectorsRan := !slices.ContainsFunc(inspectors, func(name string) bool {
-		return !said(name).KeptRunning || said(name).Epoch+1 < s.LastSealed()
-	})
-	spared := map[wire.Role]bool{wire.Tap: inspectorsRan, wire.Vault: inspectorsRan || tapsRan}
+	current := s.forgotNoSeal(said)
+	spared := map[wire.Role]bool{wire.Tap: current, wire.Vault: current || tapsRan}
 	hasPast := s.LastSealed() > 0 || len(coldSizes.lanes(s)) > 0
 	for _, n := range s.Accord.Nodes {
 		switch m := said(n.Name); {

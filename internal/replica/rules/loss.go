@@ -191,6 +191,7 @@ type Memory struct {
 	Heard     bool   // it has found nothing missing
 	Remembers bool   // it has not lost its disk
 	Epoch     uint64 // of the last seal that it knows
+	Pledge    uint64 // the highest [State.Pledge] that its process has had from this replica
 
 	Witnessed uint64 // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
 
