@@ -787,6 +787,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A note could not be deleted, though it held a user's text](note-cannot-be-deleted.md)
 - [A deleted note came back when its form was sent again](note-returns-with-its-form.md)
 - [At the limit on notes, none could be deleted](notes-at-their-limit.md)
+- [Deleting a note hid another](note-deleted-between-equals.md)
 - [An office could enact a roster that gave its place to a stranger](office-enacts-a-strangers-key.md)
 - [An office's outage used up the receipt window](office-outage-uses-up-the-window.md)
 - [An office could subtract its own traffic, and read an answer's length](office-subtracts-its-own-traffic.md)

@@ -19,6 +19,9 @@ Both orders of `Authorization` and `Content-Type` are sent, since curl keeps tha
 **What the comparison with the real curl showed.** The first version failed it in 22 runs of 40 under the race detector. If the server's settings came before the request left, Go repeated the size of the table of headers, and curl does not.
 Go also begins a connection with short TLS records, so that is now off for every library. A file's own headers now go before the length.
 
+**On real processes.** A front answered whoever had the real curl's handshake. Before, none of 398 probes met it, and coverage held. Now 160 of 495 did, and coverage was violated.
+With only curl's probes, coverage held at a bare tap, behind HAProxy, and behind nginx with TLS 1.2 and 1.3.
+
 **Cost.** 200 lines. curl has two entries among the libraries, and so about twice its share of the probes. The version is Debian 12's, 7.88.1. [Other versions and options](../probes-as-customers.md) remain a limit, as for every library.
 
 **Test.** `TestAProbeThatNamesCurlSendsWhatCurlDoes` compares the handshake's lists, and each TLS record up to the request's end, with the real curl's, in both versions of HTTP. It leaves out when the settings are acknowledged.

@@ -7,10 +7,14 @@ import (
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // A balancer would send the same request, so only the operator's word can tell the tap that there is none.
 func TestAStrangersLongStreamDoesNotCloseAQuietDrainingLink(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := startPatient(t, "--taps=2", "--policy=probe=1s", "--policy=gap_budget=10s", "--node-flag=tap=--balanced=false")
 		const alias = "http://127.0.0.3:80"

@@ -50,7 +50,8 @@ func (n Note) form() string {
 	if n.ID == "" {
 		return ""
 	}
-	return wire.Hash(sha256.Sum256(fmt.Appendf(nil, "%x %x %x %x", n.ID, n.Finding, n.Author, n.Text))).String()
+	fields := fmt.Appendf(nil, "%x %x %x %t %t %x", n.ID, n.Finding, n.Author, n.Verified, n.Acknowledges, n.Text)
+	return wire.Hash(sha256.Sum256(fields)).String()
 }
 
 const (

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -31,18 +32,20 @@ type Notebook struct {
 	vouching evidence.Vouching
 
 	mu         sync.Mutex
-	seen       map[wire.Hash]bool // by Ref; true if the note is counted as unreadable
-	notes      []Note             // oldest first
-	deleted    map[string]bool    // the forms of deleted notes; see [Note.form]
-	unread     []string           // the replicas whose notes have not all been read since the office started
-	unreadable int                // notes that the office signed, but cannot decrypt
+	seen       map[wire.Hash]bool     // by Ref; true if the note is counted as unreadable
+	notes      []Note                 // oldest first
+	deleted    map[string]bool        // the forms of deleted notes; see [Note.form]
+	gaps       map[string][]time.Time // by author, when the deleted notes were written
+	unread     []string               // the replicas whose notes have not all been read since the office started
+	unreadable int                    // notes that the office signed, but cannot decrypt
 }
 
 // NewNotebook returns an empty book, which [Notebook.Run] fills.
 func NewNotebook(self *node.Self) *Notebook {
 	return &Notebook{
 		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
-		seen: map[wire.Hash]bool{}, deleted: map[string]bool{}, unread: self.Accord().Names(wire.Replica),
+		seen: map[wire.Hash]bool{}, deleted: map[string]bool{}, gaps: map[string][]time.Time{},
+		unread: self.Accord().Names(wire.Replica),
 	}
 }
 
@@ -96,11 +99,27 @@ func (b *Notebook) insert(page ...evidence.Note) {
 			continue
 		}
 		if isDeletion {
-			b.deleted[n.ID], n.ID = n.ID != "", traceID
+			b.noteRemains(n.ID)
+			n.ID = traceID
 		}
 		b.notes = append(b.notes, n)
 	}
-	slices.SortStableFunc(b.notes, func(x, y Note) int { return x.Time.Compare(y.Time) })
+	slices.SortStableFunc(b.notes, byTime)
+}
+
+func byTime(x, y Note) int { return x.Time.Compare(y.Time) }
+
+// remains returns the ID of a deletion's record: what [Notebook.originals] still needs of a note that was first sent at that time.
+func remains(n Note, first time.Time) string {
+	return fmt.Sprintf("%s %d %s", n.form(), first.UnixNano(), n.Author)
+}
+
+// noteRemains takes in a result of [remains]. The caller holds b.mu.
+func (b *Notebook) noteRemains(id string) {
+	form, rest, _ := strings.Cut(id, " ")
+	written, author, _ := strings.Cut(rest, " ")
+	nanoseconds, _ := strconv.ParseInt(written, 10, 64)
+	b.deleted[form], b.gaps[author] = form != "", append(b.gaps[author], time.Unix(0, nanoseconds))
 }
 
 // forget drops a note, even if it has yet to be read. The caller holds b.mu.
@@ -153,9 +172,10 @@ func (b *Notebook) Delete(ctx context.Context, ref wire.Hash, by evidence.Remark
 	if err := trace.tidy(); err != nil {
 		return trace, err
 	}
+	first := slices.MinFunc(copies, byTime).Time
 	for i, n := range copies {
 		record := trace
-		record.ID = n.form()
+		record.ID = remains(n, first)
 		stored := b.encrypt(record)
 		if i == 0 { // The others' records only repeat this one.
 			trace.Ref = stored.Ref()
@@ -213,7 +233,7 @@ func (b *Notebook) originals() []int {
 			originals[i] = -1
 		} else if first, ok := sent[timeless]; ok && n.ID != "" {
 			originals[i] = first
-		} else if last, ok := latest[n.Author]; ok && n.repeats(b.notes[last]) {
+		} else if last, ok := latest[n.Author]; ok && n.repeats(b.notes[last], b.gaps[n.Author]) {
 			originals[i] = last
 		} else {
 			originals[i], latest[n.Author] = i, i
@@ -223,10 +243,12 @@ func (b *Notebook) originals() []int {
 	return originals
 }
 
-func (n Note) repeats(earlier Note) bool {
-	apart := n.Time.Sub(earlier.Time)
+// repeats reports whether n only repeats an earlier note. It does not if its author wrote one between them, and that was deleted.
+func (n Note) repeats(earlier Note, deleted []time.Time) bool {
+	from := earlier.Time
+	between := func(t time.Time) bool { return t.After(from) && t.Before(n.Time) }
 	earlier.Time, earlier.ID, earlier.Ref = n.Time, n.ID, n.Ref
-	return n == earlier && apart <= repeatWithin
+	return n == earlier && n.Time.Sub(from) <= repeatWithin && !slices.ContainsFunc(deleted, between)
 }
 
 // Missing says why a book may lack some notes. Its zero value means that it lacks none.

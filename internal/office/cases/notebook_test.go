@@ -284,3 +284,26 @@ func TestANoteCanBeDeletedThoughTheReplicasTakeNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletingANoteDoesNotMakeRepeatsOfItsNeighbours(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		for _, ids := range [][3]string{{}, {"a", "b", "c"}} {
+			c := nodetest.New(t, nil)
+			serve(t, c, new(replica), new(replica), new(replica))
+			b := NewNotebook(c.Self("office-0"))
+			var added []Note
+			for i, text := range []string{"Rang them", "tpyo", "Rang them"} {
+				n := remark(text)
+				n.Author, n.ID = "Ada Okafor", ids[i]
+				added = append(added, must(b.Add(t.Context(), n)))
+				time.Sleep(time.Second)
+			}
+			for _, i := range []int{1, 0} {
+				must(b.Delete(t.Context(), added[i].Ref, evidence.Remark{Author: "Bo", Time: time.Now()}))
+				if got := b.On(""); !slices.Contains(got, added[2]) {
+					t.Errorf("with the ids %q, after deleting note %d, the notes are %+v", ids, i, got)
+				}
+			}
+		}
+	})
+}

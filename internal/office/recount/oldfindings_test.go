@@ -7,9 +7,13 @@ import (
 
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func TestAShortPeriodIsReadWithoutOldOutages(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, append(smallCluster, "--epoch=5s", "--policy=probe=1000h")...)
 		c.Chat(1)
