@@ -70,11 +70,12 @@ type releasedLane struct {
 	committed func() uint64 // how many of its records may have been released
 	end       func()        // ends its session
 
-	promised uint64        // this many records must be sealed...
-	by       uint64        // ...by this epoch; 0 if nothing is promised
-	served   time.Duration // for how long the lane has grown since the promise
-	seen     uint64        // what committed returned at the last check
-	asked    uint64        // likewise, before the status was last asked for
+	promised uint64         // this many records must be sealed...
+	by       uint64         // ...by this epoch; 0 if nothing is promised
+	served   time.Duration  // for how long the lane has grown since the promise
+	seen     uint64         // what committed returned at the last check
+	asked    uint64         // likewise, before the status was last asked for
+	broken   *unsealedError // by the first seal that left records out, until one covers them
 }
 
 // An unsealedError says that a published seal leaves out released records. The seal is the evidence.
@@ -113,9 +114,10 @@ func (c *sealCheck) err() error {
 	return nil
 }
 
-// checkSeals checks the seals until ctx ends or one leaves out released records. That stops the tap until it is restarted.
+// checkSeals checks the seals until ctx ends. One that leaves out released records stops the tap until they are sealed.
 func (t *tap) checkSeals(ctx context.Context) {
 	client := quorum.New(t.self)
+	var logged *unsealedError
 	for sleep.Beat(ctx, sealCheckInterval) {
 		t.seals.unsealed = t.relay.Unsealed
 		if len(t.models().changes) > 0 { // Such a model needs more recent sightings.
@@ -131,9 +133,9 @@ func (t *tap) checkSeals(ctx context.Context) {
 		t.terms.Store(provedTerms(t.self.Accord(), t.seals.last, t.terms.Load(), published, inTouch))
 		t.sightings.Store(new(t.seals.seen))
 		t.sizeQuota()
-		if unsealed != nil {
-			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(wire.Marshal(unsealed.seal)))
-			return
+		if unsealed != nil && unsealed != logged {
+			t.self.Log.Error("serving no more", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(wire.Marshal(unsealed.seal)))
+			logged = unsealed
 		}
 	}
 }
@@ -186,10 +188,7 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 			if err != nil {
 				break
 			}
-			if unsealed := c.check(lanes, &published.Seal); unsealed != nil {
-				c.stop.Store(new(error(unsealed)))
-				return unsealed
-			}
+			c.check(lanes, &published.Seal)
 			c.last = &published.Seal
 		}
 		for _, l := range lanes {
@@ -199,8 +198,13 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 		}
 	}
 	var stop *error
-	if slices.ContainsFunc(lanes, func(l *releasedLane) bool { return l.served > limit }) {
-		stop = new(fmt.Errorf("no published seal covers the last %v of service: see to the replicas", limit))
+	for _, l := range lanes {
+		if l.broken != nil {
+			c.stop.Store(new(error(l.broken)))
+			return l.broken
+		} else if l.served > limit {
+			stop = new(fmt.Errorf("no published seal covers the last %v of service: see to the replicas", limit))
+		}
 	}
 	c.stop.Store(stop)
 	return nil
@@ -228,7 +232,7 @@ func (c *sealCheck) status(ctx context.Context, s sealSource, lanes []*releasedL
 }
 
 // check compares the lanes with one published seal, and forgets those that it closes.
-func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) *unsealedError {
+func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) {
 	for _, l := range lanes {
 		var sealed uint64
 		e := seal.Entry(l.id)
@@ -236,18 +240,18 @@ func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) *unsealedError
 			sealed = e.Head.Size
 		}
 		switch {
+		case l.broken != nil && sealed < l.broken.released: // Restored replicas may yet get them back from the tap.
 		case e != nil && e.Closed && sealed < l.committed():
-			return &unsealedError{l.id, l.committed(), seal}
+			l.broken = &unsealedError{l.id, l.committed(), seal}
 		case e != nil && e.Closed || seal.ClosedEarlier(l.id): // the latter only if the lane ended before the first check
-			l.by, l.served = 0, 0
+			l.by, l.served, l.broken = 0, 0, nil
 			c.mu.Lock()
 			c.lanes = slices.DeleteFunc(c.lanes, func(other *releasedLane) bool { return other == l })
 			c.mu.Unlock()
 		case l.by > 0 && sealed >= l.promised:
-			l.by, l.served = 0, 0
+			l.by, l.served, l.broken = 0, 0, nil
 		case l.by > 0 && seal.Epoch >= l.by:
-			return &unsealedError{l.id, l.promised, seal}
+			l.broken = &unsealedError{l.id, l.promised, seal}
 		}
 	}
-	return nil
 }

@@ -54,6 +54,36 @@ func TestATapStopsIfWhatItReleasedIsNotSealedTwoEpochsLater(t *testing.T) {
 	}
 }
 
+// Restored replicas may seal twice before a paused tap can give its records back.
+func TestATapServesAgainOnlyOnceWhatASealLeftOutIsSealed(t *testing.T) {
+	at := func(size uint64, closed bool) wire.Seal {
+		return wire.Seal{Cut: []wire.Entry{{Head: wire.Head{Lane: testLane, Size: size}, Closed: closed}}}
+	}
+	passedOver := wire.Seal{Latest: []wire.LaneID{{Tap: "tap-0", Number: 2}}}
+	for name, c := range map[string]struct {
+		seals  publishedSeals
+		serves bool
+	}{
+		"given back":         {publishedSeals{{}, {}, at(10, false)}, true},
+		"given back, closed": {publishedSeals{{}, at(3, false), at(10, true)}, true},
+		"given back in part": {publishedSeals{{}, {}, at(9, false)}, false},
+		"passed over":        {publishedSeals{{}, {}, passedOver}, false},
+		"closed short":       {publishedSeals{at(9, true), passedOver, passedOver}, false},
+	} {
+		var check sealCheck
+		check.add(&releasedLane{id: testLane, committed: func() uint64 { return 10 }})
+		for i := range c.seals {
+			c.seals[i].Epoch = uint64(i + 1)
+			check.round(t.Context(), c.seals[:i], time.Hour)
+		}
+		stopped := check.err()
+		check.round(t.Context(), c.seals, time.Hour)
+		if stopped == nil || (check.err() == nil) != c.serves {
+			t.Errorf("%s: first %v, and then %v", name, stopped, check.err())
+		}
+	}
+}
+
 func TestATapRefusesWhileItSeesNoSealButNotForAnOutage(t *testing.T) {
 	var check sealCheck
 	committed := uint64(1)
