@@ -59,7 +59,8 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	c.ByCredit = EstimateIn(Due(a, period, e.Age), wire.ByCredit)
 	innocent := " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
 	if c.open >= 0.001 {
-		innocent += " Open requests do not lower this grade, since the accord declares no serving_percent."
+		innocent += " Clients' requests would too, but they do not lower this grade, " +
+			"since the accord declares no serving_percent."
 	}
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"
