@@ -82,8 +82,8 @@ func UnfinishedAt(s *wire.Seal) (u Unfinished) {
 	return u
 }
 
-// unfinishedIn is like [UnfinishedAt], for a reader that has the seal before, which is nil for the first epoch.
-func unfinishedIn(s, prev *wire.Seal) (u Unfinished) {
+// UnfinishedIn is like [UnfinishedAt], for a reader that has the seal before, which is nil for the first epoch.
+func UnfinishedIn(s, prev *wire.Seal) (u Unfinished) {
 	prev = cmp.Or(prev, new(wire.Seal))
 	for i := range s.Cut {
 		counted := prev.Entry(s.Cut[i].Head.Lane)
@@ -331,7 +331,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	}
 	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
 	s.Where, s.Interruptions = b.breakdown(a), interruptionsOf(a, &b.Published.Seal, prev)
-	s.Timesheet, s.Unfinished = b.Timing.Timesheet(), unfinishedIn(&b.Published.Seal, prev)
+	s.Timesheet, s.Unfinished = b.Timing.Timesheet(), UnfinishedIn(&b.Published.Seal, prev)
 	if b.format3 && s.Rules == wire.Format4Rules {
 		s.Rules = wire.Format3Rules
 	}

@@ -229,7 +229,7 @@ func TestAPastPeriodDoesNotHoldWhileOneOfItsProbesIsWaiting(t *testing.T) {
 		"the checkers stop": {bareAnswer, []string{"checker"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.holds && (c.checkers == nil || longtest.Race()) {
+			if race := longtest.Race(); c.holds && (race && testing.Short() || !race && c.checkers == nil) {
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {

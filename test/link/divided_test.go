@@ -39,7 +39,7 @@ func TestALargeUnstreamedChatComesInPiecesThatReplayWhereverItsClientLeaves(t *t
 func TestALargeUnstreamedChatOutlivesItsGatewayBetweenTwoPieces(t *testing.T) {
 	for _, choices := range []int{1, 2} {
 		t.Run(fmt.Sprint(choices), func(t *testing.T) {
-			if choices > 1 || longtest.Race() {
+			if choices > 1 || longtest.Race() && testing.Short() {
 				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {

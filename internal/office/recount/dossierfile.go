@@ -109,6 +109,9 @@ func (e *epochEvidence) count(a *wire.Accord) *evidence.Summary {
 	}
 	s := evidence.SummaryOf(e.published)
 	s.Findings = evidence.BudgetFindings(e.published, a, e.previous)
+	if e.previous != nil {
+		s.Unfinished = evidence.UnfinishedIn(&e.published.Seal, &e.previous.Seal)
+	}
 	return s
 }
 
