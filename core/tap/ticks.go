@@ -71,7 +71,6 @@ func (x *exchange) buffer(p *link.Piece) {
 		x.cancelLocked(wire.Uncommitted)
 	}
 	if p.Profile != (wire.Hash{}) { // All is counted at the first piece, so as not to show when a padded answer ends.
-		p.PromptTokens = max(p.PromptTokens, p.Usage.Prompt) // It may be the last too.
 		x.session.counters.Choices.SteeringBits += x.freeBits()
 	}
 	x.scheduled.answer.Add(p)

@@ -115,8 +115,8 @@ func Scale(samples uint32, amount, per uint64) uint64 {
 	return n
 }
 
-// covered returns how many requests or padded bytes the ceiling on samples covers in an epoch. The policy must declare a volume.
-func (p *Policy) covered(by Basis) float64 {
+// Covered returns how many requests or padded bytes the ceiling on samples covers in an epoch. The policy must declare a volume.
+func (p *Policy) Covered(by Basis) float64 {
 	volume := by.Population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})
 	return float64(volume) * float64(p.MaxSamples) / float64(p.SamplesPerVolume())
 }
@@ -124,7 +124,7 @@ func (p *Policy) covered(by Basis) float64 {
 // VolumePolicy returns the policy that covers the least traffic in a second, among those of the epochs after a seal, or nil if
 // none declares a volume. So an amendment that raises the volume lets in no more traffic until it applies. last may be nil.
 func (a *Accord) VolumePolicy(by Basis, last *Seal) (least *Policy) {
-	rate := func(p *Policy) float64 { return p.covered(by) / p.Epoch.Seconds() }
+	rate := func(p *Policy) float64 { return p.Covered(by) / p.Epoch.Seconds() }
 	for terms, oldest := a, a.At(epochAfter(last)); ; terms = terms.previous {
 		if p := &terms.terms.Policy; p.DeclaresVolume() && (least == nil || rate(p) < rate(least)) {
 			least = p
@@ -148,7 +148,7 @@ func epochAfter(last *Seal) uint64 {
 // Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(p *Policy, tap string, by Basis, last *Seal) float64 {
-	covered, taps := p.covered(by), a.NamesSince(Tap, epochAfter(last))
+	covered, taps := p.Covered(by), a.NamesSince(Tap, epochAfter(last))
 	var own, all float64
 	if last != nil {
 		for i := range last.Cut {
@@ -167,9 +167,4 @@ func (a *Accord) LinkQuota(p *Policy, tap string, by Basis, last *Seal) float64 
 		return covered * equal
 	}
 	return covered * (equal + own/all) / 2
-}
-
-// LeastQuota returns the [Accord.LinkQuota] of a link that had none of the last epoch's traffic, under the latest terms.
-func (a *Accord) LeastQuota(by Basis) float64 {
-	return a.terms.Policy.covered(by) / float64(len(a.Names(Tap))) / 2
 }

@@ -61,6 +61,16 @@ type Answer struct {
 	cut                 bool   // later pieces are only counted
 
 	waits, paddedTicks uint64 // see Pad
+
+	released int    // bytes of text
+	prompt   uint32 // the highest count of its prompts' tokens
+	rises    []rise // in the buffered text
+}
+
+// A rise is where the prompts' count grows, in a stream's text. A client is billed for it once it has a byte from there.
+type rise struct {
+	at     int
+	tokens uint32
 }
 
 // NewAnswer begins the answer to a request that has just come.
@@ -80,8 +90,11 @@ func (a *Answer) Add(p *link.Piece) {
 	}
 	a.owed = 0
 	if !a.cut {
-		a.rest.Text, a.rest.Finish, a.rest.Usage = append(a.rest.Text, p.Text...), p.Finish, p.Usage
-		a.rest.PromptTokens, a.rest.Cached = max(a.rest.PromptTokens, p.PromptTokens), p.Cached
+		if n := max(p.PromptTokens, p.Usage.Prompt); n > a.prompt {
+			a.prompt, a.rises = n, append(a.rises, rise{a.released + len(a.rest.Text), n})
+		}
+		a.rest.Text, a.rest.Finish = append(a.rest.Text, p.Text...), p.Finish
+		a.rest.Usage, a.rest.Cached = p.Usage, p.Cached
 	}
 	if p.Size() == 0 {
 		return
@@ -176,6 +189,9 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 		return a.Tick()
 	case n == len(a.rest.Text):
 		return a.rest, true
+	}
+	for a.released += n; len(a.rises) > 0 && a.rises[0].at < a.released; a.rises = a.rises[1:] {
+		a.rest.PromptTokens = a.rises[0].tokens
 	}
 	p.PromptTokens = a.rest.PromptTokens
 	p.Text, a.rest.Text = a.rest.Text[:n:n], a.rest.Text[n:]

@@ -249,3 +249,21 @@ func TestAnUnstreamedAnswerInPiecesIsShownAndCountedAsIfItCameWithTheLast(t *tes
 		}
 	}
 }
+
+func TestAReleaseStatesJustThePromptsWhoseAnswersHaveBegun(t *testing.T) {
+	clock := &Clock{Schedule: terms, Choices: new(wire.Choices)}
+	clock.Bytes = 2
+	a := clock.NewAnswer(&link.Request{Stream: true}, profile)
+	a.Add(&link.Piece{Text: []byte("aaaa"), PromptTokens: 3})
+	a.Add(&link.Piece{Text: []byte("bbb"), PromptTokens: 40})
+	a.Add(&link.Piece{Text: []byte("ccccc"), Finish: wire.Stop, Usage: wire.Usage{Prompt: 500}})
+	var stated []uint32
+	for ; len(stated) < 5; clock.Now++ {
+		if p, ok := a.Tick(); ok {
+			stated = append(stated, p.PromptTokens)
+		}
+	}
+	if fmt.Sprint(stated) != "[3 3 40 500 500]" {
+		t.Errorf("the releases state %v", stated)
+	}
+}

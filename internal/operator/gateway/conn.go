@@ -92,6 +92,8 @@ type exchange struct {
 	isSeed     bool // nobody is waiting for its answer
 	divided    bool // see divide.go
 
+	waiting []link.Piece // for later frames; see addByPrompt
+
 	// These are for a stream that a release schedule holds to its pace.
 	perMetadata time.Duration // how long each byte of its metadata may take; 0 for any other exchange
 	due         time.Time     // when its next piece is; zero until it has begun
@@ -159,11 +161,14 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 		x.Accepted = func() { c.noteAccepted(x.Number) }
 	}
 	embeds, unstreamed := link.Embeds(x.Prompt), !x.Stream && !e.isSeed
+	scheduledTask := x.Stream && link.HasTask(x.Prompt) && c.self.Accord().Limits().Schedule.On()
 	cancel := engine.Start(x, func(p *link.Piece) {
 		if embeds && len(p.Text) > vectorsInRound {
 			c.addDivided(e, p, divideVectors, 1)
 		} else if unstreamed && len(p.Text) > vectorsInRound {
 			c.addDivided(e, p, divideLogprobs, logprobsRounds)
+		} else if scheduledTask {
+			c.addByPrompt(e, p)
 		} else {
 			c.add(e, p)
 		}
@@ -358,8 +363,9 @@ func (c *conn) tryRenewal(ctx context.Context, below, frames uint64) uint64 {
 func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 	maxSize, maxEndings := math.Inf(1), math.Inf(1)
 	for terms := range a.At(open + 3).Since(open) {
-		if terms.LatestRules().Policy.DeclaresVolume() {
-			maxSize, maxEndings = min(maxSize, terms.LeastQuota(wire.ByByte)/2), min(maxEndings, terms.LeastQuota(wire.ByRequest)/2)
+		if p := &terms.LatestRules().Policy; p.DeclaresVolume() {
+			parts := 4 * float64(len(terms.Names(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
+			maxSize, maxEndings = min(maxSize, p.Covered(wire.ByByte)/parts), min(maxEndings, p.Covered(wire.ByRequest)/parts)
 		}
 	}
 	for endings := 0; n < min(len(pieces), maxPieces) && size < maxFrame; n++ {

@@ -63,17 +63,50 @@ func (c *conn) addDivided(e *exchange, p *link.Piece, divide func(link.Piece) []
 	e.divided = true
 	go func() {
 		for pieces := divide(whole); len(pieces) > 0; {
+			c.mu.Lock()
 			pieces = c.addNext(e, pieces)
+			c.mu.Unlock()
 			rest := rounds*shortRound - shortRound/2 // to wake between two flushes
 			sleep.Precisely(time.Until(nextRound(time.Now(), shortRound)) + rest)
 		}
 	}()
 }
 
-// addNext adds the first of the pieces, unless the one before has yet to be flushed. It returns those that are left.
-func (c *conn) addNext(e *exchange, pieces []link.Piece) []link.Piece {
+// addByPrompt is add for a stream that may have several prompts, under a release schedule. A piece has only one count of
+// their tokens, and the tap releases its text a little at a time. So text with another count waits for another frame.
+func (c *conn) addByPrompt(e *exchange, p *link.Piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	extends := func(last *link.Piece) bool {
+		return last == nil || max(p.PromptTokens, p.Usage.Prompt) <= last.PromptTokens
+	}
+	switch n := len(e.waiting); {
+	case n == 0 && extends(c.pieceOf(p.Exchange, e)):
+		c.addLocked(e, p)
+		return
+	case n == 0:
+		e.waiting = []link.Piece{{Exchange: p.Exchange}}
+		go c.addWaiting(e)
+	case !extends(&e.waiting[n-1]):
+		e.waiting = append(e.waiting, link.Piece{Exchange: p.Exchange})
+	}
+	e.waiting[len(e.waiting)-1].Extend(p)
+}
+
+// addWaiting adds one of e.waiting to each frame, until none is left.
+func (c *conn) addWaiting(e *exchange) {
+	for more := true; more; {
+		time.Sleep(shortRound)
+		c.mu.Lock()
+		e.waiting = c.addNext(e, e.waiting)
+		more = len(e.waiting) > 0
+		c.mu.Unlock()
+	}
+}
+
+// addNext adds the first of the pieces, unless the one before has yet to be flushed. It returns those that are left.
+// The caller holds c.mu.
+func (c *conn) addNext(e *exchange, pieces []link.Piece) []link.Piece {
 	switch number := pieces[0].Exchange; {
 	case e.cancelled || e.ended:
 		c.addLocked(e, &link.Piece{Exchange: number, Finish: wire.Cancelled})
