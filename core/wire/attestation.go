@@ -120,3 +120,6 @@ func (ts Attestations) CheckProfile(a *Accord, name string, profile Hash) error 
 // ServableQuestion is the format of a health check that asks a tap whether [Attestations.CheckProfile] passes for an epoch's
 // terms and a profile's digest.
 const ServableQuestion = "servable %d %s"
+
+// CertificateQuestion likewise asks a tap whether its link's certificate has the key with a given SHA-256.
+const CertificateQuestion = "certificate %x"

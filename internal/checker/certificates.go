@@ -1,16 +1,23 @@
 package checker
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"net/url"
 	"slices"
+	"sync"
+	"time"
+
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -18,15 +25,18 @@ import (
 
 // This file decides whether output without a receipt was the operator's. A certificate does not show that, since any
 // authority can issue a false one. But a tap that signs a connection has served that connection's certificate, whose key is
-// therefore the operator's.
+// therefore the operator's. A proxy can keep every probe's connection from the tap, so the tap is also asked directly.
 
 // certificatesFile is the state file that holds the [tapCertificates].
 const certificatesFile = "certificates"
+
+const confirmEvery = 10 * time.Second
 
 // tapCertificates has the key of the certificate that each tap was last seen to serve. To lose them only leaves a bypass
 // unproven until a probe reaches a tap again. It is safe for concurrent use.
 type tapCertificates struct {
 	self *node.Self
+	seen sync.Map // from a tap's name to a key under which its link has answered, and that it has yet to be asked about
 
 	mu      sleep.Mutex // held while the file is written
 	served  []servedKey
@@ -62,7 +72,31 @@ func certificateKey(state *tls.ConnectionState) wire.Hash {
 	return sha256.Sum256(state.PeerCertificates[0].RawSubjectPublicKeyInfo)
 }
 
-// note records that a tap has signed a connection whose certificate has the given key.
+// confirm asks the taps about the keys in t.seen, until ctx ends. It keeps its own time, so as not to give a probe away.
+func (t *tapCertificates) confirm(ctx context.Context) {
+	for sleep.For(ctx, confirmEvery) {
+		var asking sync.WaitGroup
+		for tap, key := range t.seen.Range {
+			t.seen.Delete(tap)
+			asking.Go(func() { t.ask(ctx, tap.(string), key.(wire.Hash)) })
+		}
+		asking.Wait()
+	}
+}
+
+// ask notes a key if the tap says that it serves it. The call is pinned to the accord's keys, so no forger can answer.
+func (t *tapCertificates) ask(ctx context.Context, tap string, key wire.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
+	conn := t.self.RPC.DialNew(tap) // A shared one would dial for ever, if a firewall keeps checkers from the tap.
+	defer conn.Close()
+	question := &healthpb.HealthCheckRequest{Service: fmt.Sprintf(wire.CertificateQuestion, key[:])}
+	if reply, _ := healthpb.NewHealthClient(conn).Check(ctx, question); reply.GetStatus() == healthpb.HealthCheckResponse_SERVING {
+		t.note(tap, key)
+	}
+}
+
+// note records that a tap serves a certificate with the given key.
 func (t *tapCertificates) note(tap string, key wire.Hash) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

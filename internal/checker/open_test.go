@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// The operator's proxy has the link's true certificate, and no probe has ever had a connection to the tap itself.
+// The operator's proxy has a true certificate for the link, with a key that no tap serves.
 func TestABypassUnderTheOperatorsOwnProxyIsProved(t *testing.T) {
 	self := nodetest.New(t, nil).Self("checker-0")
 	proxy := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, completion) }))

@@ -116,6 +116,7 @@ func (p *prober) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { p.watch(ctx) })
+	wg.Go(func() { p.certificates.confirm(ctx) })
 	reporting := make(chan struct{})
 	wg.Go(func() { p.report(ctx, func() { close(reporting) }) })
 	select {
@@ -270,7 +271,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	if !ok || ctx.Err() != nil {
 		return false
 	}
-	p.notePath(x, release)
+	p.notePath(link.Tap, x, release)
 	if found == dark && x.status == http.StatusOK && x.answerSize() > 0 {
 		p.sent("interrupted")
 	} else {
@@ -321,13 +322,16 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 }
 
 // notePath records what a probe showed of the way to a tap. release is that of its valid receipt, or nil.
-func (p *prober) notePath(x probeResult, release *wire.Release) {
+func (p *prober) notePath(tap string, x probeResult, release *wire.Release) {
 	switch {
 	case x.reachedTap(p.self.Accord()):
 		p.certificates.note(x.signed.Signer, x.certificateKey)
 		p.sender.paths.note(x.signed.Signer, true, time.Now())
-	case release != nil && x.signed == nil && x.certificateKey != wire.Hash{}: // A proxy may have failed over.
-		p.sender.paths.note(release.Lane.Tap, false, time.Now())
+	case x.certificateKey != wire.Hash{}:
+		p.certificates.seen.Store(tap, x.certificateKey)
+		if release != nil && x.signed == nil { // A proxy may have failed over.
+			p.sender.paths.note(release.Lane.Tap, false, time.Now())
+		}
 	}
 }
 

@@ -148,6 +148,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A restarted vault confirmed nothing until it had rebuilt its whole backlog](restarted-vault-withheld-while-rebuilding.md)
 - [A restore reversed the verdicts of an unsettled epoch](restore-reverses-verdicts.md)
 - [Restored replicas lost confirmed records](restored-replicas-lose-records.md)
+- [A tap that was paused across a restore stopped for good](paused-tap-stops-after-a-restore.md)
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
@@ -397,6 +398,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`engine profile` passed templates that drop or refuse the nonce's line](template-drops-the-nonce.md)
 - [Training averaged out while its timesheet was held up](uncertified-burst-averages-out.md)
 - [Work that no sample could reach was missing from the bound](unseen-work-reads-as-none.md)
+- [Unended answers counted twice while a draw was overdue](unended-answers-count-twice.md)
 - [An upgrade erased findings of unexplained compute](upgrade-erases-compute-findings.md)
 - [Vaults with no room gave findings of training](vaults-with-no-room-look-like-training.md)
 - [`verify` did not say why `standing` may forgive an epoch](verify-and-standing-differ-on-a-stall.md)
@@ -688,6 +690,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A resumed stream stated too few tokens](resumed-stream-counts-too-few.md)
 - [Under a schedule, an echo of several prompts had wrong running counts](scheduled-echoes-are-misbilled.md)
 - [Under a schedule, a client that hung up could have its prompt for nothing](scheduled-prompt-not-billed.md)
+- [Under a schedule, a cut stream was billed for the wrong prompts](scheduled-bill-follows-the-buffer.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
 - [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
@@ -877,6 +880,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Three small holes in the console](console-gives-away-small-things.md)
 - [`explain` ended with an empty line for a match that a vault still had](explain-silent-on-a-kept-match.md)
 - [A false certificate for a link framed the operator](false-certificate-frames-the-operator.md)
+- [A bypass behind a proxy was unproven, even under the tap's own key](bypass-behind-a-proxy-is-unproven.md)
 - [A lane that was fenced during a seal gave no finding](fence-at-a-seal-hides-a-restart.md)
 - [A first accord could have times that no healthy node keeps to](first-accord-took-too-short-times.md)
 - [An accord's first seconds could read as before the inspection](first-seconds-precede-the-inspection.md)

@@ -16,7 +16,7 @@
 
 **What a cheat gains.** A bypass with a second certificate leaves coverage unconfirmed, and not violated. It could already have that by leaving out a stream's last line. No design can tell that certificate from a false one.
 
-**Cost.** The same goes for a bypass behind a proxy that has always ended TLS, and for a checker that has lost its disk and not reached a tap since.
+**Cost.** The same goes for a bypass behind a proxy that has always ended TLS, and for a checker that has lost its disk and not reached a tap since. Checkers now [ask the tap](bypass-behind-a-proxy-is-unproven.md), which mends both unless the proxy has a key of its own.
 
 **Two more designs, not built.** A checker could keep a tap's earlier keys too, but whoever stole one could then frame an operator that has replaced it. Or taps, and the operator for its proxies, could declare their keys in the ledger. That would convict only a cheat who uses a declared key, when any other gives it "unconfirmed". No design can promise more: checkers and tap see the very same bytes whether an undeclared key is the operator's or a forger's. The careless cheat is a known issue, with `TestABypassUnderTheOperatorsOwnProxyIsProved`.
 

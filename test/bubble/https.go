@@ -31,7 +31,7 @@ func (c *Cluster) serveHTTPS() {
 			c.check(err)
 			return data
 		}
-		c.check(cluster.WriteCertificate(d, []site.Host{{Address: "127.0.0.1"}}))
+		c.check(cluster.WriteCertificate(d, []site.Host{{Address: "127.0.0.1"}, {Address: "10.0.0.1"}}))
 		certificate.chain, certificate.key = read(cluster.CertificateFile(d)), read(cluster.CertificateKeyFile(d))
 		roots.AppendCertsFromPEM(read(cluster.AuthorityFile(d)))
 		c.check(os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",x509usefallbackroots=1"))
