@@ -36,7 +36,7 @@ func CheckAmendedInTime(a *wire.Accord, prev, s *wire.Seal) error {
 
 // CheckProposal is like [CheckChange] for an amendment, whose signatures it ignores. It returns all the new terms.
 func CheckProposal(a *wire.Accord, m *wire.Amendment) (*wire.Terms, error) {
-	next, err := a.Proposed(m)
+	next, err := Proposed(a, m)
 	if err != nil {
 		return nil, err
 	}
@@ -206,6 +206,26 @@ func Premature(s *wire.Seal, a *wire.Accord) bool {
 	return s.Length < LeastLength(a, s.Epoch, s.Closes())
 }
 
+// Proposed is like [wire.Accord.WithTerms] for an amendment, whoever has signed it. It is for those who decide whether to
+// enact m. So it also refuses one that is too large to pass on, or whose edits hold more than the terms show.
+func Proposed(a *wire.Accord, m *wire.Amendment) (*wire.Accord, error) {
+	signed := *m
+	signed.Signer = slices.MaxFunc(a.Names(wire.Office), func(x, y string) int { return len(x) - len(y) })
+	if size := len(wire.Marshal(&signed)); size > wire.MaxAmendment {
+		return nil, fmt.Errorf("the amendment has %d bytes, and may have %d: divide its new models among several",
+			size, wire.MaxAmendment)
+	}
+	return a.WithEdits(m)
+}
+
+// EndedBy returns the identities of all the accords that have ended, oldest first. l may be nil.
+func EndedBy(l *wire.Loss) []wire.Hash {
+	if l == nil {
+		return nil
+	}
+	return append(slices.Clone(l.Earlier), l.Predecessor)
+}
+
 // CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
 // terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
 // are also a's. Replicas may have other keys and addresses, since no amendment can replace them without their majority.
@@ -217,7 +237,7 @@ func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error 
 	if before := a.Loss(); before != nil && l.Violations < before.Violations {
 		return errors.New("it leaves out violations under earlier accords")
 	}
-	if !slices.Equal(l.Earlier, a.Loss().Ended()) {
+	if !slices.Equal(l.Earlier, EndedBy(a.Loss())) {
 		return errors.New("it does not list the accords that ended before this one: declare the loss again")
 	}
 	terms := *successor.Latest()

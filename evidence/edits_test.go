@@ -175,7 +175,7 @@ func FuzzAmendmentsAndPackedBundles(f *testing.F) {
 		if wire.Unmarshal(data, &m) != nil {
 			return
 		}
-		if next, err := p.Accord.Proposed(&m); err == nil {
+		if next, err := evidence.Proposed(p.Accord, &m); err == nil {
 			must(wire.NewAccord(*next.Latest()))
 		}
 	})

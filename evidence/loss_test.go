@@ -69,9 +69,9 @@ func TestALossListsEveryEarlierAccord(t *testing.T) {
 		return must(successor.WithLoss(loss))
 	}
 	second := end(c.Accord, nil)
-	third, forgetful := end(second, second.Loss().Ended()), end(second, nil)
+	third, forgetful := end(second, evidence.EndedBy(second.Loss())), end(second, nil)
 	err := evidence.CheckSuccessor(second, third, third.Loss())
-	if got := third.Loss().Ended(); err != nil || !reflect.DeepEqual(got, []wire.Hash{c.Accord.ID(), second.ID()}) {
+	if got := evidence.EndedBy(third.Loss()); err != nil || !reflect.DeepEqual(got, []wire.Hash{c.Accord.ID(), second.ID()}) {
 		t.Errorf("the third accord lists %v: %v", got, err)
 	}
 	if evidence.CheckSuccessor(second, forgetful, forgetful.Loss()) == nil {

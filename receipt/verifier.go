@@ -161,7 +161,7 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 			return nil, err
 		}
 		if loss := c.Accord.Loss(); loss != nil {
-			v.earlier = loss.Ended()
+			v.earlier = evidence.EndedBy(loss)
 		}
 	}
 	if c.Console != "" {

@@ -20,16 +20,14 @@ type healthService struct {
 	config Config
 }
 
-const askVersion = "version-"
-
-// AskVersion returns the question whether a node has all the amendments of the accord a.
-func AskVersion(a *wire.Accord) string { return askVersion + a.Version().String() }
+// AskVersion, followed by a [wire.Accord.Version], is the question whether a node has all that accord's amendments.
+const AskVersion = "version-"
 
 var healthAccess = Access{grpc_health_v1.Health_Check_FullMethodName: wire.Roles}
 
 func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	yes, known := h.config.Ready() == nil, true
-	if version, ok := strings.CutPrefix(request.Service, askVersion); ok {
+	if version, ok := strings.CutPrefix(request.Service, AskVersion); ok {
 		var asked wire.Hash
 		yes = asked.UnmarshalText([]byte(version)) == nil && h.config.Accord().Includes(asked)
 	} else if request.Service != "" {

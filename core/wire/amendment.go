@@ -115,15 +115,8 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 	return next, nil
 }
 
-// Proposed is like [Accord.WithTerms] for an amendment, whoever has signed it. It is for those who decide whether to
-// enact m. So it also refuses one that is too large to pass on, or whose edits hold more than the terms show.
-func (a *Accord) Proposed(m *Amendment) (*Accord, error) {
-	signed := *m
-	signed.Signer = slices.MaxFunc(a.Names(Office), func(x, y string) int { return len(x) - len(y) })
-	if size := len(Marshal(&signed)); size > MaxAmendment {
-		return nil, fmt.Errorf("the amendment has %d bytes, and may have %d: divide its new models among several",
-			size, MaxAmendment)
-	}
+// WithEdits is like [Accord.WithTerms] for an amendment, whoever has signed it. Its edits must all show in the terms.
+func (a *Accord) WithEdits(m *Amendment) (*Accord, error) {
 	next, err := a.apply(m)
 	if err != nil {
 		return nil, err

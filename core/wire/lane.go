@@ -300,12 +300,6 @@ func (r *Record) Code(c *canon.Coder) {
 // Append appends the record's encoding, whose [LeafHash] is its leaf in the lane.
 func (r *Record) Append(dst []byte) []byte { return canon.Append(dst, r.Code) }
 
-// ParseRecord decodes one record.
-func ParseRecord(data []byte) (r Record, err error) {
-	err = canon.Decode(data, r.Code)
-	return r, err
-}
-
 // Counters are what a tap has counted on a lane so far. Each [Head] carries them.
 type Counters struct {
 	Totals               // those of the last record

@@ -31,14 +31,6 @@ type Loss struct {
 	Operator   Signature `toml:"operator"`
 }
 
-// Ended returns the identities of all the accords that have ended, oldest first. l may be nil.
-func (l *Loss) Ended() []Hash {
-	if l == nil {
-		return nil
-	}
-	return append(slices.Clone(l.Earlier), l.Predecessor)
-}
-
 // A Signature is an Ed25519 signature whose text form is hexadecimal.
 type Signature [ed25519.SignatureSize]byte
 

@@ -13,8 +13,9 @@ func TestARecordHoldsItsWorkAtEveryLimit(t *testing.T) {
 			r := wire.Record{Kind: wire.ExchangeRecord, Finish: wire.Rejected, Size: 32, Credit: wire.MaxCredit}
 			r.Work, r.Totals = wire.WorkOf(prompt), wire.Totals{Exchanges: 1<<40 - 1, Bytes: 2, Credit: 3, Work: total}
 			data := r.Append(nil)
-			if got, err := wire.ParseRecord(data); err != nil || got != r || len(data) != wire.RecordSize {
-				t.Errorf("%+v reads as %+v, %v", r, got, err)
+			var read wire.Record
+			if err := canon.Decode(data, read.Code); err != nil || read != r || len(data) != wire.RecordSize {
+				t.Errorf("%+v reads as %+v, %v", r, read, err)
 			}
 			var got wire.Totals
 			if err := canon.Decode(canon.Encode(r.Totals.Code), got.Code); err != nil || got != r.Totals {

@@ -251,7 +251,7 @@ func (c accordProposeCmd) propose(ctx context.Context, terms func(*wire.Accord) 
 		}
 	}
 	m.Agree(a, operator.SigningKey())
-	if _, err := a.Proposed(m); err != nil {
+	if _, err := evidence.Proposed(a, m); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Terms, err)
 	}
 	return m, nil

@@ -220,7 +220,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer self.Close()
-	loss := &wire.Loss{Predecessor: a.ID(), Earlier: a.Loss().Ended()}
+	loss := &wire.Loss{Predecessor: a.ID(), Earlier: evidence.EndedBy(a.Loss())}
 	if loss.Epoch, loss.Root, err = c.newestAccepted(a); err != nil {
 		return err
 	}

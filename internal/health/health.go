@@ -290,7 +290,7 @@ func checkNode(ctx context.Context, outside, inside *node.Self, n wire.Node) Sta
 
 // lacksAmendments reports whether a node says that its accord is older than the identities'.
 func lacksAmendments(ctx context.Context, outside, inside *node.Self, n wire.Node) bool {
-	return askNode(ctx, outside, inside, n, rpc.AskVersion(cmp.Or(outside, inside).Accord())) == NotReady
+	return askNode(ctx, outside, inside, n, rpc.AskVersion+cmp.Or(outside, inside).Accord().Version().String()) == NotReady
 }
 
 // askNode is [ask], by the identity that can ask the node. It returns NotChecked if neither can.

@@ -93,7 +93,7 @@ func offerAmendments(ctx context.Context, self *node.Self) {
 		offering.Go(func() {
 			asking, cancel := context.WithTimeout(ctx, quorum.PollHold)
 			defer cancel()
-			question := &healthpb.HealthCheckRequest{Service: rpc.AskVersion(a)}
+			question := &healthpb.HealthCheckRequest{Service: rpc.AskVersion + a.Version().String()}
 			reply, _ := healthpb.NewHealthClient(self.RPC.Dial(n.Name)).Check(asking, question)
 			if reply.GetStatus() != healthpb.HealthCheckResponse_SERVING {
 				self.RPC.GossipWith(ctx, n.Addr, false) // After an error, the next beat tries again.

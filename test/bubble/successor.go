@@ -2,6 +2,7 @@ package bubble
 
 import (
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
@@ -15,7 +16,7 @@ func (c *Cluster) Succeed(changes ...Change) {
 	terms.Nonce = accord.NewSuccessorNonce()
 	successor, err := wire.NewAccord(terms)
 	c.check(err)
-	loss := &wire.Loss{Predecessor: a.ID(), Earlier: a.Loss().Ended()}
+	loss := &wire.Loss{Predecessor: a.ID(), Earlier: evidence.EndedBy(a.Loss())}
 	loss.Office = loss.Sign(successor, c.Secrets(c.office()).SigningKey())
 	loss.Operator = loss.Sign(successor, c.Secrets(accord.OperatorName).SigningKey())
 	successor, err = successor.WithLoss(loss)

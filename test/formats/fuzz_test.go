@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
 // sameBytes checks the property that all these fuzzers share: whatever decodes must encode to the same bytes, so
@@ -57,7 +58,7 @@ func FuzzProofsAndRecords(f *testing.F) {
 	f.Add(genuine.Marshal())
 	f.Add(genuine.Record.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := wire.ParseRecord(data); err == nil {
+		if r, err := tile.ParseRecord(data); err == nil {
 			sameBytes(t, data, r.Append(nil))
 		}
 		var p wire.Proof

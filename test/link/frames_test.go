@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -61,7 +62,7 @@ func TestTheOrderOfAFramesExchangeRecordsIsTheTaps(t *testing.T) {
 				if err != nil || len(answer.Ranges) != 1 {
 					return false
 				}
-				record, err := wire.ParseRecord(answer.Ranges[0].Records)
+				record, err := tile.ParseRecord(answer.Ranges[0].Records)
 				numbers = append(numbers, record.Number)
 				return err == nil
 			})

@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -174,7 +175,7 @@ func record(t *testing.T, replica *node.Self, head *wire.Head, index uint64) (r 
 		if err != nil || len(answer.Ranges) != 1 {
 			return false
 		}
-		r, err = wire.ParseRecord(answer.Ranges[0].Records)
+		r, err = tile.ParseRecord(answer.Ranges[0].Records)
 		return err == nil
 	})
 	return r

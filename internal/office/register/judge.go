@@ -150,7 +150,7 @@ func (v *View) hadNotJoined(s evidence.Site, q question) bool {
 	if len(v.Observed.Timeline) == 0 || q.To.IsZero() || q.To.After(s.Joined) {
 		return false
 	}
-	return !slices.ContainsFunc(v.Accord.Loss().Ended(), func(lost wire.Hash) bool {
+	return !slices.ContainsFunc(evidence.EndedBy(v.Accord.Loss()), func(lost wire.Hash) bool {
 		return !slices.ContainsFunc(q.sites, func(other evidence.Site) bool { return other.Accord == lost })
 	})
 }

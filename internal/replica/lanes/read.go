@@ -63,7 +63,7 @@ func (q query) matches(index uint64, r *wire.Record) bool {
 
 // verify checks a result of lookUp against the query and its signed head, so that damage can never become a wrong answer.
 func (q query) verify(p logstore.RecordRange) (wire.Proof, error) {
-	record, err := wire.ParseRecord(p.Records)
+	record, err := tile.ParseRecord(p.Records)
 	if err == nil && !q.matches(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
 	}
@@ -130,7 +130,7 @@ func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	if p.Records, err = tree.Range(p.From, p.From+1); err != nil {
 		return p, err
 	}
-	if record, err := wire.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
+	if record, err := tile.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
 		return p, ErrPruned // the search stopped at the oldest record that is kept, and the one wanted is older
 	}
 	p.Proof, err = tree.Path(p.From, q.head.Size)

@@ -163,7 +163,7 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *wire.Head) error 
 		return err
 	}
 	for data := range slices.Chunk(grow.data, wire.RecordSize) {
-		r, err := wire.ParseRecord(data)
+		r, err := tile.ParseRecord(data)
 		if err != nil || r.Size > maxOutput || known && r.Totals != totals.After(&r) {
 			return ErrBadRecords
 		}
@@ -196,7 +196,7 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ wire.Totals, known bool
 	if err != nil {
 		return wire.Totals{}, false, err
 	}
-	r, err := wire.ParseRecord(data)
+	r, err := tile.ParseRecord(data)
 	return r.Totals, err == nil, err
 }
 

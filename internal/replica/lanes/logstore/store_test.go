@@ -214,7 +214,7 @@ func FuzzBatches(f *testing.F) {
 		var totals wire.Totals
 		for i := range state.Head.Size {
 			data, _ := tree.Range(i, i+1)
-			r, err := wire.ParseRecord(data)
+			r, err := tile.ParseRecord(data)
 			totals = totals.After(&r)
 			if err != nil || r.Totals != totals {
 				t.Fatalf("record %d was kept, and counts falsely", i)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/merkle"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -115,9 +116,15 @@ func (t *Tree) Search(size uint64, past func(*wire.Record) bool) (index uint64, 
 			tile, err = h.read(at / Records)
 		}
 		if err == nil {
-			record, err = wire.ParseRecord(tile[headerBytes:][at%Records*wire.RecordSize:][:wire.RecordSize])
+			record, err = ParseRecord(tile[headerBytes:][at%Records*wire.RecordSize:][:wire.RecordSize])
 		}
 		return err != nil || past(&record)
 	})
 	return t.Base + uint64(found), err
+}
+
+// ParseRecord decodes one record.
+func ParseRecord(data []byte) (r wire.Record, err error) {
+	err = canon.Decode(data, r.Code)
+	return r, err
 }
