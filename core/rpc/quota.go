@@ -236,5 +236,5 @@ func (c *meteredConn) leave() {
 }
 
 // UploadQuota is how many bytes of messages a caller that sends openings may have in a server's memory. It is well
-// above [wire.LargestOpening].
+// above any [wire.Policy.MaxOpening].
 const UploadQuota = 42 << 20

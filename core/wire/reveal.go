@@ -65,6 +65,3 @@ func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(t
 func (p *Policy) MaxOpening() int {
 	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
 }
-
-// LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
-const LargestOpening = 25 << 20

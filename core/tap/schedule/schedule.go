@@ -63,8 +63,7 @@ type Answer struct {
 	waits, paddedTicks uint64 // see Pad
 
 	released int    // bytes of text
-	prompt   uint32 // the highest count of its prompts' tokens
-	rises    []rise // in the buffered text
+	rises    []rise // the latest in the released text, and those after it
 }
 
 // A rise is where the prompts' count grows, in a stream's text. A client is billed for it once it has a byte from there.
@@ -77,7 +76,7 @@ type rise struct {
 func (c *Clock) NewAnswer(r *link.Request, profile *wire.Profile) *Answer {
 	return &Answer{
 		clock: c, profile: profile, stream: r.Stream, plain: link.PlainPrompt(r.Prompt),
-		admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold,
+		admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold, rises: []rise{{}},
 	}
 }
 
@@ -90,8 +89,8 @@ func (a *Answer) Add(p *link.Piece) {
 	}
 	a.owed = 0
 	if !a.cut {
-		if n := max(p.PromptTokens, p.Usage.Prompt); n > a.prompt {
-			a.prompt, a.rises = n, append(a.rises, rise{a.released + len(a.rest.Text), n})
+		if n := max(p.PromptTokens, p.Usage.Prompt); n > a.rises[len(a.rises)-1].tokens {
+			a.rises = append(a.rises, rise{a.released + len(a.rest.Text), n})
 		}
 		a.rest.Text, a.rest.Finish = append(a.rest.Text, p.Text...), p.Finish
 		a.rest.Usage, a.rest.Cached = p.Usage, p.Cached
@@ -190,10 +189,10 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 	case n == len(a.rest.Text):
 		return a.rest, true
 	}
-	for a.released += n; len(a.rises) > 0 && a.rises[0].at < a.released; a.rises = a.rises[1:] {
-		a.rest.PromptTokens = a.rises[0].tokens
+	for a.released += n; len(a.rises) > 1 && a.rises[1].at < a.released; {
+		a.rises = a.rises[1:]
 	}
-	p.PromptTokens = a.rest.PromptTokens
+	p.PromptTokens = a.rises[0].tokens
 	p.Text, a.rest.Text = a.rest.Text[:n:n], a.rest.Text[n:]
 	return p, true
 }

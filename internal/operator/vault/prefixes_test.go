@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -30,7 +31,7 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 		joint.Prefixes = append(joint.Prefixes, link.Prefix{})
 	}
 	largest := wire.Policy{MaxBody: 8 << 20, MaxTokens: wire.MaxTokens}
-	if len(joint.Prefixes) < 2 || largest.MaxOpening() > wire.LargestOpening {
+	if len(joint.Prefixes) < 2 || largest.MaxOpening() > ledger.LargestOpening {
 		t.Error("the limits on an opening do not agree")
 	}
 	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Latest().Policy.MaxOpening() {
