@@ -19,6 +19,7 @@ type Task struct {
 	MaxTokens uint32             `json:"max_tokens,omitzero"` // of each choice
 	MinTokens uint32             `json:"min_tokens,omitzero"` // the model may not end a choice sooner
 	Logprobs  *uint8             `json:"logprobs,omitzero"`   // report each token, and so many of the likeliest
+	Room      uint32             `json:"room,omitzero"`       // a choice ends as [wire.Length] once it has generated so many bytes
 	Echo      bool               `json:"echo,omitzero"`       // a completion begins with its input
 	LogitBias map[uint32]float32 `json:"logit_bias,omitzero"` // by the token's id
 	Regex     string             `json:"regex,omitzero"`      // the content must match it

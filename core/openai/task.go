@@ -189,10 +189,7 @@ func (q *Request) applyTask(m *wire.Model, policyTokens int) *Error {
 // notes' size is only an estimate, so a limit that the client has chosen is kept, unless it must be reached.
 func (q *Request) shareAmongChoices(policyTokens int) *Error {
 	t, n := &q.Task, max(int(q.Task.N), 1)
-	choices, reported, echoed := q.Choices(), 0, 0
-	if t.Logprobs != nil {
-		reported = 1 + int(*t.Logprobs)
-	}
+	choices, reported, echoed := q.Choices(), int(q.Shape().Reported), 0
 	if t.Echo { // A usual token has four bytes, and takes twenty to report.
 		echoed = n * len(q.Prompt) * (1 + 5*reported)
 	}
@@ -217,7 +214,8 @@ func (q *Request) shareAmongChoices(policyTokens int) *Error {
 	}
 	t.MaxTokens, q.MaxTokens = uint32(each), uint32(each*choices)
 	if t.Echo || reported > 0 { // Only a tokenizer could tell their size.
-		q.MaxTokens = uint32(policyTokens)
+		lastToken := min(room/choices/4, 4096) // which passes the mark
+		q.MaxTokens, t.Room = uint32(policyTokens), uint32(room/choices-lastToken)
 	}
 	return nil
 }

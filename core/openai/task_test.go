@@ -48,7 +48,7 @@ var taskRequests = map[string]string{
 
 	`chat "max_tokens":9,"n":3`:                           `27 {"task":{"n":3,"max_tokens":9},"messages"`,
 	`chat "n":128`:                                        `32768 {"task":{"n":128,"max_tokens":256},`,
-	`chat "max_tokens":9,"logprobs":true`:                 `32768 {"task":{"max_tokens":9,"logprobs":0},`,
+	`chat "max_tokens":9,"logprobs":true`:                 `32768 {"task":{"max_tokens":9,"logprobs":0,"room":8384512},`,
 	`chat "max_tokens":9,"logit_bias":{"7":1.50,"10":-1}`: `9 {"task":{"max_tokens":9,"logit_bias":{"10":-1,"7":1.5}},`,
 	`chat "max_tokens":9,"guided_regex":"\u0061\\d"`:      `9 {"task":{"max_tokens":9,"regex":"a\\d"},`,
 
@@ -57,7 +57,7 @@ var taskRequests = map[string]string{
 	`completions "prompt":[1, 2],"stop":"."`: `16 {"task":{"kind":"complete","max_tokens":16},` +
 		`"stop":["."],"inputs":[[1,2]]}`,
 
-	`completions "prompt":[[1],"a"],"max_tokens":0,"echo":true`: `32768 {"task":{"kind":"complete","echo":true},` +
+	`completions "prompt":[[1],"a"],"max_tokens":0,"echo":true`: `32768 {"task":{"kind":"complete","room":4190198,"echo":true},` +
 		`"inputs":[[1],"a"]}`,
 
 	`embeddings "input":"a","dimensions":1536`:         `33 {"task":{"kind":"embed"},"inputs":["a"]}`,

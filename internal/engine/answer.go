@@ -88,9 +88,10 @@ type answer struct {
 	state        state
 	stops        stops
 
-	task    *inference.Task // nil for a plain chat
-	inEcho  bool            // the engine has yet to echo the input
-	awaited int             // how many vectors or scores the engine's next response must have
+	task      *inference.Task // nil for a plain chat
+	inEcho    bool            // the engine has yet to echo the input
+	generated int             // bytes of text and notes, without the echo
+	awaited   int             // how many vectors or scores the engine's next response must have
 
 	hidesBits bool     // see [hiddenBits]
 	counted   []uint32 // the ids of the tokens, if they came with their count
@@ -113,12 +114,13 @@ type answer struct {
 	callName  string
 	callBegun bool
 
-	finish         wire.FinishReason
-	stoppedAt      *jsontext.Value // the StopReason that came with the finish reason "stop"
-	usage          *wire.Usage
-	promptTokens   uint32 // as the latest chunk gave them
-	cachedTokens   uint32 // of those
-	computedTokens uint32 // the rest, if the engine has timings
+	finish           wire.FinishReason
+	stoppedAt        *jsontext.Value // the StopReason that came with the finish reason "stop"
+	usage            *wire.Usage
+	promptTokens     uint32 // as the latest chunk gave them
+	cachedTokens     uint32 // of those
+	computedTokens   uint32 // the rest, if the engine has timings
+	completionTokens uint32 // as the latest chunk gave them
 }
 
 func newAnswer(x *link.Exchange, m *wire.Model, digest wire.Hash, emit func(*link.Piece) bool) *answer {
@@ -148,11 +150,15 @@ func (a *answer) add(c *chunk) error {
 			return err
 		}
 	}
+	if a.isFull() && len(c.Choices) > 0 && len(c.Choices[0].Logprobs.Content) > 0 {
+		return a.endFull()
+	}
 	if u := c.Usage; u != nil {
+		a.completionTokens = u.Completion
 		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 		a.promptTokens, a.cachedTokens = u.Prompt, max(a.cachedTokens, u.OfPrompt.Cached)
 	} else if t := c.Timings; t != nil {
-		a.promptTokens = t.Cached + t.Computed
+		a.promptTokens, a.completionTokens = t.Cached+t.Computed, t.Completion
 	}
 	if c.Timings != nil {
 		a.cachedTokens, a.computedTokens = c.Timings.Cached, c.Timings.Computed
@@ -178,6 +184,7 @@ func (a *answer) add(c *chunk) error {
 	default:
 		return errors.New("the engine gave up on the answer")
 	}
+	echoes := a.inEcho
 	ok := a.addTokens(choice.Logprobs.Content)
 	a.noteProgress(c, delta.Content != "" || delta.ReasoningContent != "" || delta.Reasoning != "")
 	if reasoning := cmp.Or(delta.ReasoningContent, delta.Reasoning); reasoning != "" && !a.stops.found {
@@ -190,6 +197,9 @@ func (a *answer) add(c *chunk) error {
 	}
 	for _, call := range delta.ToolCalls {
 		ok = ok && a.addCall(call)
+	}
+	if echoes {
+		a.generated = 0
 	}
 	if !ok || len(a.next.Text) > wire.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
 		return errUnfit
@@ -213,7 +223,9 @@ func (a *answer) write(kind link.Kind, text string) bool {
 
 func (a *answer) encode(kind link.Kind, text string) bool {
 	var err error
+	before := len(a.next.Text)
 	a.next.Text, err = a.encoder.Append(a.next.Text, link.Event{Kind: kind, Text: []byte(text)})
+	a.generated += len(a.next.Text) - before
 	return err == nil
 }
 

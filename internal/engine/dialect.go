@@ -78,6 +78,8 @@ type dialect struct {
 	dropsHeldText bool
 	// morePinned is more members like those of pinned, which the engine's first dialect lacks.
 	morePinned string
+	// alwaysCounts asks for counts with every token, even in a replay, since the adapter may end the answer itself.
+	alwaysCounts bool
 	// mustNotJoin says that the engine's text can depend on whether it sends several tokens in one event.
 	mustNotJoin bool
 	// choosesGrammarLibrary says that the engine lets a request choose that for all later ones, unless a flag has.
@@ -348,7 +350,7 @@ func (d *dialect) usageOptions(x *link.Exchange) string {
 	const atTheEnd = `"stream_options":{"include_usage":true}`
 	switch {
 	case d.owner == "llamacpp" && d.recovers(x):
-	case !d.countsEarly, !x.Stream:
+	case !d.alwaysCounts && (!d.countsEarly || !x.Stream):
 		return atTheEnd
 	case d.owner != "llamacpp":
 		return `"stream_options":{"include_usage":true,"continuous_usage_stats":true}`

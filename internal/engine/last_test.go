@@ -61,18 +61,25 @@ func TestASmallKnownClientCannotReachBothServersAtOnce(t *testing.T) {
 }
 
 func TestAClientWithTwoKeysCannotCrashBothOfTwoServers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		servers, pools := twoServers(t)
-		for _, key := range []string{"one", "another"} {
-			serveOn(t, pools[0], asking(key, "fatal"), nil)
-			time.Sleep(3 * time.Second)
-		}
-		var broken error
-		if servers[0].crashes.Load() > 0 && servers[1].crashes.Load() > 0 {
-			broken = errors.New("both have crashed")
-		}
-		knownbug.Shows(t, broken, "both have crashed")
-	})
+	for name, answers := range map[string]int{"new": 0, "known": 1} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				servers, pools := twoServers(t)
+				for range answers {
+					wantAnswer(t, pools[0], asking("another", "Hello"))
+				}
+				for _, key := range []string{"one", "another"} {
+					serveOn(t, pools[0], asking(key, "fatal"), nil)
+					time.Sleep(3 * time.Second)
+				}
+				var broken error
+				if servers[0].crashes.Load() > 0 && servers[1].crashes.Load() > 0 {
+					broken = errors.New("both have crashed")
+				}
+				knownbug.Shows(t, broken, "both have crashed")
+			})
+		})
+	}
 }
 
 func TestSmallClientsShareBothServersEvenly(t *testing.T) {

@@ -24,9 +24,10 @@ const (
 
 // A line follows the clients' requests that a server has yet to begin. It is safe for concurrent use.
 type line struct {
-	mu      sync.Mutex
-	waiting int
-	trend   // since the line was last empty
+	mu       sync.Mutex
+	waiting  int
+	admitted int // of those. An exchange's later choices lengthen the wait, but are no sign of more clients.
+	trend        // since the line was last empty
 }
 
 type trend struct {
@@ -53,7 +54,7 @@ func (l *line) join(timeout time.Duration, own int, admitted bool) (begin, leave
 	} else {
 		l.batch = max(l.batch, min(own, largestBatch))
 	}
-	if l.growing >= growingStretches && l.growth >= leastGrowth && l.waiting-l.batch >= alwaysWaiting {
+	if l.growing >= growingStretches && l.growth >= leastGrowth && l.waiting-l.admitted-l.batch >= alwaysWaiting {
 		limit = tolerableWait
 	}
 	if !admitted && ahead >= alwaysWaiting && time.Duration(ahead)*min(l.gaps[0], l.gaps[1]) > l.least+limit {
@@ -61,15 +62,22 @@ func (l *line) join(timeout time.Duration, own int, admitted bool) (begin, leave
 		return nil, func() {}, false
 	}
 	l.waiting++
+	if admitted {
+		l.admitted++
+	}
 	var once sync.Once
 	joined := time.Now()
-	return func() { once.Do(func() { l.remove(joined, true) }) }, func() { once.Do(func() { l.remove(joined, false) }) }, true
+	remove := func(begun bool) { once.Do(func() { l.remove(joined, admitted, begun) }) }
+	return func() { remove(true) }, func() { remove(false) }, true
 }
 
-func (l *line) remove(joined time.Time, begun bool) {
+func (l *line) remove(joined time.Time, admitted, begun bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting--
+	if admitted {
+		l.admitted--
+	}
 	switch now := time.Now(); {
 	case l.waiting == 0:
 		l.trend = trend{}

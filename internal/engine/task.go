@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -51,7 +52,7 @@ func (d dialect) forTask(task *inference.Task, a *answer) (*dialect, *link.Excha
 	if task.NotesStop && d.owner == "llamacpp" { // It does not say where it stopped, in any dialect.
 		d.dropsHeldText = true
 	}
-	a.task = task
+	a.task, d.alwaysCounts = task, task.Room > 0
 	if task.Kind != link.Complete {
 		return &d, &x, nil
 	}
@@ -75,8 +76,29 @@ func (d dialect) forTask(task *inference.Task, a *answer) (*dialect, *link.Excha
 		return nil, nil, errEcho
 	default:
 		a.encode(link.Content, text)
+		a.generated = 0
 	}
 	return &d, &x, nil
+}
+
+// errNoCounts is not the input's fault, since a router can keep the counts from one party alone.
+var errNoCounts = &refusal{reason: wire.Rejected, what: "the answer has filled its room, and the engine gives no counts before its end"}
+
+// isFull reports whether the answer has used its [link.Task.Room].
+func (a *answer) isFull() bool {
+	return a.task != nil && a.task.Room > 0 && a.generated >= int(a.task.Room) && !a.stops.found
+}
+
+// endFull ends a full answer before its next token.
+func (a *answer) endFull() error {
+	if a.promptTokens == 0 {
+		return errNoCounts
+	}
+	a.finish = wire.Length
+	a.usage = &wire.Usage{Prompt: a.promptTokens, Completion: max(a.completionTokens, uint32(a.state.tokens))}
+	err := a.complete()
+	a.stopped = true
+	return err
 }
 
 // likeliest returns how many of the likeliest tokens to ask the engine for.

@@ -170,3 +170,33 @@ func TestTheTraceOfVectorsAndScoresDoesNotFollowFromTheAnswer(t *testing.T) {
 		}
 	}
 }
+
+// wantRoomKept checks that a gateway ends each choice where its room does, and that a replay ends it there too.
+func wantRoomKept(t *testing.T, serving, replaying *Server) {
+	const room = 2000
+	m := describe(t, replaying)
+	pool := newPool(t, m, 0, serving)
+	for _, prompt := range []string{
+		`%s,"n":3},` + probeChat, `%s},"stop":["e#"],` + probeChat, `"kind":"complete",%s,"echo":true},"inputs":["A"]}`,
+	} {
+		prompt = `{"task":{` + fmt.Sprintf(prompt, fmt.Sprint(`"max_tokens":60,"logprobs":20,"room":`, room))
+		for _, stream := range []bool{false, true} {
+			x := &link.Exchange{Request: link.Request{
+				Model: m.Name, MaxTokens: 40, TopP: 1, IgnoreEOS: true, Stream: stream, Prompt: []byte(prompt),
+			}}
+			got := serveOn(t, pool, x, nil)
+			if got.Finish != wire.Length || len(got.Text) < room || got.Usage.Prompt == 0 || got.Usage.Completion == 0 {
+				t.Fatalf("%s ends as %v after %d bytes, with %v", prompt, got.Finish, len(got.Text), got.Usage)
+			}
+			again := replay(t, replaying, m, x)
+			if !bytes.Equal(got.Text, again.Text) || !bytes.Equal(got.Metadata, again.Metadata) || got.Usage != again.Usage {
+				t.Errorf("%s does not replay", prompt)
+			}
+		}
+	}
+}
+
+func TestLlamasLogProbabilitiesEndWithTheirRoom(t *testing.T) {
+	t.Parallel()
+	wantRoomKept(t, startLlama(t, enginetest.Config{Slots: 4}), startLlama(t, enginetest.Config{Slots: 1}))
+}

@@ -44,3 +44,12 @@ func TestAnAnswerToWhatVLLMRejectsConvicts(t *testing.T) {
 		}
 	}
 }
+
+func TestVLLMsLogProbabilitiesEndWithTheirRoom(t *testing.T) {
+	longtest.Only(t)
+	s := mustServer(t, enginetest.Start(t, enginetest.Config{VLLM: true}).URL, Options{})
+	wantRoomKept(t, s, s)
+	if _, err := traceTask(t, s, describe(t, s), link.Count, "{"+probeChat); err != nil {
+		t.Errorf("a count has no trace: %v", err)
+	}
+}

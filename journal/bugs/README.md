@@ -632,6 +632,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [A batch whose workers started one by one was refused on an idle server](batch-taken-for-overload.md)
+- [A batch of requests with several choices was refused as overload](choices-taken-for-overload.md)
 - [A drain cut a Python client that was never idle](busy-httpx-is-cut-by-a-drain.md)
 - [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [A stopping tap cut a slow download, and httpx under another name](drain-cuts-http2-clients.md)
@@ -681,6 +682,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Chats that ended with the assistant were refused on llama.cpp](last-message-from-the-assistant.md)
 - [A cut stream was billed for its first prompt only](later-prompts-are-not-billed.md)
 - [A long answer with log-probabilities was rejected only once it had been computed](log-probabilities-are-rejected-late.md)
+- [An answer whose log-probabilities passed 8 MiB failed after all its work](log-probabilities-fill-an-answer.md)
 - [Log-probabilities silently lowered `max_tokens`](logprobs-lower-the-limit.md)
 - [The guide's meter stalled on a large event, and cut a paused reader](meter-stalls-and-cuts.md)
 - [Under a schedule, log-probabilities and echoes counted as generated text](notes-and-echoes-count-as-generated.md)

@@ -8,6 +8,6 @@
 
 **Fix.** If `ignore_eos` or `min_tokens` makes that certain, the request gets 400 at once, with the most that it may ask for. We first refused all such requests. But an independent test then had one of 128 choices whose answer fitted. It also showed that a limit equal to the model's was still lowered, and now only a default is.
 
-**Cost.** Other answers that outgrow 8 MiB still end with an error. Nobody knows their length beforehand, so the alternatives are to refuse or to cut answers that would have fitted.
+**What was left.** [Other answers that outgrew 8 MiB](log-probabilities-fill-an-answer.md).
 
 **Test.** `TestALimitWhoseLogProbabilitiesWouldNotFitIsRefusedAtOnce`.

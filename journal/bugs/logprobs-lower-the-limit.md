@@ -8,6 +8,6 @@
 
 **Fix.** It lowers only the model's default. Refusing a larger one would have failed the many requests whose answers end early.
 
-**Cost.** An answer that really reaches 8 MiB fails, as the guide says.
+**Cost.** An answer that really reached 8 MiB failed, [until it was ended there](log-probabilities-fill-an-answer.md).
 
 **Test.** `TestLogProbabilitiesDoNotLowerALimitThatTheClientChose`.

@@ -49,6 +49,7 @@ type Sequence struct {
 	promptTokens uint32
 	maxTokens    uint32
 	room         int // how many more bytes of text the answer may have
+	share, used  int // see [link.Task.Room]
 	ignoreEOS    bool
 	finish       wire.FinishReason // Stop, or why the request cannot be answered; otherwise Open
 
@@ -106,7 +107,7 @@ func (m *Model) beginText(x *link.Exchange, task *inference.Task) *Sequence {
 	}
 	nonce, _ := x.Nonce()
 	s := m.read(prompt, nonce)
-	s.retrace = x.Retrace
+	s.retrace, s.share = x.Retrace, int(task.Room)
 	s.likeliest, s.biases, s.minTokens = task.Logprobs, newBiases(task.LogitBias), task.MinTokens
 	s.room, s.collates = wire.MaxOutput(x.MaxTokens), !x.Stream && (task.Logprobs != nil || task.NotesStop)
 	if task.Kind == link.Complete {
@@ -200,6 +201,7 @@ func (s *Sequence) write(p *link.Piece, class depthClass) {
 	if s.lead != nil {
 		p.Text, s.lead = append(p.Text, s.lead...), nil
 	}
+	afterLead := len(p.Text)
 	if s.likeliest != nil {
 		p.Text = link.AppendNote(p.Text, link.LogprobsNote(s.logprobs(class.depth())))
 	}
@@ -211,6 +213,7 @@ func (s *Sequence) write(p *link.Piece, class depthClass) {
 		p.Text, stopped = s.script.write(p.Text, s.last)
 	}
 	s.room -= len(p.Text) - before
+	s.used += len(p.Text) - afterLead
 	if s.room < 0 || s.script != nil && s.room < len(s.script.held) {
 		s.finish = wire.Rejected
 	} else if endsText || stopped {
@@ -259,7 +262,7 @@ func (s *Sequence) accept(class, word int) Token {
 
 // Finish returns the reason why the answer has ended, or wire.Open if it has not.
 func (s *Sequence) Finish() wire.FinishReason {
-	if s.finish == wire.Open && s.steps >= s.maxTokens {
+	if s.finish == wire.Open && (s.steps >= s.maxTokens || s.share > 0 && s.used >= s.share) {
 		return wire.Length
 	}
 	return s.finish
