@@ -121,12 +121,8 @@ func (c *conn) awaitReply(ctx context.Context) bool {
 
 // disconnect closes the connection, and cancels the call in progress if there is one.
 func (c *conn) disconnect() {
-	why := wire.ClientGone
-	if c.socket.timedOut() {
-		why = wire.SlowReader
-	}
 	if r := c.reply.Load(); r != nil {
-		r.call.abandon(why)
+		r.call.abandon(c.socket.whyGone())
 	}
 	c.Close() // only now, because closing TLS makes a backlog time out
 }

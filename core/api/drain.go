@@ -67,19 +67,17 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before := time.Now(), conns
 		conns = s.conns.Load()
-		own := time.Duration(s.ownAhead.Load() - now.UnixNano()) // If not even probes use the name, a proxy replaces it.
-		if -15*s.ProbeGap < own && own < 5*s.ProbeGap && 2*count(other) >= int(s.calls.Load()) &&
+		onlyProbes := s.ownCalls.Load() >= 3 && s.ownAhead.Load() < now.Add(5*s.ProbeGap()).UnixNano()
+		if onlyProbes && 2*count(other) >= int(s.calls.Load()) &&
 			count(func(p *place) bool { return p.late && other(p) }) > 0 {
 			owed, balanced = now, cmp.Or(balanced, now)
 			if now.Sub(balanced) >= shortNotice {
 				return false
 			}
-		} else if s.downloads.Load() > 0 {
-			owed, busy = now, now
-		} else if count(func(p *place) bool { return !p.late }) > 0 {
+		} else if s.downloads.Load() > 0 || count(func(p *place) bool { return !p.late }) > 0 {
 			owed = now
 		}
-		if s.calls.Load() > 0 || conns > before { // a new connection is about to bring a request
+		if s.calls.Load()+s.downloads.Load() > 0 || conns > before { // a new connection is about to bring a request
 			busy = now
 		}
 		if conns == 0 || now.Sub(busy) >= lastCall || now.Sub(owed) >= shortNotice || !now.Before(deadline) {
@@ -92,11 +90,13 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 // ahead of the clock. A race loses a call only where there are plenty.
 func (s *server) noteHost(host string) (other bool) {
 	plain := func(s string) string { return strings.TrimSuffix(strings.TrimSuffix(s, ":443"), ":80") }
-	other = s.Name != "" && !strings.EqualFold(plain(host), plain(s.Name))
-	if now := time.Now().UnixNano(); !other {
-		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+int64(s.ProbeGap*2/3), now+int64(12*s.ProbeGap)))
+	own := strings.EqualFold(plain(host), plain(s.Name))
+	if own && s.Name != "" {
+		now, gap := time.Now().UnixNano(), int64(s.ProbeGap())
+		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+gap*2/3, now+12*gap))
+		s.ownCalls.Add(1)
 	}
-	return other
+	return !own
 }
 
 // sendsAway reports whether a connection's client is to be told to leave. While the port is open it would only come

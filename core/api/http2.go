@@ -114,7 +114,6 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	defer context.AfterFunc(c.server.leaving, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.holdDrain()
 		c.dismiss()
 	})()
 	c.end(c.read(framer))
@@ -391,13 +390,11 @@ func (c *http2Conn) goAway(err error) {
 	if c.closing {
 		return
 	}
-	why, code := wire.ClientGone, http2.ErrCodeNo
+	why, code := c.socket.whyGone(), http2.ErrCodeNo
 	if e, ok := err.(http2.ConnectionError); ok {
 		code = http2.ErrCode(e)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		code = http2.ErrCodeFrameSize
-	} else if c.socket.timedOut() {
-		why = wire.SlowReader
 	}
 	c.closing = true
 	for _, st := range c.streams {

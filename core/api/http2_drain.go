@@ -10,6 +10,7 @@ import (
 // dismiss asks the client to begin no more streams here, if it is time to (RFC 9113, 6.8). Those that it has begun go
 // on. The caller holds c.mu.
 func (c *http2Conn) dismiss() {
+	c.holdDrain() // Python's client takes no ping after GOAWAY.
 	if c.dismissed || c.closing || !c.server.sendsAway(c.socket) || c.lastID == 0 || c.python && len(c.streams) > 0 {
 		return
 	}
@@ -63,16 +64,14 @@ func (c *http2Conn) holdDrain() {
 	go func() {
 		defer s.downloads.Add(-1)
 		// An idle client may answer no ping. One that is reading makes room now and then.
-		for window, moved := int64(0), time.Now(); time.Since(moved) < downloadPause; time.Sleep(cutTimeout) {
+		for window, moved, done := int64(0), time.Now(), false; !done && time.Since(moved) < downloadPause; {
+			time.Sleep(cutTimeout)
 			c.mu.Lock()
-			done := c.closing || c.arrived >= sent || c.pinged != sent
+			done = c.closing || c.arrived >= sent || c.pinged != sent
 			if c.window != window {
 				window, moved = c.window, time.Now()
 			}
 			c.mu.Unlock()
-			if done {
-				return
-			}
 		}
 	}()
 }

@@ -50,6 +50,7 @@ type stream struct {
 
 	// The client must have sent more of the body, or made room for all of unsent, by the deadline, unless that is zero.
 	deadline time.Time
+	moved    time.Time // when a client that is behind last made room
 	timer    *time.Timer
 }
 
@@ -267,7 +268,7 @@ func (st *stream) send(w *writer) {
 		n := max(0, min(int64(len(st.unsent)), maxFrame, c.window, c.initial+st.credit))
 		if len(st.unsent) > 0 && (n == 0 || len(c.out) >= maxWrite) {
 			if st.deadline.IsZero() {
-				st.unsent = bytes.Clone(st.unsent) // it may be in the writer's memory
+				st.unsent, st.moved = bytes.Clone(st.unsent), time.Now() // it may be in the writer's memory
 				st.awaitWindow()
 			}
 			st.enqueue()
@@ -297,28 +298,29 @@ func (st *stream) awaitWindow() {
 	st.setDeadline(time.Now().Add(st.conn.server.ClientTimeout))
 }
 
-// waitsForTicks reports whether a stream is behind although its client is reading. Under a release schedule, room that a client
-// makes is used only at the next tick. The excuse is limited, so that nobody can tie up calls or memory by trickling.
-func (st *stream) waitsForTicks() bool {
+// mayWait reports whether a stream that is behind gets more time. Under a release schedule, room that a client
+// makes is used only at the next tick. That excuse is limited, so that nobody can tie up calls or memory by trickling.
+func (st *stream) mayWait() bool {
 	const leastRate = 1 << 10 // bytes a second
 	c, s, sent := st.conn, st.conn.server, st.sent
 	if c.initial+st.credit > 0 { // It is waiting for its turn at the connection's window.
 		sent = c.sent - st.connSent
 	}
-	return s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() &&
+	if sent > 0 || !c.socket.CaughtUp() { // A full socket has its own timeout.
+		st.moved = time.Now()
+	}
+	waitsForTicks := s.UntilTick != nil && float64(sent) >= leastRate*s.ClientTimeout.Seconds() &&
 		time.Since(st.began) < longestWait && !s.shortOfMemory()
+	return waitsForTicks || st.call != nil && s.mayWait(st.began, st.moved)
 }
 
 func (st *stream) setDeadline(t time.Time) {
 	st.deadline = t
-	switch {
-	case st.timer == nil && t.IsZero():
-	case st.timer == nil:
-		st.timer = time.AfterFunc(time.Until(t), st.expire)
-	case t.IsZero():
+	if st.timer != nil {
 		st.timer.Stop()
-	default:
-		st.timer.Reset(time.Until(t))
+	}
+	if !t.IsZero() {
+		st.timer = time.AfterFunc(time.Until(t), st.expire)
 	}
 }
 
@@ -330,7 +332,7 @@ func (st *stream) expire() {
 	case st.deadline.IsZero() || time.Now().Before(st.deadline):
 	case st.uploading:
 		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
-	case st.waitsForTicks() || st.call != nil && st.conn.server.mayWait(st.began):
+	case st.mayWait():
 		st.awaitWindow()
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
@@ -357,7 +359,6 @@ func (st *stream) close(why wire.FinishReason) {
 	delete(c.streams, st.id)
 	if len(c.streams) == 0 {
 		c.idle.Reset(idleTimeout)
-		c.holdDrain() // Python's client takes no ping after GOAWAY.
 		c.dismiss()
 	}
 }

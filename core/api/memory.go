@@ -86,11 +86,11 @@ func (s *server) shortOfMemory() bool { return s.answerBytes.Load() > s.MaxBytes
 // longestWait is how long a client may take to make room for one write.
 const longestWait = time.Hour
 
-// mayWait reports whether the server can afford to go on waiting for a client that has been behind since the given
-// time. One that is disconnected gets no error event, so that happens only when others need what it holds.
-func (s *server) mayWait(since time.Time) bool {
+// mayWait reports whether the server can afford to go on waiting for a client that has been behind since one time, and last
+// read at another. One that is disconnected gets no error event, so that happens only when others need what it holds.
+func (s *server) mayWait(since, moved time.Time) bool {
 	// A shortage has clients cut that are only briefly behind, so those who cause it must not keep it up.
-	if s.hurried.Load() || s.shortOfMemory() && time.Since(since) > time.Minute {
+	if s.hurried.Load() && time.Since(moved) >= 3*s.ClientTimeout || s.shortOfMemory() && time.Since(since) > time.Minute {
 		return false
 	}
 	return time.Since(since) < longestWait && s.calls.Load() <= int64(s.MaxCalls/2) && s.bytes.Load() <= s.MaxBytes/2 &&

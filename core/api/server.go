@@ -75,7 +75,7 @@ type Options struct {
 
 	// Name, if set, lets it find out that it is Balanced. It is the Host of probes, which come once in ProbeGap.
 	Name     string
-	ProbeGap time.Duration
+	ProbeGap func() time.Duration
 }
 
 // A server holds the state that all connections share. It is safe for concurrent use.
@@ -97,6 +97,7 @@ type server struct {
 	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
 	hurried    atomic.Bool               // it is draining, with no linger
 	ownAhead   atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
+	ownCalls   atomic.Int64              // under its Name; not even probes have that, if a proxy replaces it
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +16,6 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -46,5 +48,36 @@ func TestADrainWithNoBalancerWaitsForAClientThatReadsItsWindowSlowly(t *testing.
 			}
 		}
 	}
-	knownbug.Shows(t, broken, "it was cut")
+	if broken != nil {
+		t.Error(broken)
+	}
+}
+
+func TestADrainWithNoBalancerWaitsForAClientThatReadsItsSocketSlowly(t *testing.T) {
+	longtest.Only(t)
+	for _, second := range []bool{false, true} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
+			c.Release(&link.Piece{Text: bytes.Repeat([]byte("a"), 8<<20), Finish: wire.Stop}, nil)
+			stop()
+			return func(wire.FinishReason) {}, nil
+		}), api.Options{Drain: time.Minute, ClientTimeout: time.Second})
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP1(!second)
+		transport.Protocols.SetUnencryptedHTTP2(second)
+		response, err := (&http.Client{Transport: transport}).Post("http://"+l.Addr().String()+"/v1/chat/completions",
+			"application/json", strings.NewReader(unstreamed))
+		for ; err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = io.CopyN(io.Discard, response.Body, 64<<10)
+		}
+		if err != io.EOF {
+			t.Errorf("with HTTP/2 %t: %v", second, err)
+		}
+		transport.CloseIdleConnections()
+	}
 }

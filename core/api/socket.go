@@ -58,7 +58,7 @@ var errWouldBlock = os.ErrDeadlineExceeded
 func (s *server) newSocket(accepted net.Conn) *socket {
 	socket := &socket{server: s, late: s.leaving.Err() != nil}
 	socket.Init(accepted, s.ClientTimeout)
-	socket.MayWait = func(since time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since) }
+	socket.MayWait = func(since, moved time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since, moved) }
 	socket.place = place{client: client{addressOf(accepted), 1}, socket: socket}
 	var lost *place
 	ok := s.conns.Add(1) <= withLeaving(s.MaxConns) && !socket.wasReset()
@@ -191,8 +191,13 @@ func (s *socket) read(b []byte) (n int, err error) {
 	return 0, net.ErrClosed
 }
 
-// timedOut reports whether the client failed to read a backlog in time.
-func (s *socket) timedOut() bool { return errors.Is(s.Err(), os.ErrDeadlineExceeded) }
+// whyGone returns the reason with which the calls of a broken connection end.
+func (s *socket) whyGone() wire.FinishReason {
+	if errors.Is(s.Err(), os.ErrDeadlineExceeded) {
+		return wire.SlowReader
+	}
+	return wire.ClientGone
+}
 
 // ConnectionOf returns a connection's statement, unsigned. It is nil before TLS 1.3, where whoever has the
 // certificate's key may be able to work out the connection's keys.

@@ -63,7 +63,7 @@ func TestSlowReadersCannotKeepMemoryShortForLong(t *testing.T) {
 	s, since := newServer(nil, Options{}), time.Now().Add(-2*time.Minute)
 	for used, want := range map[int64]bool{s.MaxBytes / 2: true, s.MaxBytes/2 + 1: false} {
 		s.answerBytes.Store(used)
-		if s.mayWait(since) != want {
+		if s.mayWait(since, since) != want {
 			t.Errorf("with %d bytes used, it waits: %t", used, !want)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,8 +28,8 @@ type Conn struct {
 	net.Conn
 	// Raw is nil if the connection is not the kernel's.
 	Raw syscall.RawConn
-	// MayWait, if it is set, is asked at each timeout of a backlog that began at the given time, and may grant another.
-	MayWait func(since time.Time) bool
+	// MayWait, if it is set, is asked at each timeout of a backlog, and may grant another.
+	MayWait func(began, moved time.Time) bool
 
 	mu      sync.Mutex
 	mode    Mode
@@ -146,18 +147,19 @@ func (c *Conn) sendBacklog() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.backlog) > 0 && c.err == nil {
+	for moved := began; len(c.backlog) > 0 && c.err == nil; {
 		next := c.backlog
 		c.backlog = nil
 		c.mu.Unlock()
 		n, err := c.out.Write(next)
-		for errors.Is(err, os.ErrDeadlineExceeded) && c.MayWait != nil && c.MayWait(began) {
-			_ = c.SetWriteDeadline(time.Now().Add(c.timeout))
-			next = next[n:]
-			n, err = c.out.Write(next)
+		if n > 0 {
+			moved = time.Now()
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && c.MayWait != nil && c.MayWait(began, moved) {
+			err = c.SetWriteDeadline(time.Now().Add(c.timeout))
 		}
 		c.mu.Lock()
-		c.err = err
+		c.backlog, c.err = slices.Insert(c.backlog, 0, next[n:]...), err
 	}
 	close(c.cleared)
 	c.backlog, c.cleared = nil, nil

@@ -182,7 +182,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			name = ""
 		}
 		return api.Serve(ctx, listener, t, api.Options{
-			Name: name, ProbeGap: self.Policy().Probe.Duration / wire.Checkers,
+			Name: name, ProbeGap: func() time.Duration { return self.Policy().Probe.Duration / wire.Checkers },
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced, Writers: &t.writers,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },

@@ -640,6 +640,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [With no balancer, a restart closed one of several links until its longest answer ended](drain-darkens-one-of-several-links.md)
 - [A stopping tap closed streams with no error](drain-ends-streams-without-an-error.md)
 - [Behind a balancer with no health checks, a drain cut answers by default](drain-needed-a-flag.md)
+- [A draining tap missed its balancer once the probes had changed](drain-misses-a-balancer.md)
+- [With no balancer, a drain cut a download that its client was reading](drain-cuts-a-slow-reader.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)
 - [Under a release schedule, HTTP/2 streams of a prompt reader were reset](http2-window-under-schedule.md)

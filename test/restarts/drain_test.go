@@ -191,3 +191,30 @@ func TestOneStreamUnderAnotherNameDoesNotCloseALinkWithOthersOpen(t *testing.T) 
 		}
 	})
 }
+
+func TestADrainingTapKnowsItsBalancerThoughTheProbesHaveChanged(t *testing.T) {
+	longtest.Only(t)
+	for name, change := range map[string]func(*bubble.Cluster){
+		"faster": func(c *bubble.Cluster) { c.Amend(c.SetPolicy("probe=1s")) },
+		"away":   func(c *bubble.Cluster) { c.Kill("checker-0", "checker-1", "checker-2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startPatient(t, "--taps=2", "--policy=probe=4s")
+				const balancer = "http://127.0.0.3:80"
+				c.Redirect(balancer, c.Node("tap-0").Public)
+				time.Sleep(20 * time.Second)
+				change(c)
+				time.Sleep(50 * time.Second)
+				go c.Post(balancer, bubble.Request("A long one", 300, true))
+				time.Sleep(time.Second)
+				late := make(chan bubble.Answer, 1)
+				time.AfterFunc(10*time.Second, func() { late <- c.Post(balancer, bubble.Request("A late one", 330, true)) })
+				c.Stop("tap-0")
+				if a := <-late; !a.Whole() {
+					t.Errorf("the balancer's client got status %d, and no whole answer", a.Status)
+				}
+			})
+		})
+	}
+}
