@@ -113,13 +113,16 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if err == nil && word != nil {
 		reply.Wanted, err = s.reminders.takeBack(caller.Name, word.Kept)
 	}
+	if errors.Is(err, errUnclaimed) { // The reminder counts, or no claim might be taken. But the records are still awaited.
+		reply.LacksRecords, err = true, nil
+	}
 	if err == nil {
 		reply.Spares, err = s.takeSpares(ctx, req.Spares)
 	}
 	if reply.Wanted != nil || reply.Spares != nil {
 		return reply, toStatus(err)
 	}
-	if err == nil && word != nil {
+	if err == nil && word != nil && !reply.LacksRecords {
 		heard := func(state rules.State) kv.Txn { return state.NoteTakenBack(caller.Name, s.laneSize) }
 		if len(heard(s.local()).DeletePrefix) > 0 {
 			s.change(heard)

@@ -36,13 +36,15 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	return &pb.Spares{Cursor: s.cursorAt(0), Owed: true}, nil
 }
 
-// mayReveal reports whether this replica may endorse reveals. After a cold start it first hears two checkers. Any
-// verdict that it has forgotten has the vote of one of those, which brings its copy.
+// mayReveal reports whether this replica may endorse reveals. After a cold start it first hears every checker, or two
+// that kept running. Any verdict that it has forgotten has the vote of one of those, which brings its copy.
 func (g *guard) mayReveal(state rules.State) bool {
-	silent := slices.DeleteFunc(state.Accord.Names(wire.Checker), func(name string) bool {
-		return !state.AwaitsVaults() || !state.HasReminded(name) || g.wait.Load().said(name).Heard
+	said := g.wait.Load().said
+	unsure := slices.DeleteFunc(state.Accord.Names(wire.Checker), func(name string) bool {
+		return !state.AwaitsVaults() || !state.HasReminded(name) || said(name).KeptRunning
 	})
-	return !state.AwaitsReminders() && len(silent) < 2
+	silent := slices.ContainsFunc(unsure, func(name string) bool { return !said(name).Heard })
+	return !state.AwaitsReminders() && (len(unsure) < 2 || !silent)
 }
 
 // listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice

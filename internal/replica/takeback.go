@@ -9,6 +9,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// errUnclaimed means that a kept lane follows one whose claim is lost, since the tap never used it. The tap claims that
+// number again once it is told to leave its lane.
+var errUnclaimed = errors.New("an earlier lane has no claim")
+
 // takeBack stores the records that a tap has sent with its reminder, and returns the next that it should send, or nil.
 // rules/takeback.go says which those are.
 func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords, error) {
@@ -18,11 +22,14 @@ func (r *reminders) takeBack(tap string, kept []*pb.KeptLane) (*pb.WantedRecords
 			return nil, rejected(errors.New("that is no claim of the caller's"))
 		}
 		id := claim.Lane
+		if state.LatestLane(tap) == 0 && k.Size > 0 { // The copies are from before any replica had heard of the tap.
+			r.change(func(state rules.State) kv.Txn { return state.AwaitRecordsOf(tap) })
+			state = r.local()
+		}
+		if id.Number > state.LatestLane(tap)+1 && state.AwaitsRecords(tap) {
+			return nil, errUnclaimed
+		}
 		if id.Number == state.LatestLane(tap)+1 {
-			if id.Number == 1 && k.Size > 0 { // The copies are from before any replica had heard of the tap.
-				r.change(func(state rules.State) kv.Txn { return state.AwaitRecordsOf(tap) })
-				state = r.local()
-			}
 			if state.AwaitsRecords(tap) { // The limit on new lanes is not for those that were opened long ago.
 				r.save(state.Wanted(k.Claim))
 			} else {

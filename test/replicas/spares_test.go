@@ -95,7 +95,11 @@ func TestARestoreReversesNoVerdictOfAnUnsettledEpoch(t *testing.T) {
 }
 
 // Only the two checkers that voted have copies, and they start last.
-func TestRestoredReplicasAwaitTheCopiesOfACheckerThatVoted(t *testing.T) {
+func TestRestoredReplicasAwaitTheCopiesOfACheckerThatVoted(t *testing.T) { wantLateCopiesTaken(t) }
+
+func TestACheckerOnAnEmptyDiskEndsNoWaitForCopies(t *testing.T) { wantLateCopiesTaken(t, "checker-2") }
+
+func wantLateCopiesTaken(t *testing.T, emptied ...string) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=40", "--epoch=10s", "--deadline=15s",
@@ -112,7 +116,10 @@ func TestRestoredReplicasAwaitTheCopiesOfACheckerThatVoted(t *testing.T) {
 		before := c.Epochs()[0].Verdicts()
 		c.Kill("vault", "tap", "checker")
 		restore()
-		c.Restart("replica", "tap", "office", "checker-0")
+		for _, name := range emptied {
+			c.Wipe(name)
+		}
+		c.Restart(append(emptied, "replica", "tap", "office", "checker-0")...)
 		time.Sleep(6 * time.Second)
 		c.Restart("checker-1")
 		time.Sleep(4 * time.Second)
