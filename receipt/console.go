@@ -27,6 +27,7 @@ const (
 	Sealed    State = "sealed"    // the record is in a published epoch
 	Expired   State = "expired"   // the receipt window has passed, and the record can no longer be looked up
 	Missing   State = "missing"   // the tap signed the receipt, but it is not on record
+	Awaited   State = "awaited"   // the replicas have restarted without the record, and its tap may yet send it again
 )
 
 // A Status is the office's answer about one release.
@@ -37,7 +38,7 @@ type Status struct {
 }
 
 func (s Status) unknown() bool {
-	return !slices.Contains([]State{Committed, Sealed, Expired, Missing}, s.State)
+	return !slices.Contains([]State{Committed, Sealed, Expired, Missing, Awaited}, s.State)
 }
 
 var errStatuses = errors.New("the office did not answer with a status for each receipt")
@@ -112,9 +113,9 @@ func (c *Console) LookUp(ctx context.Context, releases []wire.Release) ([]Status
 }
 
 func (c *Console) lookUp(ctx context.Context, releases []wire.Release, prove bool) (statuses []Status, _ error) {
-	most := 256 // that the office takes at once
+	path, most := "/receipts?partial", 256 // that the office takes at once
 	if prove {
-		most = 16
+		path, most = "/receipts", 16
 	}
 	for batch := range slices.Chunk(releases, most) {
 		var encoded [][]byte
@@ -122,7 +123,7 @@ func (c *Console) lookUp(ctx context.Context, releases []wire.Release, prove boo
 			encoded = append(encoded, wire.Marshal(&batch[i]))
 		}
 		var answer struct{ Receipts []Status }
-		if err := c.call(ctx, http.MethodPost, "/receipts", map[string]any{"releases": encoded, "prove": prove}, &answer); err != nil {
+		if err := c.call(ctx, http.MethodPost, path, map[string]any{"releases": encoded, "prove": prove}, &answer); err != nil {
 			return nil, err
 		}
 		if len(answer.Receipts) != len(batch) || slices.ContainsFunc(answer.Receipts, Status.unknown) {

@@ -272,7 +272,7 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 		if client == nil {
 			return nil, fmt.Errorf("%s has no key for the accord %s", c.Dir, v.AccordID())
 		}
-		found, err := client.Releases(ctx, releases)
+		found, err := client.ReleasesSoFar(ctx, releases)
 		if err != nil {
 			return nil, err
 		}

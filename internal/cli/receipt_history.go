@@ -253,6 +253,8 @@ func (h *history) fillIn(statuses []receipt.Status, site *historySite) {
 			row.Detail = `the line has no "sent" to say how old it is: if the answer is newer than the receipt window, it is forged`
 		case status.State == receipt.Expired && site.CheckExpired(row.sent) != nil:
 			row.Status, row.Detail = unproven, receipt.ErrExpiredEarly.Error()
+		case status.State == receipt.Awaited:
+			row.Status, row.Detail = unproven, "the replicas wait for its tap to send the record again: run this again later"
 		case status.State == receipt.Missing:
 			row.Detail = `not on record: report it with "tapseal receipt complain"`
 		}

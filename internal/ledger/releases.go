@@ -24,10 +24,11 @@ const (
 	Expired   = State(replicapb.ReleaseStatus_EXPIRED)   // the record is older than the receipt window, so it cannot be checked
 	Committed = State(replicapb.ReleaseStatus_COMMITTED) // a majority of replicas has the record, but its epoch is not published yet
 	Sealed    = State(replicapb.ReleaseStatus_SEALED)    // the record is in a published epoch
+	Awaited   = State(replicapb.ReleaseStatus_AWAITED)   // its tap may yet send it again
 )
 
 func (s State) String() string {
-	return [...]string{"unknown", "missing", "expired", "committed", "sealed"}[s]
+	return [...]string{"unknown", "missing", "expired", "committed", "sealed", "awaited"}[s]
 }
 
 // A ReleaseStatus is the state of a release, and its epoch if it is Sealed.
@@ -39,9 +40,21 @@ type ReleaseStatus struct {
 // Releases looks up each release, and returns their statuses in the same order. The replicas do not check the
 // releases' signatures, so the caller must have verified them.
 func (c *Client) Releases(ctx context.Context, releases []wire.Release) ([]ReleaseStatus, error) {
+	return c.inBatches(ctx, releases, lookup{})
+}
+
+// ReleasesSoFar is like [Client.Releases], but does not fail if one of them is [Awaited].
+func (c *Client) ReleasesSoFar(ctx context.Context, releases []wire.Release) ([]ReleaseStatus, error) {
+	return c.inBatches(ctx, releases, lookup{partial: true})
+}
+
+// A lookup has the options of a [replicapb.ReleasesRequest].
+type lookup struct{ complain, partial bool }
+
+func (c *Client) inBatches(ctx context.Context, releases []wire.Release, how lookup) ([]ReleaseStatus, error) {
 	statuses := make([]ReleaseStatus, 0, len(releases))
 	for batch := range slices.Chunk(releases, quorum.MaxBatch) {
-		some, err := c.releases(ctx, batch, false)
+		some, err := c.releases(ctx, batch, how)
 		if err != nil {
 			return nil, err
 		}
@@ -54,7 +67,7 @@ func (c *Client) Releases(ctx context.Context, releases []wire.Release) ([]Relea
 // if they can prove that the record is not in the lane. If the lane is merely too short so far, they first stop the
 // tap's writes and close the lane. Complain returns ErrRejected for a release that the tap did not sign.
 func (c *Client) Complain(ctx context.Context, release wire.Release) (ReleaseStatus, error) {
-	statuses, err := c.releases(ctx, []wire.Release{release}, true)
+	statuses, err := c.releases(ctx, []wire.Release{release}, lookup{complain: true})
 	if err != nil {
 		return ReleaseStatus{}, err
 	}
@@ -63,7 +76,7 @@ func (c *Client) Complain(ctx context.Context, release wire.Release) (ReleaseSta
 
 // ComplainAll is like [Client.Complain], for up to [quorum.MaxBatch] releases.
 func (c *Client) ComplainAll(ctx context.Context, releases []wire.Release) ([]ReleaseStatus, error) {
-	return c.releases(ctx, releases, true)
+	return c.releases(ctx, releases, lookup{complain: true})
 }
 
 // releases returns, for each release, a status that two replicas have given, so that it does not rest on one replica's word.
@@ -71,14 +84,14 @@ func (c *Client) ComplainAll(ctx context.Context, releases []wire.Release) ([]Re
 //
 // Honest replicas can differ too, because a status moves on with time. So it keeps asking, each time another replica than
 // the last, until every release has two equal answers.
-func (c *Client) releases(ctx context.Context, releases []wire.Release, complain bool) ([]ReleaseStatus, error) {
+func (c *Client) releases(ctx context.Context, releases []wire.Release, how lookup) ([]ReleaseStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout)
 	defer cancel()
 	agreed, answers := make([]ReleaseStatus, len(releases)), map[string][]ReleaseStatus{}
 	asked := &Client{&quorum.Client{Self: c.Self, Replicas: c.Replicas}} // a client of its own, so that preferred says who answered
 	asked.Preferred.Store(c.Preferred.Load())
 	for {
-		statuses, err := asked.askReleases(ctx, releases, complain)
+		statuses, err := asked.askReleases(ctx, releases, how)
 		if err != nil || len(c.Replicas) == 1 {
 			return statuses, err
 		}
@@ -113,8 +126,8 @@ func (c *Client) releases(ctx context.Context, releases []wire.Release, complain
 }
 
 // askReleases returns one replica's statuses.
-func (c *Client) askReleases(ctx context.Context, releases []wire.Release, complain bool) ([]ReleaseStatus, error) {
-	request := &replicapb.ReleasesRequest{Complain: complain}
+func (c *Client) askReleases(ctx context.Context, releases []wire.Release, how lookup) ([]ReleaseStatus, error) {
+	request := &replicapb.ReleasesRequest{Complain: how.complain, Partial: how.partial}
 	for i := range releases {
 		request.Releases = append(request.Releases, wire.Marshal(&releases[i]))
 	}
@@ -124,7 +137,8 @@ func (c *Client) askReleases(ctx context.Context, releases []wire.Release, compl
 			return nil, err
 		}
 		for _, s := range reply.Statuses {
-			if s.State >= replicapb.ReleaseStatus_MISSING && s.State <= replicapb.ReleaseStatus_SEALED {
+			if s.State >= replicapb.ReleaseStatus_MISSING && s.State <= replicapb.ReleaseStatus_SEALED ||
+				how.partial && s.State == replicapb.ReleaseStatus_AWAITED {
 				statuses = append(statuses, ReleaseStatus{State(s.State), s.Epoch})
 			}
 		}

@@ -154,6 +154,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
 - [An epoch got a second root although somebody remembered the first](second-root-beside-cut-off-checkers.md)
 - [An epoch got a second root while the only node that knew the first was away](second-root-that-only-the-absent-knew.md)
+- [A restore lost the records of a lane that followed an unused one](lane-after-an-unused-one-is-lost.md)
+- [A checker on an empty disk let a restore erase verdicts](emptied-checker-ends-the-wait-for-copies.md)
+- [One awaited receipt kept all the others from their proofs](one-awaited-receipt-fails-the-lookup.md)
 - [An epoch got a second root though a node remembered the first](second-root-though-a-node-remembers.md)
 - [A power cut could take a vault's note of what it had pruned](settled-note-lost-in-a-power-cut.md)
 - [Vaults and replicas confirmed writes while a folder was unmounted under them](shards-folder-unmounted.md)

@@ -84,6 +84,7 @@ const (
 	ReleaseStatus_EXPIRED           ReleaseStatus_State = 2 // the record is past the receipt window
 	ReleaseStatus_COMMITTED         ReleaseStatus_State = 3 // a majority holds the record, but no published epoch does yet
 	ReleaseStatus_SEALED            ReleaseStatus_State = 4 // the published epoch given below holds the record
+	ReleaseStatus_AWAITED           ReleaseStatus_State = 5 // the replicas have restarted without the record, and its tap may yet send it again
 )
 
 // Enum value maps for ReleaseStatus_State.
@@ -94,6 +95,7 @@ var (
 		2: "EXPIRED",
 		3: "COMMITTED",
 		4: "SEALED",
+		5: "AWAITED",
 	}
 	ReleaseStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -101,6 +103,7 @@ var (
 		"EXPIRED":           2,
 		"COMMITTED":         3,
 		"SEALED":            4,
+		"AWAITED":           5,
 	}
 )
 
@@ -1961,6 +1964,7 @@ type ReleasesRequest struct {
 	Releases      [][]byte               `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
 	Complain      bool                   `protobuf:"varint,2,opt,name=complain,proto3" json:"complain,omitempty"` // make an exhibit of each that is missing
 	Prove         bool                   `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`       // add a proof to each status that is SEALED
+	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`   // answer AWAITED where the call would otherwise fail
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2016,13 @@ func (x *ReleasesRequest) GetComplain() bool {
 func (x *ReleasesRequest) GetProve() bool {
 	if x != nil {
 		return x.Prove
+	}
+	return false
+}
+
+func (x *ReleasesRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
 	}
 	return false
 }
@@ -2334,22 +2345,24 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\bopenings\x18\x01 \x03(\v2\x1f.tapseal.replica.OpeningRequestR\bopenings\"6\n" +
 	"\fOpeningReply\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"_\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"y\n" +
 	"\x0fReleasesRequest\x12\x1a\n" +
 	"\breleases\x18\x01 \x03(\fR\breleases\x12\x1a\n" +
 	"\bcomplain\x18\x02 \x01(\bR\bcomplain\x12\x14\n" +
-	"\x05prove\x18\x03 \x01(\bR\x05prove\"\xcc\x01\n" +
+	"\x05prove\x18\x03 \x01(\bR\x05prove\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"\xd9\x01\n" +
 	"\rReleaseStatus\x12:\n" +
 	"\x05state\x18\x01 \x01(\x0e2$.tapseal.replica.ReleaseStatus.StateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"S\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"`\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aMISSING\x10\x01\x12\v\n" +
 	"\aEXPIRED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\n" +
 	"\n" +
-	"\x06SEALED\x10\x04\"M\n" +
+	"\x06SEALED\x10\x04\x12\v\n" +
+	"\aAWAITED\x10\x05\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses\"C\n" +
 	"\rAccordVersion\x12\x1e\n" +

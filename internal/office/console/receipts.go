@@ -33,7 +33,7 @@ type complaint struct {
 
 // A ruling says whether a release's record is in its lane.
 type ruling struct {
-	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
+	Status string `json:"status"` // "sealed", "committed", "expired", "missing" or "awaited"
 	Epoch  uint64 `json:"epoch,omitempty"`
 	Proof  []byte `json:"proof,omitempty"` // an evidence.Inclusion, if it is sealed and the user asked for one
 }
@@ -85,7 +85,11 @@ func (q *query) lookUpReceipts() (any, error) {
 		return nil, err
 	}
 	defer done()
-	statuses, err := q.console.ledger.Releases(q.Context(), releases)
+	lookUp := q.console.ledger.Releases
+	if q.URL.Query().Has("partial") { // Older clients do not know the status "awaited".
+		lookUp = q.console.ledger.ReleasesSoFar
+	}
+	statuses, err := lookUp(q.Context(), releases)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -35,4 +37,29 @@ func TestRestoredReplicasTakeBackALaneThatFollowsUnusedOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecordThatRestoredReplicasAwaitHoldsUpNoOtherLookup(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		release := func(tap string) wire.Release {
+			r, err := evidence.ParseReceipt(c.WaitAnswer(tap, bubble.Request("Hello", 5, false)).Receipt)
+			c.must(err)
+			return r.Release
+		}
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		releases := []wire.Release{release("tap-0"), release("tap-1")}
+		c.Kill("tap-0")
+		restore()
+		c.Restart("replica")
+		time.Sleep(8 * time.Second)
+		console, err := receipt.NewConsole(c.Node("office-0").Public, c.HTTP)
+		c.must(err)
+		got, err := console.LookUp(t.Context(), releases)
+		if err != nil || got[0].State != receipt.Awaited || got[1].State != receipt.Committed {
+			t.Errorf("got %v, %v", got, err)
+		}
+	})
 }
