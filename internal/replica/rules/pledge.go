@@ -36,10 +36,11 @@ func (s State) PledgeTo(chosen *evidence.Certificate) (kv.Txn, error) {
 	return change, err
 }
 
-// AwaitedForPledge returns the taps that lack a pledge, or none if an office or a checker holds it.
+// AwaitedForPledge returns the taps that lack a pledge, or none if an office or a checker holds it. If none of those has
+// ever been heard, none could vouch for this replica without first getting the pledge.
 func (s State) AwaitedForPledge(pledge uint64, said func(name string) Memory) []string {
 	holds := func(name string) bool { return said(name).Pledge >= pledge }
-	if slices.ContainsFunc(s.inspectors(), holds) {
+	if slices.ContainsFunc(s.inspectors(), holds) || !slices.ContainsFunc(s.inspectors(), s.HasReminded) {
 		return nil
 	}
 	return slices.DeleteFunc(s.tapsInService(), func(tap string) bool { return holds(tap) || !s.HasReminded(tap) })
