@@ -163,6 +163,10 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			}
 		})
 	}
+	var awaited []string
+	if outside != nil && err == nil {
+		wg.Go(func() { awaited = awaitedForSeals(ctx, outside) })
+	}
 	var stoppedByCheckers bool
 	if inside != nil && err == nil {
 		wg.Go(func() { models, stoppedByCheckers = surveyModels(ctx, inside, progress.Published+1) })
@@ -213,6 +217,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		lines = append(lines, judgeRacks(rings, vaults, nodes, lines))
 	}
 	for i, n := range nodes {
+		if lines[i].State == Down && slices.Contains(awaited, n.Name) && lines[i].Advice == advice[n.Role][Down] {
+			lines[i].Advice = "start it, with an empty data folder if its disk is lost; nothing is sealed meanwhile"
+		}
 		if stoppedByCheckers && n.Role == wire.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
 			lines[i].Detail, lines[i].Advice = "the checkers cannot replay its models", checkersAdvice
 		}
@@ -221,6 +228,10 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	s := progress.Status
 	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen",
 		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen)}
+	if len(awaited) > 0 {
+		first.State, first.Advice = Behind, awaitedAdvice
+		first.Detail += "; most replicas restarted together, so the next seal waits to hear from " + evidence.ListNames(awaited)
+	}
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
 	}

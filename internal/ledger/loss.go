@@ -28,6 +28,7 @@ const (
 	// AskAwaitsReveals gets yes if the replica is sound, but takes no records because reveals are overdue.
 	AskAwaitsReveals = "awaits-reveals"
 	// AskAwaits, followed by a node's name, gets yes if the replica has had a cold start, and must still hear from it.
+	// With no name, it asks about any node.
 	AskAwaits = "awaits "
 )
 

@@ -6,6 +6,7 @@ import (
 )
 
 // awaits reports whether this replica is waiting for a node after a cold start, or for that node's witnesses.
+// The name "" stands for any node.
 func (g *guard) awaits(name string) bool {
 	var awaited []string
 	if state := g.local(); state.AwaitsReminders() {
@@ -13,5 +14,5 @@ func (g *guard) awaits(name string) bool {
 	} else if state.AwaitsVaults() {
 		awaited = g.awaitedVaults(state)
 	}
-	return slices.Contains(strings.Fields(strings.Join(awaited, " ")), name)
+	return name == "" && len(awaited) > 0 || slices.Contains(strings.Fields(strings.Join(awaited, " ")), name)
 }

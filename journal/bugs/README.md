@@ -54,6 +54,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [`keys withdraw` withdrew a tap's new key, and not the stolen one](withdrawal-took-the-new-key.md)
 - [`loss resume` could not always be run again, and a failed `--out` spoilt the earlier file](loss-resume-could-not-be-repeated.md)
 - [A zeroed journal went unnoticed after a crash within a snapshot](zeroed-journal-within-a-snapshot.md)
+- [`status` called the ledger well while no epoch could be sealed](status-hid-the-wait-for-a-seal.md)
 - [Nodes would not pass on a large amendment that an older ledger had taken](large-old-amendment-not-passed-on.md)
 - [A lying replica could keep withdrawn weights in service](liar-keeps-withdrawn-weights.md)
 - [One party could hold two checkers under look-alike names](look-alike-names-in-other-alphabets.md)

@@ -214,3 +214,26 @@ func TestStatusSaysWhomTheReplicasWaitFor(t *testing.T) {
 		})
 	})
 }
+
+func TestStatusSaysThatNothingIsSealedThoughTheLinksStillServe(t *testing.T) {
+	longUnderRace(t)
+	for _, late := range []string{"checker-2", "vault-2"} {
+		t.Run(late, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=10s")
+				c.WaitSealed(1)
+				c.Kill("replica", "tap", "office", "checker", "vault")
+				c.Restart(slices.DeleteFunc(c.Names("replica", "tap", "office", "checker", "vault"), func(name string) bool { return name == late })...)
+				time.Sleep(16 * time.Second)
+				if line := c.Status()[0]; c.Progress().Published > 1 || line.State == health.OK || !strings.HasSuffix(line.Detail, "hear from "+late) {
+					t.Errorf("status says %+v", line)
+				}
+				c.Restart(late)
+				c.WaitSealed(2)
+				if line := c.Status()[0]; line.State != health.OK {
+					t.Errorf("once it is back, status says %+v", line)
+				}
+			})
+		})
+	}
+}
