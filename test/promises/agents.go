@@ -107,7 +107,7 @@ func (f *fault) lostSources() {
 	}
 	c, _ := f.loneCall()
 	defer f.quiet.Store(false)
-	f.awaitPruned(f.history.published(time.Now()) + 2)
+	f.awaitPruned(f.coveringEpoch())
 	resume, start := f.stop(f.rig.Role("office"), syscall.SIGKILL), f.stop(f.rig.Role("vault"), syscall.SIGTERM)
 	for _, n := range f.rig.Role("vault") {
 		for _, path := range largeFiles(n, "") {

@@ -112,9 +112,18 @@ func (r *run) awaitService(ctx context.Context) bool {
 
 // awaitAudit waits until everything that has been released so far is in an epoch that is closed and checked.
 func (r *run) awaitAudit(ctx context.Context) bool {
-	// The next seal may have made its cut already. The one after has not.
-	next := r.history.published(time.Now()) + 2
+	next := r.coveringEpoch()
 	return r.await(ctx, "every challenge ends", func() error {
 		return unless(r.history.audited() >= next, "epoch %d is not closed", r.history.audited()+1)
 	})
+}
+
+// coveringEpoch returns an epoch by whose seal all that has been released so far is sealed. It asks the replicas, since
+// the history can be several epochs behind them.
+func (r *run) coveringEpoch() uint64 {
+	published := float64(r.history.published(time.Now()))
+	for _, n := range r.rig.Role("replica") {
+		published = max(published, n.Metric("tapseal_replica_published_epoch"))
+	}
+	return uint64(published) + 3 // The next epoch may be sealed already, and the one after may have made its cut.
 }
