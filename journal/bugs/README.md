@@ -637,6 +637,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [A batch whose workers started one by one was refused on an idle server](batch-taken-for-overload.md)
 - [A batch of requests with several choices was refused as overload](choices-taken-for-overload.md)
+- [A resumed answer with many choices pauses for too long](choices-are-retraced-slowly.md)
 - [A drain cut a Python client that was never idle](busy-httpx-is-cut-by-a-drain.md)
 - [A stream that lost its place during a release got a receipt that did not cover it](cut-during-a-release.md)
 - [A stopping tap cut a slow download, and httpx under another name](drain-cuts-http2-clients.md)
