@@ -36,6 +36,10 @@ type Replayer interface {
 	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace wire.Hash, err error)
 }
 
+// HiddenBits marks a profile whose vectors and scores lack their lowest bits. Those are in the trace, as are a count's ids.
+// Other profiles keep their traces, since votes from before and after an upgrade are compared.
+const HiddenBits wire.Feature = "hidden_bits"
+
 // ErrImpossible means that no honest engine could have written the metadata, or have answered the request at
 // all. The fault is the operator's, so a retry will not help.
 var ErrImpossible = errors.New("impossible metadata")

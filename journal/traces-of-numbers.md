@@ -9,20 +9,20 @@ a checker can put a copy in its engine's place for that one request, and every t
 | The real inputs again, with a salted change | Not built. It doubles honest work, and a lazy checker saves as much as before |
 | Vectors before their scaling | Not built. Each engine has another setting for it, which a proxy may drop, and scores have no such form |
 | An opening in two steps, with the answer only after a signed result | Not built. It would cover every case, but adds a round to each audit, and changes the openings of taps and vaults |
-| **A count's token ids** | Chosen. vLLM gives them with the count, and llama.cpp in two more requests. Profiles stay as they are |
+| **A count's token ids** | Chosen. vLLM gives them with the count, and llama.cpp in two more requests |
 | **Keep each number's lowest bits out of the answer** | Chosen. It costs no more work, and needs nothing of the engine |
 
 A vector hides one bit of each number, which is hundreds in all. A score hides eight, unless it is between 0.99 and 1, where probabilities would tie.
 The metadata's hash covers the whole numbers, so the audit of the weights is as sharp as before.
 
-Known answers hash both the text and the trace. So the hiding is a feature of the profile, `hidden_bits`, and a count has its ids in the trace only when it replays a committed answer.
+Known answers hash both the text and the trace. And [votes are compared across an upgrade](bugs/upgrade-changes-a-trace.md). So all this is a feature of the profile, `hidden_bits`. A count has its ids in the trace only when it replays a committed answer.
 A replay whose server gives no ids fails, since another trace would get an honest checker named.
 
 ## What is left
 
 In each of these the answer determines the engine's response, or nearly, so only an opening in two steps could help.
 
-- **Profiles without `hidden_bits`,** whose answers must keep their bits.
+- **Profiles without `hidden_bits`,** whose answers must keep their bits, and their traces.
 - **Half precision.** If an engine's numbers have 16 bits, or are such numbers scaled, the hidden bits follow from the rest (`TestTheTraceOfHalfPrecisionNumbersNeedsAReplay`). To hide bits that matter would spoil the answer.
 - **Very few scores.** Guesses can be tested against the metadata's hash, at 256 times the work for each score. With up to about three, that is cheaper than a replay.
 - **llama.cpp's counts of chats with images.** Each server marks an image with a random text of its own, so honest ids would differ.

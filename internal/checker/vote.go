@@ -114,7 +114,7 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 		}
 	}
 	var rs rulings
-	model, trace := evidence.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
+	model, trace := evidence.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(a, opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
 		reason := evidence.Replayed
 		switch {
@@ -142,15 +142,27 @@ const minTracedMetadata = 2 * wire.MaxMetadataPerToken
 // reproduce the whole opening, with one exception: an answer that was cut after very little metadata, or none. That marks
 // no end, and an engine with other weights could match it by chance. Embeddings are always replayed to their end, so there
 // the numbers of a prefix stand in for the metadata.
-func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed result) *evidence.Trace {
+func agreedTrace(a *wire.Accord, opening *link.JointOpening, claimed []link.Hashes, replayed result) *evidence.Trace {
 	committed := len(opening.Answer.Metadata)
-	if link.Embeds(opening.Exchange.Prompt) {
+	if link.Embeds(opening.Exchange.Prompt) && hidesBits(a, opening.Answer.Profile) {
 		committed += len(opening.Answer.Text)
 	}
 	if !slices.Equal(replayed.hashes, claimed) || committed < minTracedMetadata {
 		return nil
 	}
 	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
+}
+
+// hidesBits reports whether a profile has [inference.HiddenBits].
+func hidesBits(a *wire.Accord, profile wire.Hash) bool {
+	for ; a != nil; a = a.Previous() {
+		for _, m := range a.Latest().Models {
+			if m.Digest() == profile {
+				return slices.Contains(m.Accepts, inference.HiddenBits)
+			}
+		}
+	}
+	return false
 }
 
 // A replayFunc runs a job. With confirm set, it fails unless the engine passes [inference.Vet] just before and

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -375,13 +376,22 @@ func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 }
 
 // A sample by byte opens only the first pieces of a large answer, and the metadata is in the last.
+// Under an earlier profile, a vote from before an upgrade has no tags, and must not be called lazy.
 func TestAPrefixOfEmbeddingsHasATrace(t *testing.T) {
-	b, o := newBench(t), served(model.Named("nano"))
-	o.Exchange.Prompt, o.Exchange.Stream = (&link.Task{Kind: link.Embed}).Prompt([]byte(`{"inputs":["river","stone"]}`)), false
-	text := model.Answer(model.Named("nano"), &o.Exchange, 4).Text
-	o.Answer = link.Piece{Profile: nano.Digest(), Text: text[:len(text)/2]}
-	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
-	if got := rs.on(byRequest); err != nil || got.reason != evidence.Replayed || got.trace == nil {
-		t.Errorf("the vote is %q, with the trace %v and the error %v", got.reason, got.trace, err)
+	hiding := nano
+	hiding.Accepts = append(slices.Clip(nano.Accepts), inference.HiddenBits)
+	for m, traced := range map[*wire.Model]bool{&hiding: true, &nano: false} {
+		b := bench{nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }), t}
+		o := served(model.Named("nano"))
+		o.Exchange.Prompt, o.Exchange.Stream = (&link.Task{Kind: link.Embed}).Prompt([]byte(`{"inputs":["river","stone"]}`)), false
+		text := model.Answer(model.Named("nano"), &o.Exchange, 4).Text
+		o.Answer = link.Piece{Profile: m.Digest(), Text: text[:len(text)/2]}
+		run := func(j *inference.Job, _ bool) (result, error) {
+			return replay(t.Context(), b.Accord, model.Named("nano"), j)
+		}
+		rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), run)
+		if got := rs.on(byRequest); err != nil || got.reason != evidence.Replayed || (got.trace != nil) != traced {
+			t.Errorf("the vote is %q, with the trace %v and the error %v", got.reason, got.trace, err)
+		}
 	}
 }

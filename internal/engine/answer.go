@@ -93,7 +93,7 @@ type answer struct {
 	generated int             // bytes of text and notes, without the echo
 	awaited   int             // how many vectors or scores the engine's next response must have
 
-	hidesBits bool     // see [hiddenBits]
+	hidesBits bool     // see [inference.HiddenBits]
 	counted   []uint32 // the ids of the tokens, if they came with their count
 
 	readWhole func(io.Reader) error  // reads the next response, if that is no stream

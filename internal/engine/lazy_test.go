@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
@@ -67,8 +69,8 @@ func replayGiving(t *testing.T, numbers []float32, accepts ...wire.Feature) trac
 // A lazy checker copies the exchange's numbers from the opening, and computes only the others.
 func TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed(t *testing.T) {
 	for _, numbers := range [][]float32{{0.1, -0.2, 0.3}, {0.1}, {-7.3}} {
-		honest := replayGiving(t, numbers, hiddenBits)
-		lazy := replayGiving(t, honest.floats(), hiddenBits)
+		honest := replayGiving(t, numbers, inference.HiddenBits)
+		lazy := replayGiving(t, honest.floats(), inference.HiddenBits)
 		if !bytes.Equal(lazy.Text, honest.Text) || lazy.trace == honest.trace {
 			t.Errorf("the trace of %v needs no replay", numbers)
 		}
@@ -90,15 +92,15 @@ func TestAnEarlierProfileAndNearCertaintyKeepEveryBit(t *testing.T) {
 		fmt.Sprintf("%x", earlier.trace[:8]) != trace {
 		t.Errorf("its known answers would fail: %v, %x, %x", earlier.floats(), earlier.Metadata, earlier.trace[:8])
 	}
-	if got := replayGiving(t, []float32{0.999999}, hiddenBits).floats(); got[0] != 0.999999 {
+	if got := replayGiving(t, []float32{0.999999}, inference.HiddenBits).floats(); got[0] != 0.999999 {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestTheTraceOfHalfPrecisionNumbersNeedsAReplay(t *testing.T) {
-	honest := replayGiving(t, []float32{0.75}, hiddenBits)
+	honest := replayGiving(t, []float32{0.75}, inference.HiddenBits)
 	var err error
-	if replayGiving(t, honest.floats(), hiddenBits).trace == honest.trace {
+	if replayGiving(t, honest.floats(), inference.HiddenBits).trace == honest.trace {
 		err = errors.New("the trace needs no replay")
 	}
 	knownbug.Shows(t, err, "needs no replay")
@@ -121,6 +123,10 @@ func TestTheTraceOfACountNeedsItsTokens(t *testing.T) {
 	if _, err := count(`{"count":2}`); err == nil {
 		t.Error("a checker whose proxy drops the ids would be called lazy")
 	}
+	m.Accepts = nil
+	if earlier, _ := count(`{"count":2,"tokens":[7,8]}`); earlier.trace != sha256.Sum256([]byte("tapseal/v2/engine-trace\n\x01")) {
+		t.Error("under an earlier profile, a vote from before an upgrade would be called lazy")
+	}
 }
 
 func TestTwoLlamaServersAgreeOnTheTracesOfNumbers(t *testing.T) {
@@ -128,7 +134,7 @@ func TestTwoLlamaServersAgreeOnTheTracesOfNumbers(t *testing.T) {
 	config := enginetest.Config{Flags: []string{"--embeddings", "--pooling", "last"}}
 	one, other := startLlama(t, config), startLlama(t, config)
 	m := describe(t, one)
-	if !slices.Contains(m.Accepts, hiddenBits) || m.Check() != nil {
+	if !slices.Contains(m.Accepts, inference.HiddenBits) || m.Check() != nil {
 		t.Errorf("it accepts %v: %v", m.Accepts, m.Check())
 	}
 	agreed := func(kind link.TaskKind, rest string) tracedTask {

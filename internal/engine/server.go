@@ -496,7 +496,8 @@ func (t *target) replay(
 	}
 	traceOf := t.traceOfNumbers
 	if a.task.Kind == link.Count {
-		if len(metadata) == 0 { // No vote needs its trace, and that of a known answer is fixed by the profile.
+		// Without metadata it is a known answer, which gateways must get through any router.
+		if len(metadata) == 0 || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
 			return a.state.traceSum(), nil
 		}
 		traceOf = t.traceOfCount

@@ -13,13 +13,11 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file gives a trace to the answers of numbers.go. A trace shows a replay only if it hashes something that the engine
 // said of the exchange itself, and that is in no opening. See journal/traces-of-numbers.md.
-
-// hiddenBits marks a profile whose vectors and scores lack their lowest bits, which are in the trace.
-const hiddenBits wire.Feature = "hidden_bits"
 
 const (
 	hiddenInVector, hiddenInScore = 1, 8 // bits of each number
@@ -54,7 +52,7 @@ func (t *target) traceOfNumbers(ctx context.Context, replayed *answer) (trace wi
 	task := link.Task{Kind: replayed.task.Kind}
 	more := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: task.Prompt(rest)}}
 	a := newAnswer(more, t.model, t.digest, func(p *link.Piece) bool { trace = sha256.Sum256(p.Text); return true })
-	if err := t.generate(ctx, more, t.ownHeader(), a); err != nil || !slices.Contains(t.model.Accepts, hiddenBits) {
+	if err := t.generate(ctx, more, t.ownHeader(), a); err != nil || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
 		return trace, err
 	}
 	replayed.state.trace.Write(trace[:])
