@@ -10,7 +10,7 @@
 
 **Cost.** A command still verifies two signatures for each amendment, and a node still rewrites its file. Appending to that could leave it torn. So the cost still doubles, by the 380th in one run on shared cores.
 
-**What is left.** These are from a deployed site at about 320 amendments, on shared cores. The 300th took 1.2 s of processor time in all, and under a second.
+**What is left.** These are from a deployed site at about 320 amendments, on shared cores. The 300th took 1.2 s of processor time in all, and the 120th 0.7 s.
 
 | What grows | Measured | What would remove it |
 |---|---|---|
