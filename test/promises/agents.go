@@ -97,16 +97,17 @@ func (f *fault) awaitPruned(epoch uint64) (pruned uint64) {
 // lostSources takes from every vault some text that no draw needs, and then repeats it. The gateways still know it.
 func (f *fault) lostSources() {
 	f.fallQuiet()
+	defer f.quiet.Store(false)
 	// An answer that has ended can be drawn while its tap pads it, for up to twice its time. Its renewals are large files.
 	const longestPadding = 15 * time.Minute
 	keepsSome := func(n *rig.Node) bool { return len(largeFiles(n, ".shards")) > 0 }
-	for began := time.Now(); time.Since(began) < longestPadding && sleep(f.ctx, time.Second); {
-		if !slices.ContainsFunc(f.rig.Role("vault"), keepsSome) {
-			break
+	for began := time.Now(); sleep(f.ctx, time.Second) && slices.ContainsFunc(f.rig.Role("vault"), keepsSome); {
+		if time.Since(began) > longestPadding {
+			f.violate("progress", "%v after the last answer, the vaults still keep large text", longestPadding)
+			return
 		}
 	}
 	c, _ := f.loneCall()
-	defer f.quiet.Store(false)
 	f.awaitPruned(f.coveringEpoch())
 	resume, start := f.stop(f.rig.Role("office"), syscall.SIGKILL), f.stop(f.rig.Role("vault"), syscall.SIGTERM)
 	for _, n := range f.rig.Role("vault") {

@@ -161,11 +161,27 @@ func (f *fault) missedAmendment() {
 func (f *fault) fullReplicas() {
 	const room = 32 << 20 // beyond the reserve, which is an eighth of a small disk
 	replicas := f.rig.Role("replica")
+	before := map[*rig.Node]int64{}
 	for _, n := range replicas {
-		defer n.Fill(n.DiskSize()/8 + room)()
+		before[n] = n.DiskFree()
 	}
+	left := func(n *rig.Node) int64 { return room - (before[n] - n.DiskFree()) }
+	var fillers []func()
+	defer func() {
+		for _, free := range fillers {
+			free()
+		}
+	}()
 	start := f.stop(f.shuffled(f.rig.Role("checker"))[:2], syscall.SIGKILL)
 	f.sendOnlyLarge(2<<20, 20, 500*time.Millisecond, func() {
+		// Taps refuse prompts whose openings would not fit, so the rest of each disk is taken only once those are there.
+		f.await(f.ctx, "openings take up the room", func() error {
+			spare := slices.DeleteFunc(slices.Clone(replicas), func(n *rig.Node) bool { return left(n) <= 0 })
+			return unless(len(replicas)-len(spare) > f.Replicas/2, "%v have some left", spare)
+		})
+		for _, n := range replicas {
+			fillers = append(fillers, n.Fill(n.DiskSize()/8+left(n)))
+		}
 		f.await(f.ctx, "openings fill a majority of the replicas", func() error {
 			full := nodesThatSay(replicas, "the disk is full")
 			return unless(full > f.Replicas/2, "%d are full", full)

@@ -177,6 +177,13 @@ func (n *Node) Corrupt(rng *rand.Rand) string {
 	return "found nothing to damage"
 }
 
+// DiskFree returns the free bytes of the node's file system.
+func (n *Node) DiskFree() int64 {
+	var stat unix.Statfs_t
+	must(unix.Statfs(n.disk(), &stat))
+	return int64(stat.Bavail) * int64(stat.Bsize)
+}
+
 // DiskSize returns the size of the node's file system.
 func (n *Node) DiskSize() int64 {
 	var stat unix.Statfs_t
