@@ -67,3 +67,6 @@ Its clients share the machine, and may have opened many connections.
 
 We tried again. On the fake clock, a tap was frozen for 20 s with its connection full of log-probabilities. No answer of another link on the same gateway took over 24 ms (`TestNoOtherLinkWaitsForAFrozenTapOnTheSameGateway`), so nothing there waits for it.
 Four runs of the real case, at 689 requests a second on four shared cores, showed no rise. But their calm seconds reached 480 ms or more, so they show little. If the rise is ours, it is a cost in processor time that needs the full rate.
+
+Vaults and gateways hear of the ledger through taps, so we also froze each of two taps across two seals and their audit, with syncs of 2 ms. No answer of the other link took over 12 ms (`TestNoOtherLinkWaitsWhileAFrozenTapIsFencedAndAudited`).
+With real processes at 1,000 requests a second, the nodes and the generator used 2.2 to 2.4 cores before a freeze, and 2.0 to 2.3 after it. The generator opened only about 40 more connections. So we know of no mechanism, but have not run the full rate again.

@@ -27,3 +27,9 @@ a lookup now fails instead.
 
 **What is left.** A power cut at the tap can cost the file its last second. If most replicas go back at the same time,
 those records are lost. So are all of them if the tap's disk is restored too.
+
+**If the taps' disks go back too.** We restored every replica's and every tap's disk by 1.5 s. All 40 answers of that time were lost, in each run. No node can bring them back: only those disks had the signed records.
+The vaults have the text, but they are the operator's, who could leave out what it liked. One more copy before each release would only add one more disk to restore.
+
+Nobody was accused. If a probe's receipt was among the lost, or once a client complained, there was a `receipt-unproven`, and the standing was unconfirmed.
+**With neither, coverage held,** with a brief outage on each link. Those disks are just what a power cut at the moment of the copies would have left, so only a receipt shows the loss.

@@ -24,16 +24,42 @@ func TestNoOtherLinkWaitsForAFrozenTapOnTheSameGateway(t *testing.T) {
 		c.Pause("tap-0")
 		time.Sleep(20 * time.Second)
 		stopLarge()
-		var slowest time.Duration
-		for _, a := range stop() {
-			slowest = max(slowest, a.Ended.Sub(a.Sent))
-			if !a.Whole() {
-				t.Errorf("a request got status %d", a.Status)
-			}
-		}
-		t.Log("the slowest answer took", slowest)
-		if slowest > 100*time.Millisecond {
-			t.Error("the other link waited")
-		}
+		wantNoWait(t, stop())
 	})
+}
+
+// The vaults and gateways hear of the ledger through taps, so each of those is frozen in turn, across a seal and its audit.
+func TestNoOtherLinkWaitsWhileAFrozenTapIsFencedAndAudited(t *testing.T) {
+	if longtest.Race() && testing.Short() {
+		longtest.Only(t)
+	}
+	for frozen, other := range map[string]string{"tap-0": "tap-1", "tap-1": "tap-0"} {
+		t.Run(frozen, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=2", "--gateways=2", "--https", "--epoch=4s", "--samples=8")
+				c.Chat(4)
+				c.SlowDisk(2*time.Millisecond, "replica", "vault")
+				defer c.StartLoad(bubble.Load{To: []string{frozen}, Rate: 50, Timeout: time.Second})()
+				stop := c.StartLoad(bubble.Load{To: []string{other}})
+				time.Sleep(time.Second + 3*time.Millisecond) // so that a request is under way
+				c.Pause(frozen)
+				c.WaitClosed(c.Progress().Sealed + 2)
+				wantNoWait(t, stop())
+			})
+		})
+	}
+}
+
+func wantNoWait(t *testing.T, answers bubble.History) {
+	var slowest time.Duration
+	for _, a := range answers {
+		slowest = max(slowest, a.Ended.Sub(a.Sent))
+		if !a.Whole() {
+			t.Errorf("a request got status %d", a.Status)
+		}
+	}
+	t.Log("the slowest answer took", slowest)
+	if slowest > 100*time.Millisecond {
+		t.Error("the other link waited")
+	}
 }
