@@ -426,7 +426,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	if size := len(call.Request.Prompt); size > wire.SmallBody && !t.relay.TakePrompt(uint64(size)) {
-		return nil, t.turnAway(wire.ByTap, openai.ErrOverloaded)
+		return nil, t.turnAway(wire.ByClient, openai.ErrOverloaded)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Headers: call.Headers}
 	call.Request.Prompt = nil // only x.keep may hold on to it

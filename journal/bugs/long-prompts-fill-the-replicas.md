@@ -15,6 +15,8 @@ A tap answers 429 to a prompt for which no majority has room. It always takes th
 
 **Cost.** With 250 samples and 10 GB free, no prompt is refused while the audit keeps up. With under 1.5 GiB free, all over 32 KiB are, whoever sends them. The limits are estimates: samples may grow, and follow-ups open old prompts.
 
+**A check of the fix** found that it also refused checkers' long probes, with no excuse, so that an honest link's coverage was unconfirmed. The tap now counts these refusals with those for its quota, which excuse probes. They do so only in proportion to all requests, so probes over 32 KiB can still fail while room is short.
+
 **What is left.** Long answers also make large openings, and a tap cannot know an answer's length beforehand. Most clients set no limit, so refusing by that would refuse nearly all. `TestOneClientsLongAnswersKeepNoOtherClientOut` shows it.
 
 **Test.** `TestOneClientsLargeOpeningsKeepNoOtherClientOut`, and `TestABurstOfLongPromptsIsServedAsFarAsItsOpeningsFit`.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/knownbug"
 )
@@ -65,6 +66,13 @@ func TestABurstOfLongPromptsIsServedAsFarAsItsOpeningsFit(t *testing.T) {
 			t.Errorf("a prompt of which any number would fit got status %d", a.Status)
 		}
 		c.WantClean()
+		excused := 0 // Checkers excuse a refused probe only by this count.
+		for _, e := range c.Epochs() {
+			excused += int(e.Service.TurnedAway[wire.ByClient])
+		}
+		if excused != len(answers)-served {
+			t.Errorf("%d refusals count as over a quota, of %d", excused, len(answers)-served)
+		}
 		c.WaitAnswer("tap-0", bubble.Request(long(0), 1, false))
 	})
 }
