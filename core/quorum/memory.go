@@ -113,6 +113,7 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	for _, name := range m.self.Accord().Names(wire.Replica) {
 		reminding.Go(func() {
 			var nonce, pledge uint64
+			var hurried bool // A seal waits for its pledge to be repeated. A liar can only double the rate by that.
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
 				r, era := *m.kept, m.era
@@ -121,7 +122,9 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
 				nonce, pledge = reply.GetNonce(), max(pledge, reply.GetPledge())
-				sleep.For(ctx, wire.StandbyEvery-time.Since(began))
+				if hurried = !hurried && pledge > req.Pledge; !hurried {
+					sleep.For(ctx, wire.StandbyEvery-time.Since(began))
+				}
 			}
 		})
 	}

@@ -32,7 +32,8 @@ func asUser(t *testing.T, c *harness.Cluster) receipt.Config {
 	proxy := harness.Retrying(c.Console)
 	console := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		body := must(io.ReadAll(r.Body))
-		if r.URL.RawQuery != "" || r.Header.Get("Authorization") != "" || len(body) > 0 && !onlyReleases(body) {
+		if query := r.URL.RawQuery; query != "" && query != "partial" ||
+			r.Header.Get("Authorization") != "" || len(body) > 0 && !onlyReleases(body) {
 			t.Errorf("the office was sent %s %s", r.URL, body)
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
