@@ -9,7 +9,7 @@ These are arguments, and not proofs.
 
 | Line | A design that removes it, not built | Now |
 |---|---|---|
-| A liar can hide a second genesis | The office and checkers each sign one founding | A known issue |
+| A liar can hide a second genesis | The office and checkers each sign one founding. [A smaller one was tried](bugs/liar-hides-a-second-genesis.md) | A known issue |
 | A stranger can close a draining link | A tap can be told that it has no balancer | The same |
 | A tap's parsers share a process with its key | Two processes | The same |
 | A reader verifies every finding | Incidents listed by period | The same |
@@ -33,6 +33,7 @@ These are arguments, and not proofs.
 | The draw keys | Whoever can both shape a seal and compute its draw can try seals. [More keys](two-draw-keys.md) only make that group larger |
 | **Answers** | |
 | Sampling; filler; follow-ups | Unsampled output is unseen, and [nothing tells filler from traffic](dilution.md#filler). Erased text cannot be opened, and dense samples of a quiet link would be all of it |
+| A start chosen after the verdicts | Any share of cheating gives a clean run of any length, if one waits. A bound for all 8,640 starts of a month would be about four times as wide, which breaks the promised figure, and would widen without end. So the office fixes its start in advance |
 | Inference that serves training | The answers are true, and their use is elsewhere |
 | Reveal-missed; verdicts put off | [A lost sample looks like a withheld one](reveal-fact.md), and nobody can make a party send |
 | Samples that cannot be replayed | [Each other verdict is wrong](bugs/fatal-request-has-no-verdict.md) for some operator. [Of two checkers that differ](bugs/absent-checker-stops-a-model.md), either may be the liar |
@@ -62,6 +63,7 @@ These are arguments, and not proofs.
 | Missing receipts | [A lost record looks like one never made](bugs/complaint-convicts-on-a-kept-lane.md). A user can strip a receipt as easily as a front |
 | **Business** | |
 | The APIs; no calls out | What cannot be replayed, or passes no tap, can carry anything |
+| Floods from many addresses or keys | They send what as many new customers would, so a tap [can only share out its room](bugs/one-client-takes-all-memory.md). A tap holds no list of keys. One would stop made-up keys, but not a flood of connections or of real accounts |
 | A fatal request | [Nobody knows it before a server has died of it](bugs/client-keeps-an-engine-down.md) |
 | **Faults** | |
 | Rollbacks, lost records and witnesses | No node that runs has a copy, so [it looks like a power cut](bugs/second-root-though-a-node-remembers.md). A slow witness looks like a dead one, which is no party and must not stop the service |

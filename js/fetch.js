@@ -35,9 +35,9 @@ function withNonce(body) {
 
 /**
  * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need
- * be. findSite resolves to the verifier of the site under whose accord a check passes.
+ * be. findSite resolves to the verifier of the site under whose accord a check passes. freshen keeps the accord recent.
  */
-export function wrapFetch(verifier, { mayBeStolen, findSite }, { fetch = globalThis.fetch, onVerified } = {}) {
+export function wrapFetch(verifier, { mayBeStolen, findSite, freshen }, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
     const body = withNonce(new Uint8Array(await original.arrayBuffer()));
@@ -47,6 +47,7 @@ export function wrapFetch(verifier, { mayBeStolen, findSite }, { fetch = globalT
     // A redirect could lead to the one path whose body is not checked, so none is followed.
     const { method, url } = original;
     const signal = init?.signal ?? input.signal;
+    await freshen();
     const sent = new Date().toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
     const isStolen = (site, release) => mayBeStolen(site, known ?? site.accord, release);

@@ -15,6 +15,7 @@ export { ReceiptError };
 const statuses = ["committed", "sealed", "expired", "missing"];
 const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
+const [freshenEvery, freshenWithin] = [600_000, 2000]; // milliseconds
 const maxEarlier = 65; // bounds the work that a console can add to a check that fails
 const dateTime = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/; // RFC 3339
 
@@ -26,6 +27,8 @@ export class Verifier {
   #retired = []; // taps, by the console's word; it only ever has their new answers looked up
   #rechecked = -Infinity; // when #recheck last began to ask
   #rechecking; // its promise
+  #freshened = Date.now(); // when #freshen last began to ask
+  #freshening; // its promise
   #roster; // undefined unless #id is that of a roster
   #sites; // then a verifier for each of its sites
   #site; // and in each of those, its entry
@@ -141,7 +144,27 @@ export class Verifier {
   wrapFetch(options) {
     expect(this.#accord || (this.#roster && this.#console), "wrapping fetch needs the accord, and so a console");
     const mayBeStolen = (site, known, release) => site.#mayBeStolen(known, release);
-    return wrapFetch(this, { mayBeStolen, findSite: (covers) => this.#findSite(covers) }, options);
+    const findSite = async (covers) => {
+      const site = await this.#findSite(covers);
+      await site.#freshen();
+      return site;
+    };
+    return wrapFetch(this, { mayBeStolen, findSite, freshen: () => this.#freshen() }, options);
+  }
+
+  /**
+   * Fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
+   * It waits only briefly, so that an absent console fails no request.
+   */
+  #freshen() {
+    // performance.now() stops in a suspended machine.
+    if (Math.abs(Date.now() - this.#freshened) >= freshenEvery) {
+      this.#freshened = Date.now();
+      let timer;
+      const late = new Promise((resolve) => (timer = setTimeout(resolve, freshenWithin)));
+      this.#freshening = Promise.race([this.#recheck(0), late]).then(() => clearTimeout(timer));
+    }
+    return this.#freshening;
   }
 
   async #mayBeStolen(known, release) {

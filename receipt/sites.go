@@ -64,7 +64,7 @@ func (v *Verifier) verifiersOf(sites []evidence.Site) (verifiers []*Verifier) {
 			verifiers = append(verifiers, v.sites[i])
 			continue
 		}
-		own := &Verifier{id: s.Accord, site: s, legacy: v.legacy, rechecking: make(chan struct{}, 1)}
+		own := &Verifier{id: s.Accord, site: s, legacy: v.legacy, rechecking: make(chan struct{}, 1), freshened: time.Now()}
 		if v.console != nil {
 			own.console, _ = NewConsole(s.Console, &v.console.client) // With no valid address, it works offline.
 		}

@@ -51,6 +51,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.Verifier.freshen(r.Context())
 	x := &arrival{
 		Transport: t, ctx: r.Context(), verifier: t.Verifier, known: t.Verifier.Accord(), sent: link.NewSent(request),
 		exchange: Exchange{Request: request, Path: r.URL.Path, Sent: time.Now().UTC().Truncate(time.Second)},
@@ -217,6 +218,7 @@ func (t *arrival) findSite(response []byte, receipt string) error {
 		return bodies.Covers(a, t.exchange.Request, response, receipt)
 	})
 	if err == nil {
+		site.freshen(t.ctx)
 		t.verifier, t.known = site, site.Accord()
 	}
 	return err
@@ -271,6 +273,33 @@ func (v *Verifier) recheck(ctx context.Context, every time.Duration) {
 		defer cancel()
 		_ = v.Refresh(ctx)
 		v.rechecked = time.Now()
+	}
+}
+
+const (
+	freshenEvery  = 10 * time.Minute
+	freshenWithin = 2 * time.Second
+)
+
+// freshen fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
+// It waits only briefly, so that an absent console fails no request.
+func (v *Verifier) freshen(ctx context.Context) {
+	v.mu.Lock()
+	if time.Since(v.freshened.Round(0)).Abs() >= freshenEvery { // The monotonic clock stops in a suspended machine.
+		waiting, done := context.WithTimeout(context.Background(), freshenWithin)
+		v.freshened, v.freshening = time.Now(), waiting.Done()
+		go func() {
+			defer done()
+			v.recheck(waiting, 0)
+		}()
+	}
+	freshening := v.freshening
+	v.mu.Unlock()
+	if freshening != nil {
+		select {
+		case <-freshening:
+		case <-ctx.Done():
+		}
 	}
 }
 

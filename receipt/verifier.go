@@ -147,12 +147,16 @@ type Verifier struct {
 
 	rechecking chan struct{} // has a value during [Verifier.recheck], and so guards rechecked
 	rechecked  time.Time
+
+	// These belong to [Verifier.freshen], and mu guards them.
+	freshened  time.Time
+	freshening <-chan struct{} // closed once requests need wait no longer
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
 // Given a copy of a roster, it fetches nothing until a receipt needs it.
 func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
-	v = &Verifier{legacy: c.CoversLegacy, rechecking: make(chan struct{}, 1)}
+	v = &Verifier{legacy: c.CoversLegacy, rechecking: make(chan struct{}, 1), freshened: time.Now()}
 	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == wire.Hash{}) {
 		return nil, errors.New("an accord's identity is 64 hexadecimal digits, as at the foot of the console's pages")
 	}

@@ -10,6 +10,8 @@ These are among [the known issues](../../docs/known-issues.md).
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A roster took a new key that its party did not hold (partly open)](roster-takes-a-key-that-nobody-holds.md)
+- [A lying replica can hide a second genesis](liar-hides-a-second-genesis.md)
+- [Reading a short period verifies every finding](short-period-reads-every-finding.md)
 
 ## Not bugs, but limits
 
@@ -100,6 +102,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [While a retired vault stayed, links that restarted often were down until the epoch ended](retired-vault-keeps-a-link-down.md)
 - [Retired vaults left with the only shards, after an amendment shortened the epoch](retired-vaults-leave-too-soon.md)
 - [Programs could pass made-up answers under a retired tap's key for as long as they ran](retirement-goes-unheard.md)
+- [A running client never heard that a key was replaced](running-client-keeps-a-replaced-key.md)
 - [Retiring a vault fired `TapsealDataAtRisk`](retiring-vault-paged-data-at-risk.md)
 - [A half-delivered claim to a lane, and a new key, made true receipts `missing`](rival-claim-by-a-replaced-key.md)
 - [A replaced key's claim on one replica kept a tap from its lane while another was down](stale-claim-and-a-dead-replica.md)

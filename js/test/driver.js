@@ -27,7 +27,9 @@ async function run(job, outcome) {
 }
 
 const outcomes = [];
+const now = Date.now;
 for (const job of jobs) {
+  Date.now = () => now() + 1000 * (job.clockAhead ?? 0);
   const [outcome, began] = [{ read: "" }, performance.now()];
   await run(job, outcome).catch((error) => {
     Object.assign(outcome, { failure: error instanceof ReceiptError ? error.code : "other", detail: error.stack });

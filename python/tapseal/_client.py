@@ -91,6 +91,7 @@ class Client(Checking, httpx2.Client):
 
     def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         request.read()
+        self._console.freshen()
         request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = super().send(request, **sending(request, options))
@@ -109,6 +110,8 @@ class AsyncClient(Checking, httpx2.AsyncClient):
 
     async def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         await request.aread()
+        if self._console.is_due():
+            await to_thread.run_sync(self._console.freshen)
         request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = await super().send(request, **sending(request, options))

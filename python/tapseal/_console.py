@@ -15,6 +15,7 @@ from ._roster import Roster, Site
 from ._wire import Signature, expect
 
 MAX_TRIES = 30  # a second apart, while the office limits the rate
+FRESHEN_EVERY, FRESHEN_WITHIN = 600, 2  # seconds
 
 
 class Console:
@@ -32,6 +33,7 @@ class Console:
         self._refreshing = threading.Lock()
         self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._rechecking, self._rechecked = threading.Lock(), float("-inf")
+        self._freshening, self._freshened = threading.Lock(), time.time()
         self._site = site
         self._register: Console | None = None  # of a site
         self._accord: Accord | None = None
@@ -57,6 +59,7 @@ class Console:
         found = next((console for site, console in self._sites.items() if covers(site)), None)
         if not found:
             raise ValueError("it is not for this request and response, at any site that the roster is known to have")
+        found.freshen()
         return found
 
     def verify(self, release: Signature) -> Accord:
@@ -90,6 +93,21 @@ class Console:
                 with suppress(ValueError, httpx2.HTTPError):
                     self._refresh(tries=3, timeout=5)
                 self._rechecked = time.monotonic()
+
+    def is_due(self) -> bool:
+        return abs(time.time() - self._freshened) >= FRESHEN_EVERY  # The monotonic clock stops in a suspended machine.
+
+    def freshen(self) -> None:
+        """Fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
+
+        It waits only briefly, so that an absent console fails no request.
+        """
+        with self._freshening:
+            if self.is_due():
+                fetching = threading.Thread(target=self.recheck, args=(0,), daemon=True)
+                fetching.start()
+                fetching.join(FRESHEN_WITHIN)
+                self._freshened = time.time()
 
     def _adopt(self, encoded: str) -> None:
         accord = Accord(base64.b64decode(encoded))

@@ -43,7 +43,10 @@ async def main(mode, config):
 
     make, on_verified = (tapseal.Client, save) if mode == "sync" else (tapseal.AsyncClient, save_async)
     client = make(config["console"], config.get("accordId"), on_verified=on_verified, timeout=120)
+    now = time.time
     for job in config["jobs"] or []:
+        ahead = job.get("clockAhead", 0)
+        time.time = lambda ahead=ahead: now() + ahead
         request = {"method": "POST" if "body" in job else "GET", "url": job["url"], "content": job.get("body")}
         request["headers"] = {"User-Agent": job.get("agent", "test")}
         outcome, began = {"read": ""}, time.monotonic()

@@ -28,6 +28,8 @@ type job struct {
 	FirstOnly bool   `json:"firstOnly,omitempty"` // hang up after the first bytes
 	Until     string `json:"until,omitempty"`     // hang up once this text has been read
 
+	ClockAhead int `json:"clockAhead,omitempty"` // in seconds; only Python and JavaScript heed it
+
 	Exchange *receipt.Exchange `json:"exchange,omitempty"`
 	Prove    bool              `json:"prove,omitempty"` // also ask the console
 }
