@@ -228,9 +228,9 @@ func (r *run) loseMajority(ctx context.Context) {
 			count := nodesThatSay(these, "history is lost")
 			return unless(count == len(these), "%d say so: %v", count, unready(these))
 		})
-		f.await(ctx, "the office raises its own alarm", func() error {
+		f.await(ctx, "every office raises its own alarm", func() error {
 			office := f.rig.Role("office")
-			return unless(nodesThatSay(office, "contradicts") == 1, "it says only: %v", unready(office))
+			return unless(nodesThatSay(office, "contradicts") == len(office), "it says only: %v", unready(office))
 		})
 		sleep(ctx, 10*time.Second)
 		if s, ok := f.askStanding(ctx); ok && inOrder(s.Standing) {
