@@ -112,17 +112,15 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	defer reminding.Wait()
 	for _, name := range m.self.Accord().Names(wire.Replica) {
 		reminding.Go(func() {
-			var nonce, pledge uint64
-			var hurried bool // A seal waits for its pledge to be repeated. A liar can only double the rate by that.
+			nonce, pledge, hurried := uint64(0), uint64(0), false
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
-				r, era := *m.kept, m.era
-				req := &pb.Reminder{Nonce: nonce, Pledge: pledge, KeptRunning: m.keptRunning()}
+				r, era, req := *m.kept, m.era, &pb.Reminder{Nonce: nonce, Pledge: pledge, KeptRunning: m.keptRunning()}
 				m.mu.Unlock()
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
 				nonce, pledge = reply.GetNonce(), max(pledge, reply.GetPledge())
-				if hurried = !hurried && pledge > req.Pledge; !hurried {
+				if hurried = !hurried && pledge > req.Pledge; !hurried { // A seal waits for a new pledge to be repeated.
 					sleep.For(ctx, wire.StandbyEvery-time.Since(began))
 				}
 			}
