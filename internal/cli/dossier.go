@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -55,15 +54,19 @@ func (c exportCmd) exportPeriod(ctx context.Context) (err error) {
 
 // writeWhole gives a file its name only once all of it is written, so that a failure spoils no earlier file.
 func writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	old, err := os.Stat(path)
+	if err == nil && !old.Mode().IsRegular() {
 		return fmt.Errorf("%s is not an ordinary file", path)
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".draft*")
+	draft, err := createDraft(path)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(draft.Name())
-	if err := errors.Join(write(draft), draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+	if old != nil {
+		_ = copyAccess(draft, old) // A dossier is never written in place, even to keep its owner.
+	}
+	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	return os.Rename(draft.Name(), path)

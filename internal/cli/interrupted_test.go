@@ -58,7 +58,7 @@ func TestAWriteThatIsCutShortSpoilsNoEarlierOutput(t *testing.T) {
 		t.Fatal(err)
 	}
 	text, _ := os.ReadFile(path)
-	files, _ := filepath.Glob(path + "*")
+	files, _ := os.ReadDir(filepath.Dir(path))
 	if info, _ := os.Stat(path); string(text) != "first" || len(files) != 1 || info.Mode() != 0o600 {
 		t.Errorf("it holds %q, with the mode %v, among %v", text, info.Mode(), files)
 	}
