@@ -64,14 +64,12 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 	s.leave()
 	owed, busy, balanced := time.Now(), time.Now(), time.Time{}
 	count, other := s.callPlaces.count, func(p *place) bool { return p.call != nil && p.call.otherName }
-	for conns := s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
-		now, before := time.Now(), conns
-		conns = s.conns.Load()
+	for now, before, conns := owed, int64(0), s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
+		now, before, conns = time.Now(), conns, s.conns.Load()
 		onlyProbes := s.ownCalls.Load() >= 3 && s.ownAhead.Load() < now.Add(5*s.ProbeGap()).UnixNano()
-		if onlyProbes && 2*count(other) >= int(s.calls.Load()) &&
+		if onlyProbes && 2*count(other) >= count(func(p *place) bool { return !p.late || other(p) }) && // The rest are probes.
 			count(func(p *place) bool { return p.late && other(p) }) > 0 {
-			owed, balanced = now, cmp.Or(balanced, now)
-			if now.Sub(balanced) >= shortNotice {
+			if owed, balanced = now, cmp.Or(balanced, now); now.Sub(balanced) >= shortNotice {
 				return false
 			}
 		} else if s.downloads.Load() > 0 || count(func(p *place) bool { return !p.late }) > 0 {
@@ -93,8 +91,9 @@ func (s *server) noteHost(host string) (other bool) {
 	own := strings.EqualFold(plain(host), plain(s.Name))
 	if own && s.Name != "" {
 		now, gap := time.Now().UnixNano(), int64(s.ProbeGap())
-		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+gap*2/3, now+12*gap))
-		s.ownCalls.Add(1)
+		if s.ownCalls.Add(1); time.Since(s.began) > shortNotice { // Checkers probe a new tap faster, until its first receipts.
+			s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+gap*2/3, now+12*gap))
+		}
 	}
 	return !own
 }

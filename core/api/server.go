@@ -84,6 +84,7 @@ type server struct {
 	backend Backend
 	turns   turns
 	stalls  stallClock
+	began   time.Time
 
 	large, huge            largeTurns
 	connPlaces, callPlaces places
@@ -125,7 +126,7 @@ func newServer(backend Backend, o Options) *server {
 		o.TLS.GetConfigForClient = refuseIfGone
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
 	}
-	s := &server{Options: o, backend: backend}
+	s := &server{Options: o, backend: backend, began: time.Now()}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.connPlaces = places{limit: o.MaxConns, shares: map[client]*share{}}
 	s.callPlaces = places{limit: o.MaxCalls, shares: map[client]*share{}}

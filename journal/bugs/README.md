@@ -53,6 +53,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Taps sent requests to a gateway that lacked over 1,024 profiles](gateway-lacks-many-profiles.md)
 - [A tap could give the replicas a head that no seal may have](head-by-a-replaced-key.md)
 - [Making keys could not be run again, and `fsck` skipped a checker's openings](interrupted-keys-cannot-be-made-again.md)
+- [`--out` changed a file's owner, and failed on a long name](out-changes-the-owner.md)
 - [`keys withdraw` withdrew a tap's new key, and not the stolen one](withdrawal-took-the-new-key.md)
 - [`loss resume` could not always be run again, and a failed `--out` spoilt the earlier file](loss-resume-could-not-be-repeated.md)
 - [A zeroed journal went unnoticed after a crash within a snapshot](zeroed-journal-within-a-snapshot.md)
@@ -650,6 +651,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [A stopping tap closed streams with no error](drain-ends-streams-without-an-error.md)
 - [Behind a balancer with no health checks, a drain cut answers by default](drain-needed-a-flag.md)
 - [A draining tap missed its balancer once the probes had changed](drain-misses-a-balancer.md)
+- [A draining tap took probes for clients, and so missed its balancer](first-probes-hide-a-balancer.md)
 - [With no balancer, a drain cut a download that its client was reading](drain-cuts-a-slow-reader.md)
 - [One receipt bought a closed link another 15 minutes, for ever](drains-in-a-row.md)
 - [A gateway could run its tap out of memory](gateway-exhausts-tap.md)

@@ -218,3 +218,23 @@ func TestADrainingTapKnowsItsBalancerThoughTheProbesHaveChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestTheFirstBurstOfProbesHidesNoBalancer(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startPatient(t, "--taps=2", "--policy=probe=10s")
+		const balancer = "http://127.0.0.3:80"
+		c.Redirect(balancer, c.Node("tap-0").Public)
+		for range 20 { // Checkers may send so many before their first receipts.
+			go c.Post("tap-0", short)
+		}
+		time.AfterFunc(10*time.Second, func() { c.Post(balancer, bubble.Request("A late one", 330, true)) })
+		time.AfterFunc(20*time.Second, func() {
+			c.HTTP.CloseIdleConnections()
+			if a := c.Post("tap-0", short); a.Status != 0 {
+				t.Errorf("a new client got status %d", a.Status)
+			}
+		})
+		stopDuring(t, c, "tap-0")
+	})
+}
