@@ -69,7 +69,8 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 		onlyProbes := s.ownCalls.Load() >= 3 && s.ownAhead.Load() < now.Add(5*s.ProbeGap()).UnixNano()
 		if onlyProbes && 2*count(other) >= count(func(p *place) bool { return !p.late || other(p) }) && // The rest are probes.
 			count(func(p *place) bool { return p.late && other(p) }) > 0 {
-			if owed, balanced = now, cmp.Or(balanced, now); now.Sub(balanced) >= shortNotice {
+			owed, balanced = now, cmp.Or(balanced, now)
+			if now.Sub(balanced) >= shortNotice {
 				return false
 			}
 		} else if s.downloads.Load() > 0 || count(func(p *place) bool { return !p.late }) > 0 {
@@ -85,15 +86,14 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 }
 
 // noteHost reports whether a call uses another name. If the rest are half as many again as the probes, ownAhead runs
-// ahead of the clock. A race loses a call only where there are plenty.
+// ahead of the clock, but not in a new tap, which gets more probes. A race loses a call only where there are plenty.
 func (s *server) noteHost(host string) (other bool) {
 	plain := func(s string) string { return strings.TrimSuffix(strings.TrimSuffix(s, ":443"), ":80") }
 	own := strings.EqualFold(plain(host), plain(s.Name))
 	if own && s.Name != "" {
-		now, gap := time.Now().UnixNano(), int64(s.ProbeGap())
-		if s.ownCalls.Add(1); time.Since(s.began) > shortNotice { // Checkers probe a new tap faster, until its first receipts.
-			s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+gap*2/3, now+12*gap))
-		}
+		now, gap, age := time.Now().UnixNano(), int64(s.ProbeGap()), int64(time.Since(s.began)-shortNotice)
+		s.ownAhead.Store(min(max(s.ownAhead.Load(), now)+gap*2/3, now+12*min(gap, age)))
+		s.ownCalls.Add(1)
 	}
 	return !own
 }
