@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/andybalholm/brotli"
@@ -109,7 +110,7 @@ func TestASightingCountsInEveryEpochInWhichItMayHaveHappened(t *testing.T) {
 	for _, countedFirst := range []bool{true, false} {
 		c := newProbeCounters()
 		c.enter(a, 1, now)
-		whenSent, end := c.begin(now)
+		whenSent, _, end := c.begin(now)
 		if !countedFirst {
 			c.enter(a, 2, now)
 			c.enter(a, 5, now)
@@ -126,6 +127,29 @@ func TestASightingCountsInEveryEpochInWhichItMayHaveHappened(t *testing.T) {
 		if !slices.Equal(doubted, []uint64{1, 2, 3, 4}) {
 			t.Errorf("it counts in the epochs %v", doubted)
 		}
+	}
+}
+
+func TestThePauseBeforeALookUpMakesNoProbeAWaitingOne(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct{ receiptAt, age, want time.Duration }{
+		"a prompt answer": {2 * ms, 1060 * ms, 0},
+		"a slow look-up":  {2 * ms, 2000 * ms, 2000 * ms},
+		"a slow answer":   {1000 * ms, 1060 * ms, 1060 * ms},
+		"no receipt":      {0, 1000 * ms, 1000 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newProbeCounters()
+			_, answered, _ := c.begin(time.Now())
+			if test.receiptAt > 0 {
+				time.AfterFunc(test.receiptAt, answered)
+			}
+			time.Sleep(test.age)
+			c.enter(nodetest.New(t, nodetest.Counts{wire.Tap: 1}).Accord, 1, time.Now())
+			if got := c.pending()[0].Waiting; got != test.want {
+				t.Errorf("%s: the report gives a wait of %v, want %v", name, got, test.want)
+			}
+		})
 	}
 }
 

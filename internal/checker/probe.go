@@ -252,7 +252,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 		GotConn: func(httptrace.GotConnInfo) { counted.Store(p.counters.delivered(time.Now())) },
 	}
 	sent, wasLive := time.Now(), p.links.Load().live(link.Tap)
-	report, end := p.counters.begin(sent)
+	report, answered, end := p.counters.begin(sent)
 	defer end()
 	timeout := max(a.Limits().MaxAge.Duration, clientTimeout) + probeTimeout // A tap ends every exchange sooner.
 	var outwaited atomic.Bool                                                // The tap was still running when the probe had taken probeTimeout.
@@ -285,6 +285,7 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 		p.counters.gotThrough(link.Tap, time.Now())
 	}
 	if tested {
+		answered()
 		p.counters.gotReceipt(link.Tap, time.Now())
 	}
 	if counts && live && refused && found == dark {

@@ -109,11 +109,12 @@ type probeCounters struct {
 	unsaved []*report // those whose latest version is not in the ledger
 	passed  time.Time // up to when the links' quiet times have been counted
 
-	underWay map[*time.Time]bool // when each probe was sent whose result has yet to be counted
+	// underWay has, for each probe whose result has yet to be counted, when it was sent, and the age from which it is reported.
+	underWay map[*time.Time]time.Duration
 }
 
 func newProbeCounters() *probeCounters {
-	return &probeCounters{run: rand.Uint64(), links: map[string]*linkHistory{}, underWay: map[*time.Time]bool{}}
+	return &probeCounters{run: rand.Uint64(), links: map[string]*linkHistory{}, underWay: map[*time.Time]time.Duration{}}
 }
 
 // link returns a link's history. The caller holds c.mu.
@@ -144,8 +145,8 @@ func (c *probeCounters) changed(now time.Time) {
 
 // longestWait returns [evidence.ProbeReport.Waiting]. The caller holds c.mu.
 func (c *probeCounters) longestWait(now time.Time) (longest time.Duration) {
-	for sent := range c.underWay {
-		if wait := now.Sub(*sent); wait >= reportEvery {
+	for sent, due := range c.underWay {
+		if wait := now.Sub(*sent); wait >= due {
 			longest = max(longest, wait)
 		}
 	}
@@ -160,12 +161,19 @@ func (c *probeCounters) isWaiting(now time.Time) bool {
 }
 
 // begin notes that a probe is sent. It returns the open report, which may be nil, and which only methods of c may use. Call
-// end once all that the probe found has been counted.
-func (c *probeCounters) begin(now time.Time) (whenSent *report, end func()) {
+// answered if it gets a valid receipt, and end once all that it found has been counted.
+func (c *probeCounters) begin(now time.Time) (whenSent *report, answered, end func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.underWay[&now] = true
-	return c.open, func() {
+	c.underWay[&now] = reportEvery
+	answered = func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if time.Since(now) < reportEvery { // This checker's own pause before a look-up does not make a prompt probe a slow one.
+			c.underWay[&now] = reportEvery + lookUpEvery
+		}
+	}
+	return c.open, answered, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.underWay, &now)

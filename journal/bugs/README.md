@@ -320,6 +320,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One false probe kept a later crash unexplained, and nothing named the checker](one-false-probe.md)
 - [One fault during slow probes left coverage unconfirmed](one-fault-breaks-slow-probes.md)
 - [A past period held while its probes were still waiting](period-holds-while-a-probe-waits.md)
+- [A probe that was answered at once was reported as waiting](prompt-probe-reported-as-waiting.md)
 - [A probe waited ten minutes on an old connection to a closed link](probe-hangs-on-an-old-connection.md)
 - [A bypass with a copy of a tap's key went unseen if its receipts named a forgotten record](probes-accept-expired-receipts.md)
 - [A link that dropped most streamed probes every nine seconds kept its coverage](probes-dropped-in-short-bursts.md)
