@@ -25,8 +25,7 @@ prove no such thing, so they count as having been there. Otherwise a receipt fro
 now asks a majority for its notes before it closes any. And true receipts read `missing` until the tap returned, so such
 a lookup now fails instead.
 
-**What is left.** A power cut at the tap can cost the file its last second. If most replicas go back at the same time,
-those records are lost. So are all of them if the tap's disk is restored too.
+**What is left.** A power cut at the tap could cost the file its last second, until [each batch was synced](bugs/taps-last-second-is-lost.md).
 
 **If the taps' disks go back too.** We restored every replica's and every tap's disk by 1.5 s. All 40 answers of that time were lost, in each run. No node can bring them back: only those disks had the signed records.
 The vaults have the text, but they are the operator's, who could leave out what it liked. One more copy before each release would only add one more disk to restore.

@@ -163,10 +163,12 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 				before, had := taps, absences
 				if terms != nil &&
 					evidence.MostUnprobed(&now.LatestRules().Policy) < evidence.MostUnprobed(&terms.LatestRules().Policy) {
-					before = nil // A wait is judged by the terms of its own time.
+					before, ahead = nil, 0 // A wait is judged by the terms of its own time.
+				}
+				if terms != nil && addsALink(terms, now) {
+					ahead = 0 // Those probes went to the links of the earlier terms.
 				}
 				terms, taps, absences = now, now.Names(wire.Tap), nil
-				ahead = 0 // Those probes went to the links of the earlier terms.
 				for _, tap := range taps {
 					if at := slices.Index(before, tap); at >= 0 {
 						absences = append(absences, had[at])
@@ -232,4 +234,13 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 	}
 	return []string{fmt.Sprintf("For %s, fewer than two checkers got a receipt from %s, so a bypass could not have been proved.",
 		spell(longest), evidence.ListNames(slices.Collect(maps.Keys(unprobed))))}
+}
+
+// addsALink reports whether the later terms have a link that the earlier ones lack, or have at another address.
+func addsALink(earlier, later *wire.Accord) bool {
+	return slices.ContainsFunc(later.Names(wire.Tap), func(tap string) bool {
+		was, _ := earlier.LastListed(tap)
+		is, _ := later.LastListed(tap)
+		return was.Public != is.Public || !slices.Contains(earlier.Names(wire.Tap), tap)
+	})
 }

@@ -23,12 +23,16 @@ func TestCheckersThatHearOfSealsLateAreNotTakenToBeAbsent(t *testing.T) {
 		"they went on probing":     {5 * epoch / 2, 0, 0, standing.Holds},
 		"their probes got nothing": {5 * epoch / 2, epoch, 0, standing.Unconfirmed},
 		"they did not run":         {3 * epoch / 2, 0, 1, standing.Unconfirmed},
+		"only the samples changed": {5 * epoch / 2, 0, 0, standing.Holds},
 		amended:                    {5 * epoch / 2, 0, 0, standing.Unconfirmed},
 	} {
 		nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
 			terms.Policy = accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
 		})
-		if name == amended {
+		if name == "only the samples changed" {
+			nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples += 2 })
+			nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples += 2 }) // from epoch 3
+		} else if name == amended {
 			nodes.Amend(func(terms *wire.Terms) { terms.Policy.Samples += 2 })
 			nodes.Amend(func(terms *wire.Terms) { // from epoch 3
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = "http://127.0.0.1:9"
