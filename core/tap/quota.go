@@ -122,13 +122,11 @@ func (q *quota) lastHeld() time.Time {
 
 // drain brings the levels up to date. The caller holds q.mu.
 func (q *quota) drain(now time.Time) {
-	elapsed := now.Sub(q.drained)
-	if elapsed <= 0 {
-		return
-	}
-	q.drained = now
-	for by := range q.buckets {
-		q.buckets[by].level -= q.buckets[by].perSecond * elapsed.Seconds()
+	if elapsed := now.Sub(q.drained); elapsed > 0 {
+		q.drained = now
+		for by := range q.buckets {
+			q.buckets[by].level -= q.buckets[by].perSecond * elapsed.Seconds()
+		}
 	}
 }
 
