@@ -120,7 +120,8 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
 				nonce, pledge = reply.GetNonce(), max(pledge, reply.GetPledge())
-				if hurried = !hurried && pledge > req.Pledge; !hurried { // A seal waits for a new pledge to be repeated.
+				hurried = !hurried && pledge > req.Pledge // A seal waits for a new pledge to be repeated.
+				if !hurried {
 					sleep.For(ctx, wire.StandbyEvery-time.Since(began))
 				}
 			}
