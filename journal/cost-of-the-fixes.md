@@ -24,3 +24,12 @@ The same was repeated for e3af804f, in which [taps sync their records before the
 This shows a cost. By the medians it is 1.4 ms at p50, 5.6 ms at p99 and 1.4 cores, of which taps take half. Each side's first run missed the target of 25 ms. The sync was not measured apart from the other fixes.
 
 The tap grew from 27,000 lines to 28,000, and the documents by 1,000 words. Both limits in the tests were raised.
+
+The same was repeated for 9e059a09. The host took time from two runs of each, and the other two had p99s of 17.7 and 22.8 ms.
+
+| What the audit adds | c5d421db | 9e059a09 |
+|---|---|---|
+| Delay at p50, in ms | 8.9, 8.8, 9.7 | 12.9, 11.2, 9.9 |
+| Delay at p99, in ms | 17.7, 40.3, 143.5 | 106.1, 101.6, 22.8 |
+| Cores | 6.7, 6.4, 7.1 | 7.9, 7.7, 7.5 |
+| Bytes stored for each new byte | 0.73 | 0.74 |

@@ -55,3 +55,12 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 | A moved tap leaves within half a second | It raced, in 9 runs of 100: an answer under way gets a second, and a probe could be one. It has no probes, and the same limit |
 | A seal waits for a witness after a cold start | **Weaker.** It opens a lane first, since [no witness holds up a first start](bugs/witness-blocks-the-first-seal.md) |
 | Upgrades | Two clusters run at once, and not three: see [slow replicas](bugs/slow-replicas-stop-the-taps.md) |
+
+## The soak's later scenarios
+
+| Test | Change | Second reading |
+|---|---|---|
+| `lost-sources` | It deleted a call's text before its audit, since its history lagged. It asks the replicas for the epoch | As strict |
+| `full-replicas` | Taps now refuse prompts that would not fit, so the same filler is placed after the openings | None |
+| `lost-majority` | It wanted the alarm of exactly one office, and wants every office's | None |
+| What users send the office | The fixed query `partial` is allowed | None |

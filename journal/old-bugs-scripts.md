@@ -57,3 +57,14 @@ The other 26 failed in their set-up. One was the race in the rig of `tools`. The
 | `losses` | `short-stall-causes-reveal-missed`, `tiny-requests-cause-reveal-missed`, `two-disks-lost-while-status-says-three`, `write-confirmed-by-moved-vaults` |
 | `office` | `green-with-no-accelerators`, `witness-conflict-after-restart` |
 | `vaults` | `damaged-vault-says-ready`, `matched-samples-kept-for-ever` |
+
+## The scripts of c5d421db's bugs
+
+Four hold only as copies with another set-up and the same checks. An independent reading saw each copy fail on c5d421db.
+
+| Script | The copy |
+|---|---|
+| `typed-name-looks-verified` | Gives the proxy its own token |
+| `webhook-misses-over-budget` | Declares `serving_percent=100` |
+| `missed-edition-gives-a-green-report` | Makes the new key with `--replacing` |
+| `replaced-key-still-signs-dossiers` | The same, and stops the register, so it tries no export while that runs |
