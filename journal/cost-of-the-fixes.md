@@ -33,3 +33,12 @@ The same was repeated for 9e059a09. The host took time from two runs of each, an
 | Delay at p99, in ms | 17.7, 40.3, 143.5 | 106.1, 101.6, 22.8 |
 | Cores | 6.7, 6.4, 7.1 | 7.9, 7.7, 7.5 |
 | Bytes stored for each new byte | 0.73 | 0.74 |
+
+And for ee97ac1e, with `--duration=8s`. The host took time from its last two runs.
+
+| What the audit adds | c5d421db | ee97ac1e |
+|---|---|---|
+| Delay at p50, in ms | 8.6, 8.5, 8.8 | 9.8, 11.6, 11.3 |
+| Delay at p99, in ms | 64.8, 13.7, 14.0 | 17.5, 23.1, 23.4 |
+| Cores | 6.4, 6.3, 6.3 | 7.3, 7.8, 7.7 |
+| Bytes stored for each new byte | 0.72, 0.72, 0.72 | 0.75, 0.74, 0.74 |
