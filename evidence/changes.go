@@ -78,8 +78,8 @@ func checkNext(a, next *wire.Accord) error {
 			return err
 		}
 	}
-	for _, old := range a.Nodes {
-		_, kept := next.Node(old.Name)
+	for _, old := range a.LatestNodes {
+		_, kept := next.LatestNode(old.Name)
 		taken := func(n wire.Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
 		if !kept && old.Role == wire.Tap && slices.ContainsFunc(t.Nodes, taken) {
 			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
@@ -91,15 +91,15 @@ func checkNext(a, next *wire.Accord) error {
 // checkOffices refuses a change after which no office might be able to sign, or one could not draw or listen.
 func checkOffices(a, next *wire.Accord) error {
 	staying, newDrawKey := 0, next.LatestRules().DrawKey != a.LatestRules().DrawKey
-	for _, name := range a.Names(wire.Office) {
-		was, _ := a.Node(name)
+	for _, name := range a.LatestNames(wire.Office) {
+		was, _ := a.LatestNode(name)
 		taken := func(n wire.Node) bool { return n.Public != "" && n.Public == was.Public }
-		switch is, stays := next.Node(name); {
-		case stays && newDrawKey && is.Key == was.Key && len(next.Names(wire.Office)) > 1:
+		switch is, stays := next.LatestNode(name); {
+		case stays && newDrawKey && is.Key == was.Key && len(next.LatestNames(wire.Office)) > 1:
 			return fmt.Errorf(`%s would lack the new draw_key: replace every office's key, with one "tapseal keys new"`, name)
 		case stays:
 			staying++
-		case len(a.Names(wire.Office)) > 1 && slices.ContainsFunc(next.Nodes, taken):
+		case len(a.LatestNames(wire.Office)) > 1 && slices.ContainsFunc(next.LatestNodes, taken):
 			return fmt.Errorf("%s serves its console until it is retired, so no other node may take that address yet", name)
 		}
 	}
@@ -210,7 +210,7 @@ func Premature(s *wire.Seal, a *wire.Accord) bool {
 // enact m. So it also refuses one that is too large to pass on, or whose edits hold more than the terms show.
 func Proposed(a *wire.Accord, m *wire.Amendment) (*wire.Accord, error) {
 	signed := *m
-	signed.Signer = slices.MaxFunc(a.Names(wire.Office), func(x, y string) int { return len(x) - len(y) })
+	signed.Signer = slices.MaxFunc(a.LatestNames(wire.Office), func(x, y string) int { return len(x) - len(y) })
 	if size := len(wire.Marshal(&signed)); size > wire.MaxAmendment {
 		return nil, fmt.Errorf("the amendment has %d bytes, and may have %d: divide its new models among several",
 			size, wire.MaxAmendment)
@@ -243,7 +243,7 @@ func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error 
 	terms := *successor.Latest()
 	terms.Nonce, terms.Nodes = a.Latest().Nonce, slices.Clone(terms.Nodes)
 	for i, n := range terms.Nodes {
-		if was, ok := a.Node(n.Name); ok && was.Role == wire.Replica {
+		if was, ok := a.LatestNode(n.Name); ok && was.Role == wire.Replica {
 			terms.Nodes[i].Key, terms.Nodes[i].Addr = was.Key, was.Addr
 		} else if was.Role == wire.Tap {
 			terms.Nodes[i].Key = was.Key

@@ -76,7 +76,7 @@ func ExampleDraw_Samples() {
 func ExampleCheckpoint() {
 	accord, bundle := exampleAccord(), readExampleBundle()
 	var replicas []note.Verifier
-	for _, node := range accord.Nodes {
+	for _, node := range accord.LatestNodes {
 		if node.Role == wire.Replica {
 			replicas = append(replicas, must(note.NewVerifier(must(evidence.VerifierKey(node)))))
 		}

@@ -107,4 +107,6 @@ func (l *NonInclusionProof) Verify(a *wire.Accord) error {
 // ConclusiveReports returns how many replicas' reports it takes to prove that a record was never committed,
 // even if one of them lies. That many share two replicas with every majority. With four or six replicas
 // it is a majority, and with three or five it is one more.
-func ConclusiveReports(a *wire.Accord) int { return len(a.Names(wire.Replica)) - a.Majority() + 2 }
+func ConclusiveReports(a *wire.Accord) int {
+	return len(a.LatestNames(wire.Replica)) - a.Majority() + 2
+}

@@ -178,7 +178,7 @@ func (r *ProbeReport) isOfSecondForm() bool {
 }
 
 func (r *ProbeReport) Verify(a *wire.Accord) error {
-	taps := a.At(r.Epoch).Names(wire.Tap)
+	taps := a.At(r.Epoch).LatestNames(wire.Tap)
 	if r.Epoch == 0 || len(r.Links) != len(taps) {
 		return fmt.Errorf("the probe report needs an epoch, and counts for each of its %d links", len(taps))
 	}

@@ -335,7 +335,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	if b.format3 && s.Rules == wire.Format4Rules {
 		s.Rules = wire.Format3Rules
 	}
-	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
+	for _, name := range a.At(s.Epoch).LatestNames(wire.Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
 	bases := b.Draw.Bases(a, &b.Published.Seal)

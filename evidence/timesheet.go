@@ -64,7 +64,7 @@ func NewTimesheet(a *wire.Accord, previous *Timesheet, sealed time.Time, watches
 	terms, before := a.At(t.Epoch), cmp.Or(previous, new(Timesheet))
 	var lengths, withSleep []time.Duration
 	var dates []time.Time
-	replicas, final := slices.Sorted(slices.Values(terms.Names(wire.Replica))), 0
+	replicas, final := slices.Sorted(slices.Values(terms.LatestNames(wire.Replica))), 0
 	watches = slices.Clone(watches)
 	for i := range watches {
 		w := &watches[i]
@@ -124,9 +124,9 @@ func commonGaps(terms *wire.Accord, length time.Duration, watches []Watch) Gaps 
 		own = append(own, w.fitted(length))
 		down = append(down, own[i].Down)
 	}
-	tooMany := len(terms.Names(wire.Replica)) - terms.Majority() + 1
+	tooMany := len(terms.LatestNames(wire.Replica)) - terms.Majority() + 1
 	g := Gaps{Length: length, Down: inAtLeast(tooMany, down...)}
-	for _, tap := range slices.Sorted(slices.Values(terms.Names(wire.Tap))) {
+	for _, tap := range slices.Sorted(slices.Values(terms.LatestNames(wire.Tap))) {
 		var unseen, away []Stretches
 		for _, w := range own {
 			l := w.Link(tap)
@@ -193,7 +193,7 @@ func (t *Timesheet) excuse(terms *wire.Accord, recovering time.Duration) {
 	for _, l := range t.Links {
 		silent = append(silent, l.Silent)
 	}
-	for _, s := range inAtLeast(len(terms.Names(wire.Tap)), silent...) {
+	for _, s := range inAtLeast(len(terms.LatestNames(wire.Tap)), silent...) {
 		excused = excused.With(s.From, s.To+LongestStall)
 	}
 	t.Recovering = excused.Within(t.Length, math.MaxInt64).Total()

@@ -30,7 +30,7 @@ func (w *Withdrawal) Verify(a *wire.Accord) error {
 		return errors.New("the withdrawal lacks a valid signature by the operator")
 	}
 	for terms := range a.Since(0) {
-		if n, _ := terms.Node(w.Tap); n.Role == wire.Tap && n.Key == w.TapKey {
+		if n, _ := terms.LatestNode(w.Tap); n.Role == wire.Tap && n.Key == w.TapKey {
 			return nil
 		}
 	}

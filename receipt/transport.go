@@ -167,7 +167,7 @@ func (t *arrival) check(more []byte, receipt, first string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if _, listed := t.verifier.Accord().Node(r.Release.Lane.Tap); !listed && !t.verifier.hasRetired(r.Release.Lane.Tap) {
+	if _, listed := t.verifier.Accord().LatestNode(r.Release.Lane.Tap); !listed && !t.verifier.hasRetired(r.Release.Lane.Tap) {
 		t.verifier.recheck(ctx, time.Minute) // Its retirement may have begun by now.
 	}
 	retired := t.verifier.hasRetired(r.Release.Lane.Tap)
@@ -244,7 +244,7 @@ func (t *arrival) end(rest []byte) error {
 // may have been stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since it serves on for a while.
 func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 	for terms := range a.Since(0) {
-		if _, listed := terms.Node(r.Lane.Tap); listed {
+		if _, listed := terms.LatestNode(r.Lane.Tap); listed {
 			m := terms.LastAmendment()
 			return m != nil && a.SignedWithReplacedKey(r, m.From)
 		}

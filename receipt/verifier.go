@@ -321,7 +321,7 @@ func (v *Verifier) Check(e *Exchange) (*Result, error) {
 
 // KeyIsReplaced reports whether a valid release is signed with a key that has been replaced, or whose tap has retired.
 func (v *Verifier) KeyIsReplaced(r *wire.Release) bool {
-	_, listed := v.Accord().Node(r.Lane.Tap)
+	_, listed := v.Accord().LatestNode(r.Lane.Tap)
 	return !listed || v.site.HasLeft() || keyWasReplaced(v.Accord(), r)
 }
 

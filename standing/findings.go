@@ -43,7 +43,7 @@ func (p Period) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (
 	}
 	subjects := map[evidence.Cause][]string{}
 	for _, f := range findings {
-		n, _ := a.At(f.Epoch).Node(f.Subject)
+		n, _ := a.At(f.Epoch).LatestNode(f.Subject)
 		lane := wire.LaneID{Tap: f.Subject, Number: f.Lane}
 		switch {
 		case !p.Has(f):

@@ -217,7 +217,7 @@ func earlySealDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 		if e.Unverified || e.Length >= p.Epoch.Duration || e.Length < wire.ShortestEpoch {
 			continue
 		}
-		budgets := float64(len(terms.Names(wire.Tap))) * float64(e.Length) / float64(p.Epoch.Duration)
+		budgets := float64(len(terms.LatestNames(wire.Tap))) * float64(e.Length) / float64(p.Epoch.Duration)
 		again := i > 0 && period[i-1].Length >= wire.ShortestEpoch && period[i-1].Length+e.Length < min(p.Epoch.Duration, a.TermsAt(e.Epoch-1).Policy.Epoch.Duration)
 		if again || float64(e.Service.Refused[wire.ByOperator]) > budgets*float64(p.RefusalBudget) ||
 			float64(e.Service.CutShort[wire.ByOperator]) > budgets*float64(p.AbortBudget) || float64(e.Service.Unserved) > budgets*float64(p.GapBudget.Duration) {

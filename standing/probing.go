@@ -42,10 +42,10 @@ func (c *CoverageClaim) countProbes(a *wire.Accord, reports []*evidence.ProbeRep
 	for i := range c.Links {
 		l := &c.Links[i]
 		var sent, receipted, excused []uint64
-		for _, checker := range a.Names(wire.Checker) {
+		for _, checker := range a.LatestNames(wire.Checker) {
 			own := ReportedProbes{Checker: checker}
 			for from, sum := range sums {
-				if at := slices.Index(from.terms.Names(wire.Tap), l.Tap); at >= 0 && from.checker == checker {
+				if at := slices.Index(from.terms.LatestNames(wire.Tap), l.Tap); at >= 0 && from.checker == checker {
 					own.Probes += sum[at].sent
 					own.Receipts += sum[at].receipted
 					own.Excused += sum[at].excused
@@ -161,13 +161,13 @@ func ProbesIn(a *wire.Accord, reports []*evidence.ProbeReport, epochs []*evidenc
 	for i, e := range epochs {
 		terms := a.At(e.Epoch)
 		if links[terms] == 0 {
-			links[terms] = float64(len(terms.Names(wire.Tap)))
+			links[terms] = float64(len(terms.LatestNames(wire.Tap)))
 		}
 		sums[i+1] = sums[i] + links[terms]*float64(e.Length)/float64(terms.LatestRules().Policy.Probe.Duration)
 	}
 
 	var sent []float64
-	for _, checker := range a.Names(wire.Checker) {
+	for _, checker := range a.LatestNames(wire.Checker) {
 		var delivered, unreported float64
 		runs := probeRuns(reports, checker)
 		if first > 1 { // The checker may have had a process whose reports are too old to have been read.

@@ -37,7 +37,7 @@ func (p Period) sightings(a *wire.Accord, reports []*evidence.ProbeReport, findi
 	}
 	for _, tap := range inAccordOrder(a, doubted) {
 		proving, overBudget := 0, 0
-		for _, checker := range a.Names(wire.Checker) {
+		for _, checker := range a.LatestNames(wire.Checker) {
 			own := byChecker[checker]
 			bypassed := slices.ContainsFunc(own, func(r *evidence.ProbeReport) bool { return r.Doubt(tap).Bypassed > 0 })
 			if bypassed {
@@ -78,7 +78,7 @@ func breaksTooOften(a *wire.Accord, own []*evidence.ProbeReport, tap string) boo
 		if breaks == 0 {
 			continue
 		}
-		if i := slices.Index(a.At(r.Epoch).Names(wire.Tap), tap); i >= 0 {
+		if i := slices.Index(a.At(r.Epoch).LatestNames(wire.Tap), tap); i >= 0 {
 			breaks = max(0, breaks-float64(r.Links[i].Sent)/probesPerBreak)
 		}
 		if breaks > allowedBreaks {
@@ -143,7 +143,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 		tap   string
 		epoch int // an index
 	}
-	checkers := a.Names(wire.Checker)
+	checkers := a.LatestNames(wire.Checker)
 	tooLong := map[place][]time.Duration{} // for each checker, the longest absence that touches the epoch, if it was too long
 	for n, checker := range checkers {
 		note := func(tap string, epoch int, length time.Duration) {
@@ -168,7 +168,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 				if terms != nil && addsALink(terms, now) {
 					ahead = 0 // Those probes went to the links of the earlier terms.
 				}
-				terms, taps, absences = now, now.Names(wire.Tap), nil
+				terms, taps, absences = now, now.LatestNames(wire.Tap), nil
 				for _, tap := range taps {
 					if at := slices.Index(before, tap); at >= 0 {
 						absences = append(absences, had[at])
@@ -238,9 +238,9 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 
 // addsALink reports whether the later terms have a link that the earlier ones lack, or have at another address.
 func addsALink(earlier, later *wire.Accord) bool {
-	return slices.ContainsFunc(later.Names(wire.Tap), func(tap string) bool {
+	return slices.ContainsFunc(later.LatestNames(wire.Tap), func(tap string) bool {
 		was, _ := earlier.LastListed(tap)
 		is, _ := later.LastListed(tap)
-		return was.Public != is.Public || !slices.Contains(earlier.Names(wire.Tap), tap)
+		return was.Public != is.Public || !slices.Contains(earlier.LatestNames(wire.Tap), tap)
 	})
 }

@@ -103,7 +103,7 @@ type Client struct {
 func New(self *node.Self) *Client {
 	c := &Client{Self: self, Uploads: semaphore.NewWeighted(MaxUploads)}
 	if !self.Node().Role.Inside() {
-		c.Replicas = self.Accord().Names(wire.Replica)
+		c.Replicas = self.Accord().LatestNames(wire.Replica)
 	}
 	c.Preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
 	return c

@@ -176,7 +176,7 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 			}
 		}
 		_, retired := a.Retirement(tap)
-		_, original := a.At(0).Node(tap)
+		_, original := a.At(0).LatestNode(tap)
 		if (retired || !original) && declared < min(2, len(listings)) {
 			continue
 		}

@@ -110,7 +110,7 @@ type Reminding func(replica *Client, ctx context.Context, r wire.Reminder, req *
 func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	var reminding sync.WaitGroup
 	defer reminding.Wait()
-	for _, name := range m.self.Accord().Names(wire.Replica) {
+	for _, name := range m.self.Accord().LatestNames(wire.Replica) {
 		reminding.Go(func() {
 			nonce, pledge, hurried := uint64(0), uint64(0), false
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {

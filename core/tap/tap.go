@@ -178,7 +178,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		defer t.endPadding(lanes)
 		_, name, _ := strings.Cut(self.Node().Public, "://")
-		if len(self.Accord().Names(wire.Tap)) == 1 {
+		if len(self.Accord().LatestNames(wire.Tap)) == 1 {
 			name = ""
 		}
 		return api.Serve(ctx, listener, t, api.Options{
@@ -369,8 +369,8 @@ func (t *tap) ready() error {
 func (t *tap) whoseLink(host string) (own, another bool) {
 	a := t.self.Accord()
 	isAt := func(n wire.Node) bool { return n.Role == wire.Tap && strings.TrimPrefix(n.Public, "https://") == host }
-	if i := slices.IndexFunc(a.Nodes, isAt); i >= 0 {
-		return a.Nodes[i].Name == t.self.Name, a.Nodes[i].Name != t.self.Name
+	if i := slices.IndexFunc(a.LatestNodes, isAt); i >= 0 {
+		return a.LatestNodes[i].Name == t.self.Name, a.LatestNodes[i].Name != t.self.Name
 	}
 	return false, slices.ContainsFunc(a.Retirements(), func(r wire.Retirement) bool { return isAt(r.Node) })
 }

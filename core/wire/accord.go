@@ -284,8 +284,8 @@ func (a *Accord) check(nodesAreChecked bool) error {
 //
 // An Accord is immutable and safe for concurrent use. [Accord.Amend] returns a new one.
 type Accord struct {
-	Name  string // which no amendment changes
-	Nodes []Node // of the latest terms, since a new key or address applies at once
+	Name        string // which no amendment changes
+	LatestNodes []Node // of the latest terms, which may not be in force yet, though a new key or address applies at once
 
 	terms     Terms // without Models, unless they are the first
 	id        Hash
@@ -315,7 +315,7 @@ type memo struct {
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.
 func NewAccord(t Terms) (*Accord, error) {
-	a := &Accord{Name: t.Name, Nodes: t.Nodes, terms: t, memo: new(memo)}
+	a := &Accord{Name: t.Name, LatestNodes: t.Nodes, terms: t, memo: new(memo)}
 	for _, m := range t.Models {
 		added := &declared{Model: m}
 		if m.Check() == nil { // Only valid terms can be encoded.
@@ -334,9 +334,9 @@ func NewAccord(t Terms) (*Accord, error) {
 }
 
 func (a *Accord) indexNodes() {
-	a.byName, a.byKey = make(map[string]Node, len(a.Nodes)), make(map[Key]Node, len(a.Nodes))
+	a.byName, a.byKey = make(map[string]Node, len(a.LatestNodes)), make(map[Key]Node, len(a.LatestNodes))
 	a.byRole = map[Role][]string{}
-	for _, n := range a.Nodes {
+	for _, n := range a.LatestNodes {
 		a.byName[n.Name], a.byKey[n.Key], a.byRole[n.Role] = n, n, append(a.byRole[n.Role], n.Name)
 	}
 }
@@ -393,18 +393,18 @@ func (a *Accord) Limits() Limits {
 // ID returns the accord's identity, which is the hash of its first terms. Amendments do not change it.
 func (a *Accord) ID() Hash { return a.id }
 
-// Node returns the node with the given name.
-func (a *Accord) Node(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
+// LatestNode returns the node with the given name in the latest terms, which may not be in force yet.
+func (a *Accord) LatestNode(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
 
 // NodeWithKey returns the node that holds the given key, even if that node is retired.
 func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
 
-// Names returns the names of the nodes with the given role, in the accord's order.
-func (a *Accord) Names(role Role) []string { return slices.Clone(a.byRole[role]) }
+// LatestNames returns the names of the nodes with the given role in the latest terms, in their order there.
+func (a *Accord) LatestNames(role Role) []string { return slices.Clone(a.byRole[role]) }
 
 // Majority returns the number of replicas that form a quorum.
 func (a *Accord) Majority() int { return len(a.byRole[Replica])/2 + 1 }
 
 // Overlap returns how many replicas any two majorities share. It is two of four or six, so that one is honest even if
 // another lies. It is one of three or five, which therefore tolerate only crashes.
-func (a *Accord) Overlap() int { return 2*a.Majority() - len(a.Names(Replica)) }
+func (a *Accord) Overlap() int { return 2*a.Majority() - len(a.LatestNames(Replica)) }

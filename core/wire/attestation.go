@@ -100,7 +100,7 @@ func (ts Attestations) Attested(profile Hash) bool { return len(ts[profile]) >= 
 // it. Nor can any request, because attestations depend on the known answers alone.
 func (ts Attestations) CheckProfile(a *Accord, name string, profile Hash) error {
 	var silent, unable []string
-	for _, checker := range a.Names(Checker) {
+	for _, checker := range a.LatestNames(Checker) {
 		if t := ts.Latest(profile, checker); t.Version == 0 {
 			silent = append(silent, checker)
 		} else if !t.Able {

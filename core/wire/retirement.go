@@ -41,7 +41,7 @@ func (r Retirement) Admitted(p Progress) bool { return !r.Done(p) || p.Sealed < 
 // A node that the amendment lists again is no longer retired.
 func (a *Accord) retire() {
 	all := slices.Clone(a.previous.retirements)
-	for _, n := range a.previous.Nodes {
+	for _, n := range a.previous.LatestNodes {
 		all = append(all, Retirement{Node: n, From: a.amendment.From})
 	}
 	for _, r := range all {
@@ -66,17 +66,17 @@ func (a *Accord) Retirement(name string) (Retirement, bool) {
 	return Retirement{}, false
 }
 
-// LastListed is like [Accord.Node], but also finds a node that is retired.
+// LastListed is like [Accord.LatestNode], but also finds a node that is retired.
 func (a *Accord) LastListed(name string) (Node, bool) {
 	if r, ok := a.Retirement(name); ok {
 		return r.Node, true
 	}
-	return a.Node(name)
+	return a.LatestNode(name)
 }
 
-// NamesSince is like [Accord.Names], but adds the nodes that are retired only from a later epoch than the given one.
+// NamesSince is like [Accord.LatestNames], but adds the nodes that are retired only from a later epoch than the given one.
 func (a *Accord) NamesSince(role Role, epoch uint64) []string {
-	names := a.Names(role)
+	names := a.LatestNames(role)
 	for _, r := range a.retirements {
 		if r.Role == role && r.From > epoch {
 			names = append(names, r.Name)

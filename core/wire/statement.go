@@ -105,7 +105,7 @@ func (a *Accord) SignedWithOneKey(s, t Statement, role Role) bool {
 func (a *Accord) keysSince(name string, epoch uint64, roles []Role) (keys []Key) {
 	oldest := a.At(epoch)
 	for terms := a; ; terms = terms.previous {
-		n, ok := terms.Node(name)
+		n, ok := terms.LatestNode(name)
 		if ok && slices.Contains(roles, n.Role) && !slices.Contains(keys, n.Key) {
 			keys = append(keys, n.Key)
 		}

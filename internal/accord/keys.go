@@ -55,7 +55,7 @@ const OperatorName = "operator"
 
 // CheckDrawKeyLeaves returns an error if the terms t retire an office, and keep the draw key that is in its key file.
 func CheckDrawKeyLeaves(a *wire.Accord, t *wire.Terms) error {
-	for _, name := range a.Names(wire.Office) {
+	for _, name := range a.LatestNames(wire.Office) {
 		stays := slices.ContainsFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
 		if !stays && t.DrawKey == a.LatestRules().DrawKey {
 			return fmt.Errorf(`%s would keep the draw key, which also opens the notes: give the other offices new keys `+

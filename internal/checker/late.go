@@ -25,7 +25,7 @@ const sightingReach = 3
 func (p *prober) earliestStart(ctx context.Context, epoch uint64) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, 2*quorum.PollHold)
 	defer cancel()
-	asked, replicas := time.Now(), p.self.Accord().Names(wire.Replica)
+	asked, replicas := time.Now(), p.self.Accord().LatestNames(wire.Replica)
 	ages := make([]time.Duration, len(replicas))
 	var asking sync.WaitGroup
 	for i, replica := range replicas {

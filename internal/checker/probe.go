@@ -414,7 +414,7 @@ func (p *prober) isMissingAgain(tap string, sent time.Time, runs map[string]uint
 func (p *prober) runs(ctx context.Context) map[string]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 	defer cancel()
-	replicas := p.self.Accord().Names(wire.Replica)
+	replicas := p.self.Accord().LatestNames(wire.Replica)
 	replies, runs := make([]*replicapb.Results, len(replicas)), map[string]uint64{}
 	var asking sync.WaitGroup
 	for i, replica := range replicas {

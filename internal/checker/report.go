@@ -203,7 +203,7 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 			}
 		}
 	}
-	taps := a.At(epoch).Names(wire.Tap)
+	taps := a.At(epoch).LatestNames(wire.Tap)
 	next := &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now, nil}
 	if c.open != nil {
 		c.open.next = next
@@ -286,7 +286,7 @@ func (c *probeCounters) doubtBetween(first, last *report, tap string) {
 	for r := first; r.Epoch+1 < last.Epoch; {
 		if epoch := r.Epoch + 1; r.next.Epoch > epoch {
 			terms := last.terms.At(epoch)
-			skipped := &report{terms: terms, taps: terms.Names(wire.Tap), began: r.next.began, next: r.next}
+			skipped := &report{terms: terms, taps: terms.LatestNames(wire.Tap), began: r.next.began, next: r.next}
 			skipped.Epoch, skipped.Run, skipped.Links = epoch, c.run, make([]evidence.LinkProbes, len(skipped.taps))
 			r.next = skipped
 		}

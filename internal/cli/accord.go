@@ -140,9 +140,9 @@ func checkNodes(before, nodes []wire.Node) error {
 // that could change the evidence alone.
 func checkDeployable(a *wire.Accord) error {
 	if a.Overlap() < 2 {
-		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.Names(wire.Replica)))
+		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.LatestNames(wire.Replica)))
 	}
-	return errors.Join(evidence.CheckTimes(&a.Latest().Policy), checkNodes(nil, a.Nodes),
+	return errors.Join(evidence.CheckTimes(&a.Latest().Policy), checkNodes(nil, a.LatestNodes),
 		engine.CheckProfilesDiffer(a, a.Latest().Models))
 }
 
@@ -240,11 +240,11 @@ func describe(a *wire.Accord) {
 	}
 	fmt.Print("nodes    ")
 	for _, role := range wire.Roles {
-		fmt.Printf(" %s:%d", role, len(a.Names(role)))
+		fmt.Printf(" %s:%d", role, len(a.LatestNames(role)))
 	}
 	fmt.Println()
 	runs := map[string][]string{}
-	for _, n := range a.Nodes {
+	for _, n := range a.LatestNodes {
 		runs[n.Party] = append(runs[n.Party], n.Name)
 	}
 	for _, party := range slices.Sorted(maps.Keys(runs)) {

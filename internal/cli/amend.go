@@ -319,7 +319,7 @@ func checkNoWeaker(a *wire.Accord, t *wire.Terms) error {
 	case a.Latest().Policy.DeclaresVolume() && !t.Policy.DeclaresVolume():
 		return errors.New("without a volume, filler could dilute the samples: keep volume_requests and volume_bytes")
 	case !isRehearsal(a, a.Latest()):
-		return checkNodes(a.Nodes, t.Nodes)
+		return checkNodes(a.LatestNodes, t.Nodes)
 	}
 	if err := checkNodes(nil, t.Nodes); err != nil {
 		return fmt.Errorf("with a real model, and addresses off loopback, this is no longer a rehearsal: %w", err)

@@ -50,7 +50,7 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	if err := errors.Join(client.Save(ctx, w), client.CatchUp(ctx)); err != nil {
 		return err
 	}
-	switch tap, listed := self.Accord().Node(c.Tap); {
+	switch tap, listed := self.Accord().LatestNode(c.Tap); {
 	case listed && tap.Key == w.TapKey:
 		fmt.Printf("The key is withdrawn. %s serves nothing until an amendment gives it another.\n", c.Tap)
 	case tapKeys(self.Accord(), c.Tap)[0] == w.TapKey:
@@ -111,7 +111,7 @@ var errNotTheOperators = errors.New(`that is not the operator's signature for th
 // tapKeys returns every key that a tap has had, newest first. The tap may be retired.
 func tapKeys(a *wire.Accord, tap string) (keys []wire.Key) {
 	for terms := range a.Since(0) {
-		if n, _ := terms.Node(tap); n.Role == wire.Tap && !slices.Contains(keys, n.Key) {
+		if n, _ := terms.LatestNode(tap); n.Role == wire.Tap && !slices.Contains(keys, n.Key) {
 			keys = append(keys, n.Key)
 		}
 	}

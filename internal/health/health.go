@@ -127,7 +127,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", quorum.KeyReplacedAdvice}}
 	}
 	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
-	nodes, reached := slices.Clone(self.Accord().Nodes), progress.Status.Progress()
+	nodes, reached := slices.Clone(self.Accord().LatestNodes), progress.Status.Progress()
 	for _, r := range self.Accord().Retirements() {
 		if err == nil && r.Role != wire.Vault && r.Role != wire.Office && !r.Done(reached) {
 			nodes = append(nodes, r.Node)
@@ -258,9 +258,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.
 func lastNewKey(a *wire.Accord, name string) int {
-	now, _ := a.Node(name)
+	now, _ := a.LatestNode(name)
 	for i, m := range slices.Backward(a.Amendments()) {
-		if before, existed := a.At(m.From - 1).Node(name); existed && before.Key != now.Key {
+		if before, existed := a.At(m.From - 1).LatestNode(name); existed && before.Key != now.Key {
 			return i + 1
 		}
 	}
@@ -355,7 +355,7 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 
 // WitnessInConflict reports whether any office's console answers, and says that a witness has seen another history.
 func WitnessInConflict(ctx context.Context, self *node.Self) bool {
-	return slices.ContainsFunc(self.Accord().Nodes, func(n wire.Node) bool {
+	return slices.ContainsFunc(self.Accord().LatestNodes, func(n wire.Node) bool {
 		return n.Role == wire.Office && consoleSays(ctx, self, n, epochlog.ConflictHeader)
 	})
 }

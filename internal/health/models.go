@@ -64,8 +64,8 @@ func surveyModel(ctx context.Context, inside *node.Self, profile wire.Hash, from
 	}
 	attested, unattested := poll(ctx, inside, wire.Tap, fmt.Sprintf(wire.ServableQuestion, from, profile))
 	having, lacking := poll(ctx, inside, wire.Gateway, inference.AskEngine(profile))
-	unserved := slices.DeleteFunc(a.Names(wire.Tap), func(tap string) bool {
-		n, _ := a.Node(tap)
+	unserved := slices.DeleteFunc(a.LatestNames(wire.Tap), func(tap string) bool {
+		n, _ := a.LatestNode(tap)
 		return mayServe(n.Gateways, having, lacking, pending)
 	})
 	switch {
@@ -118,7 +118,7 @@ func poll(ctx context.Context, self *node.Self, role wire.Role, question string)
 func pollWithin(ctx context.Context, limit time.Duration, self *node.Self, role wire.Role, question string) (yes, no []string) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	names := self.Accord().Names(role)
+	names := self.Accord().LatestNames(role)
 	answers := make([]State, len(names))
 	parallel.Each(names, func(i int, name string) { answers[i] = ask(ctx, self, wire.Node{Name: name}, question) })
 	for i, answer := range answers {

@@ -84,7 +84,7 @@ func (h *health) answer(question string) bool {
 		return h.worksWithout(other)
 	}
 	if name, ok := strings.CutPrefix(question, ledger.AskWithdrawn); ok {
-		tap, _ := h.self.Accord().Node(name)
+		tap, _ := h.self.Accord().LatestNode(name)
 		return h.local().KeyWithdrawn(tap)
 	}
 	switch question {
@@ -101,7 +101,7 @@ func (h *health) worksWithout(other string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
 	a, ticked := h.self.Accord(), h.clock.Changed()
-	replicas := a.Names(wire.Replica)
+	replicas := a.LatestNames(wire.Replica)
 	copied := make(chan bool, len(replicas))
 	for _, name := range replicas {
 		go func() {

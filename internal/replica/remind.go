@@ -138,14 +138,14 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	})
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, came)
-		for _, vault := range s.self.Accord().Names(wire.Vault) {
+		for _, vault := range s.self.Accord().LatestNames(wire.Vault) {
 			if slices.Contains(word.GetVaults(), vault) {
 				s.guard.noteHeard(wait, vault, rules.Memory{})
 			}
 		}
 	}
 	unheard := func(name string) bool { _, heard := wait.heard.Load(name); return !heard }
-	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().Names(wire.Office), unheard) {
+	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().LatestNames(wire.Office), unheard) {
 		s.guard.allowCosigning()
 	}
 	if req.Nonce != notice.nonce || s.local().AwaitsVaults() {
@@ -157,7 +157,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
-	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.Names(wire.Vault), unknown)
+	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
 	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.AwaitsVaults()
 	if state.Pledge() > req.Pledge && s.store.Sync() == nil {
 		reply.Pledge = state.Pledge()
@@ -265,7 +265,7 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 		copying.Go(func() error { _, err := r.copier.copyPeer(ctx, name, 0); return err })
 	}
 	go func() { copied <- copying.Wait() }()
-	inspectors := append(state.Accord.Names(wire.Office), state.Accord.Names(wire.Checker)...)
+	inspectors := append(state.Accord.LatestNames(wire.Office), state.Accord.LatestNames(wire.Checker)...)
 	inspectors = slices.DeleteFunc(inspectors, func(name string) bool { return !state.HasReminded(name) })
 	for {
 		silent := slices.DeleteFunc(slices.Clone(inspectors), func(name string) bool {

@@ -34,7 +34,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	timed(t, func(t *testing.T) {
 		epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
 		w := rulestest.New(t, taps, func(terms *wire.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
-		for _, tap := range w.Accord.Names(wire.Tap) {
+		for _, tap := range w.Accord.LatestNames(wire.Tap) {
 			w.Lanes[w.Open(tap)].Add(1)
 		}
 		var seals int
@@ -64,7 +64,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 		}
 
 		c := uncreated(t, w.Cluster)
-		for _, name := range c.Accord.Names(wire.Replica) {
+		for _, name := range c.Accord.LatestNames(wire.Replica) {
 			self := c.Self(name)
 			must(t, Create(self))
 			store := newStore(nodedisk.Of(self), c.Accord)
@@ -126,7 +126,7 @@ func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	longtest.Only(t)
 	c := newCluster(t, nodetest.Counts{wire.Tap: 64}, func(p *wire.Policy) { p.Epoch.Duration = time.Second })
-	for _, name := range c.Accord.Names(wire.Tap) {
+	for _, name := range c.Accord.LatestNames(wire.Tap) {
 		tap := c.tap(name)
 		go func() {
 			for ; c.ctx.Err() == nil; sleep.For(c.ctx, 20*time.Millisecond) {

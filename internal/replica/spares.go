@@ -40,7 +40,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 // that kept running. Any verdict that it has forgotten has the vote of one of those, which brings its copy.
 func (g *guard) mayReveal(state rules.State) bool {
 	said := g.wait.Load().said
-	unsure := slices.DeleteFunc(state.Accord.Names(wire.Checker), func(name string) bool {
+	unsure := slices.DeleteFunc(state.Accord.LatestNames(wire.Checker), func(name string) bool {
 		return !state.AwaitsVaults() || !state.HasReminded(name) || said(name).KeptRunning
 	})
 	silent := slices.ContainsFunc(unsure, func(name string) bool { return !said(name).Heard })

@@ -52,7 +52,7 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 // other half, for longer ones.
 func (s *service) promptLimits(state rules.State) (long, room uint64) {
 	p, half := s.progress(state), s.lanes.RoomForOpenings()/2
-	return half / max((p.Sealed+1-p.Settled)*p.samples, 1), half / uint64(max(len(state.Accord.Names(wire.Tap)), 1))
+	return half / max((p.Sealed+1-p.Settled)*p.samples, 1), half / uint64(max(len(state.Accord.LatestNames(wire.Tap)), 1))
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,

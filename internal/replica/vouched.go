@@ -38,7 +38,7 @@ func (r *reminders) stamp() []byte {
 func (r *reminders) vouched(sizes map[wire.LaneID]uint64) bool {
 	state, serving := r.local(), false
 	var dating []string
-	for _, n := range state.Accord.Nodes {
+	for _, n := range state.Accord.LatestNodes {
 		if !slices.Contains([]wire.Role{wire.Tap, wire.Office, wire.Checker}, n.Role) {
 			continue
 		}

@@ -98,7 +98,7 @@ func (g *generator) tapAt(link string) (string, *bodies.Verifier) {
 		return "", nil
 	}
 	for _, a := range append([]*wire.Accord{g.Accord}, g.Others...) {
-		for _, n := range a.Nodes {
+		for _, n := range a.LatestNodes {
 			if n.Role == wire.Tap && n.Public == link {
 				return n.Name, bodies.NewVerifier(a)
 			}

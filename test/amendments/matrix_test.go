@@ -96,7 +96,7 @@ var faults = []fault{
 		return func() { c.Resume(victim) }
 	}},
 	{"unable-to-dial", func(c *bubble.Cluster, victim string) func() {
-		for _, n := range c.Accord().Nodes {
+		for _, n := range c.Accord().LatestNodes {
 			if n.Addr != "" {
 				c.CutPort(n.Addr, victim)
 			}
@@ -184,7 +184,7 @@ func follows(f *evidence.Finding, victim string, before, after *wire.Accord) boo
 		return disturbed
 	case evidence.RevealsOverdue:
 		// No other tap was left to take the openings.
-		return slices.Equal(after.Names(wire.Tap), []string{victim})
+		return slices.Equal(after.LatestNames(wire.Tap), []string{victim})
 	case evidence.CheckerAbsent:
 		return disturbed || victim == "replayer-0" && f.Subject == "checker-0"
 	}

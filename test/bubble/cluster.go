@@ -160,7 +160,7 @@ func (c *Cluster) Accord() *wire.Accord {
 
 // latest is Accord, for a caller that holds mu.
 func (c *Cluster) latest() *wire.Accord {
-	for _, name := range c.accord.Names(wire.Replica) {
+	for _, name := range c.accord.LatestNames(wire.Replica) {
 		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil && name != c.misinformed {
 			if a := h.run.self.Accord(); a.ID() == c.accord.ID() && len(a.Amendments()) > len(c.accord.Amendments()) {
 				c.accord = a
@@ -183,7 +183,7 @@ func (c *Cluster) Names(who ...string) (names []string) {
 				names = append(names, fmt.Sprint(w, "-", i))
 			}
 		case slices.Contains(site.Roles, w):
-			names = append(names, c.Accord().Names(wire.Role(w))...)
+			names = append(names, c.Accord().LatestNames(wire.Role(w))...)
 		default:
 			names = append(names, w)
 		}
@@ -328,8 +328,8 @@ func (c *Cluster) start(h *host) {
 }
 
 func hasUnmovedReplica(old, latest *wire.Accord) bool {
-	return slices.ContainsFunc(old.Nodes, func(was wire.Node) bool {
-		is, _ := latest.Node(was.Name)
+	return slices.ContainsFunc(old.LatestNodes, func(was wire.Node) bool {
+		is, _ := latest.LatestNode(was.Name)
 		return was.Role == wire.Replica && is.Addr == was.Addr
 	})
 }

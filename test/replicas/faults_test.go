@@ -36,7 +36,7 @@ func cannotBeCalled(c *testCluster, name string) func() {
 
 func cannotCall(c *testCluster, name string) func() {
 	var heals []func()
-	for _, n := range c.Accord().Nodes {
+	for _, n := range c.Accord().LatestNodes {
 		if n.Name != name && n.Addr != "" {
 			heals = append(heals, c.CutPort(n.Addr, name))
 		}

@@ -35,7 +35,7 @@ func TestOneReplicaCannotFenceAHealthyLane(t *testing.T) {
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane}, Fence: true},
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane + 1}, Fence: true},
 			}}
-			for _, name := range liar.Accord().Names(wire.Replica)[1:] {
+			for _, name := range liar.Accord().LatestNames(wire.Replica)[1:] {
 				var answer *lanepb.Answer
 				bubble.Eventually(t, "an answer from "+name, func() bool {
 					answer, _ = lanepb.NewLanesClient(liar.RPC.Dial(name)).Ask(t.Context(), &lanepb.Question{Kind: &lanepb.Question_Survey{Survey: survey}})

@@ -45,4 +45,4 @@ func (r *Relay) noteDuty() {
 }
 
 // crowding is 1 in a small accord, and grows with its taps. Those share the work of following verdicts.
-func (r *Relay) crowding() uint64 { return 1 + uint64(len(r.self.Accord().Names(wire.Tap))-1)/16 }
+func (r *Relay) crowding() uint64 { return 1 + uint64(len(r.self.Accord().LatestNames(wire.Tap))-1)/16 }

@@ -111,7 +111,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 		public: newPublicLimits(), mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
-	for _, name := range self.Accord().Names(wire.Replica) {
+	for _, name := range self.Accord().LatestNames(wire.Replica) {
 		replicas = append(replicas, Replica{Name: name})
 	}
 	c.snapshot.Store(newSnapshot(self.Accord(), new(recount.Reading)))

@@ -248,7 +248,7 @@ func earlierViolations(findings []*Finding) []Item {
 
 // checkers returns each checker's backlog, over the epochs that still take votes.
 func (q *query) checkers() (checkers []Checker) {
-	for _, name := range q.accord.Names(wire.Checker) {
+	for _, name := range q.accord.LatestNames(wire.Checker) {
 		c := Checker{Name: name}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
 			missing := e.Reveals

@@ -112,7 +112,7 @@ func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) ev
 // afterNextReports returns what is worth omitting after each checker's first report in an omission. Without that
 // report, the checker's process would seem to have stopped in the period, with some probes unreported.
 func (r *Reader) afterNextReports(ctx context.Context, o evidence.Omission) evidence.Omission {
-	awaited := slices.Clone(r.self.Accord().At(o.First).Names(wire.Checker))
+	awaited := slices.Clone(r.self.Accord().At(o.First).LatestNames(wire.Checker))
 	for n := uint64(1); o.First+leastOmission <= o.Last; n *= 2 {
 		if len(awaited) == 0 {
 			return o

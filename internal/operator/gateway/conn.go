@@ -270,7 +270,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 	var reusedArena arena
 	var sorter pieceSorter
 	var triedRenewal time.Time
-	rounds := rounds{links: len(c.self.Accord().Names(wire.Tap))}
+	rounds := rounds{links: len(c.self.Accord().LatestNames(wire.Tap))}
 	for number := uint64(0); ; {
 		select {
 		case <-c.frameDue:
@@ -364,7 +364,7 @@ func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 	maxSize, maxEndings := math.Inf(1), math.Inf(1)
 	for terms := range a.At(open + 3).Since(open) {
 		if p := &terms.LatestRules().Policy; p.DeclaresVolume() {
-			parts := 4 * float64(len(terms.Names(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
+			parts := 4 * float64(len(terms.LatestNames(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
 			maxSize, maxEndings = min(maxSize, p.Covered(wire.ByByte)/parts), min(maxEndings, p.Covered(wire.ByRequest)/parts)
 		}
 	}
@@ -463,7 +463,7 @@ func (c *conn) send(ctx context.Context) error {
 
 // isIdleFallback reports whether the connection has no exchange, and its tap prefers another gateway.
 func (c *conn) isIdleFallback() bool {
-	tap, _ := c.self.Accord().Node(rpc.Caller(c.stream.Context()).Name)
+	tap, _ := c.self.Accord().LatestNode(rpc.Caller(c.stream.Context()).Name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.open) == 0 && slices.Index(tap.Gateways, c.self.Name) > 0

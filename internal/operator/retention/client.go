@@ -209,8 +209,8 @@ func (c *Client) currentRing() *ring {
 	}
 	rings := shard.RingsOf(accord)
 	r := &ring{accord: accord, number: rings.Current()}
-	for _, name := range accord.Names(wire.Vault) {
-		n, _ := accord.Node(name)
+	for _, name := range accord.LatestNames(wire.Vault) {
+		n, _ := accord.LatestNode(name)
 		id := vaultID{n.Name, n.Addr, n.Key}
 		v := unlisted[id]
 		delete(unlisted, id)

@@ -184,7 +184,7 @@ func (v *Vault) followTaps(ctx context.Context) {
 // in case a tap restarts. Two vaults are enough for each tap then, so that no tap's work grows with their number.
 func (v *Vault) shareOf(followed map[string]*followedTap, rest context.Context) (share []string) {
 	const followers, fewest = 2, 4
-	taps, vaults := v.self.Admitted(wire.Tap), v.self.Accord().Names(wire.Vault)
+	taps, vaults := v.self.Admitted(wire.Tap), v.self.Accord().LatestNames(wire.Vault)
 	own, well := slices.Index(vaults, v.self.Name), 0
 	if gone, _ := v.earlier.count(); gone > 0 || own < 0 || rest.Err() != nil || len(taps) <= fewest {
 		return nil

@@ -110,7 +110,7 @@ func (r *revealer) run(ctx context.Context, from uint64) {
 		drawn := r.readDraw(ctx, epoch)
 		// A retired vault gets no shares. It may have been retired while it waited for the draw, so this check and the
 		// schedule use the same list.
-		vaults := r.self.Accord().Names(wire.Vault)
+		vaults := r.self.Accord().LatestNames(wire.Vault)
 		if ctx.Err() != nil || !slices.Contains(vaults, r.self.Name) {
 			return
 		}
@@ -190,7 +190,7 @@ func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule reve
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
-			others := slices.DeleteFunc(r.self.Accord().Names(wire.Vault), func(name string) bool { return name == r.self.Name })
+			others := slices.DeleteFunc(r.self.Accord().LatestNames(wire.Vault), func(name string) bool { return name == r.self.Name })
 			statuses := retention.Statuses(ctx, r.self, others, schedule.step()/2)
 			quiet = func(vault string) bool { return !statuses[vault].GetRevealing() }
 		}

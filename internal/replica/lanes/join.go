@@ -154,11 +154,11 @@ func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
 	}
 	var names []string
 	for _, r := range sources {
-		names = append(names, inc.accord().Names(wire.Replica)[r.from])
+		names = append(names, inc.accord().LatestNames(wire.Replica)[r.from])
 	}
 	if err := inc.Facts.Copy(ctx, names); err != nil {
 		if failed, ok := errors.AsType[SourceError](err); ok {
-			inc.failedJoins[slices.Index(inc.accord().Names(wire.Replica), failed.Source)]++
+			inc.failedJoins[slices.Index(inc.accord().LatestNames(wire.Replica), failed.Source)]++
 		}
 		return err
 	}

@@ -55,7 +55,7 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) connect() (disconnect func()) {
 	net := make(peers, s.replicas)
 	var conns []*grpc.ClientConn
-	for i, name := range s.accord().Names(wire.Replica) {
+	for i, name := range s.accord().LatestNames(wire.Replica) {
 		if i == s.me {
 			net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 				return service{store: s}.answer(ctx, s.me, q)

@@ -47,7 +47,9 @@ func TestReplicasThatAreRestoredWithTheirMemoryLoseNoRecord(t *testing.T) {
 			}
 			for _, r := range s.cluster.replicas {
 				r.inc.Report = func(_ context.Context, epoch uint64) *wire.HeadReport { return &wire.HeadReport{Epoch: epoch} }
-				r.inc.Sign = func(st wire.Statement) { s.cluster.keys.Sign(st, s.cluster.keys.Accord.Names(wire.Replica)[r.index]) }
+				r.inc.Sign = func(st wire.Statement) {
+					s.cluster.keys.Sign(st, s.cluster.keys.Accord.LatestNames(wire.Replica)[r.index])
+				}
 			}
 			edges := []Edge{{Previous: wire.Head{Lane: s.Lane()}, Fence: true}}
 			cut := func() (size uint64, reports int) {

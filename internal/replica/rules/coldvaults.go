@@ -35,12 +35,12 @@ func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)
 // AwaitedVaults returns the vaults that this replica still waits for, or none if it may go on. It wants all that were
 // ever heard, but once it has timed out, [VaultsToHear] will do.
 func (s State) AwaitedVaults(timedOut bool, heard func(vault string) bool) []string {
-	vaults := s.Accord.Names(wire.Vault)
+	vaults := s.Accord.LatestNames(wire.Vault)
 	silent := slices.DeleteFunc(slices.Clone(vaults), heard)
 	enough := len(vaults)-len(silent) >= VaultsToHear(len(vaults))
 	if s.Accord.HasRacks() { // Five vaults can then confirm a write, however many there are, but not those of one rack.
 		inRack, places := map[string]int{}, 0
-		for _, n := range s.Accord.Nodes {
+		for _, n := range s.Accord.LatestNodes {
 			if n.Role == wire.Vault && heard(n.Name) && inRack[n.Rack] < wire.RackShards {
 				inRack[n.Rack]++
 				places++
@@ -68,7 +68,7 @@ func (s State) AwaitedForSeal(timedOut bool, said func(name string) Memory) (awa
 	current := s.forgotNoSeal(said)
 	spared := map[wire.Role]bool{wire.Tap: current, wire.Vault: current || tapsRan}
 	hasPast := s.LastSealed() > 0 || len(coldSizes.lanes(s)) > 0
-	for _, n := range s.Accord.Nodes {
+	for _, n := range s.Accord.LatestNodes {
 		switch m := said(n.Name); {
 		case hasPast && m.Witnessed == math.MaxUint64:
 			awaited = append(awaited, "the witnesses of "+n.Name)

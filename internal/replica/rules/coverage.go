@@ -18,7 +18,7 @@ import (
 // LatestProbeReports returns the latest report of each checker that has made one.
 // That is the most recently saved of its reports on its highest epoch.
 func (s State) LatestProbeReports() (reports []*evidence.ProbeReport) {
-	for _, checker := range s.Accord.Names(wire.Checker) {
+	for _, checker := range s.Accord.LatestNames(wire.Checker) {
 		own := probeReports.under(checker)
 		var latest kv.Entry
 		for e := range s.View.Range(own.under(padded(own.lastNumber(s))).name, "") {
@@ -98,7 +98,7 @@ const longestLife = math.MaxInt64 / 2
 // It takes the word of the named replica, which is this one, or of any two. A key that has been replaced proves nothing.
 func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
 	ends := []time.Duration{beyond, beyond}
-	for _, replica := range s.Accord.Names(wire.Replica) {
+	for _, replica := range s.Accord.LatestNames(wire.Replica) {
 		w := s.lastWatch(replica)
 		if w == nil || w.To <= beyond || w.To > longestLife || s.Accord.CheckSigned(w, math.MaxUint64, wire.Replica) != nil {
 			continue

@@ -137,7 +137,7 @@ func (s State) Links(heard LastHeard) (links []Link) {
 		}
 	}
 	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) {
-		if _, begun := s.Accord.At(s.LastSealed() + 1).Node(tap); !begun {
+		if _, begun := s.Accord.At(s.LastSealed() + 1).LatestNode(tap); !begun {
 			continue
 		}
 		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}

@@ -126,7 +126,7 @@ const (
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
 	change.Put = slices.Concat(change.Put, s.awaitVaults(), s.awaitRecords())
-	for _, tap := range s.Accord.Names(wire.Tap) {
+	for _, tap := range s.Accord.LatestNames(wire.Tap) {
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
 		}
@@ -162,7 +162,7 @@ func AwaitFounders() kv.Txn { return put(foundingKey.entry("")) }
 // awaitedFounders returns those of them that are silent. After a while three parties will do, as for an audit.
 func (s State) awaitedFounders(waited time.Duration, said func(name string) Memory) []string {
 	var heard, silent []string
-	for _, name := range append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...) {
+	for _, name := range append(s.Accord.LatestNames(wire.Office), s.Accord.LatestNames(wire.Checker)...) {
 		if said(name).Heard {
 			heard = append(heard, name)
 		} else {
@@ -209,7 +209,7 @@ type Memory struct {
 func (s State) Awaited(waited time.Duration, said func(name string) Memory, size func(wire.LaneID) uint64) []string {
 	var taps, inspectors, remembering, current []string
 	tapsHeard := 0
-	for _, n := range s.Accord.Nodes {
+	for _, n := range s.Accord.LatestNodes {
 		m := said(n.Name)
 		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
 		case !s.HasReminded(n.Name) || n.Role == wire.Vault:
@@ -244,7 +244,7 @@ func (s State) Awaited(waited time.Duration, said func(name string) Memory, size
 func (s State) Parties(names []string) int {
 	offices := 0
 	for _, name := range names {
-		if n, _ := s.Accord.Node(name); n.Role == wire.Office {
+		if n, _ := s.Accord.LatestNode(name); n.Role == wire.Office {
 			offices++
 		}
 	}
@@ -335,7 +335,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 // ColdNotes returns this replica's.
 func (s State) ColdNotes() *ColdNotes {
 	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.AwaitsVaults(), began: beganKey.get(s)}
-	for _, node := range s.Accord.Nodes {
+	for _, node := range s.Accord.LatestNodes {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
 		}
@@ -378,7 +378,7 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 	if len(slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !n.awaitsVaults })) >= enough {
 		change.Put = append(change.Put, s.awaitVaults()...)
 	}
-	for _, node := range s.Accord.Nodes {
+	for _, node := range s.Accord.LatestNodes {
 		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
 		if len(others) >= enough {
 			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)

@@ -483,7 +483,7 @@ func (o *Observer) Probed(p *evidence.Probe) {
 // darkProbes returns how many dark probes at least two checkers have each reported in the gap.
 func (l *observedLane) darkProbes(s State) uint64 {
 	var counts []uint64
-	for _, checker := range s.Accord.Names(wire.Checker) {
+	for _, checker := range s.Accord.LatestNames(wire.Checker) {
 		counts = append(counts, uint64(len(l.dark[checker])))
 	}
 	return evidence.MedianChecker(counts)

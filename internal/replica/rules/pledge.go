@@ -51,10 +51,10 @@ func (s State) forgotNoSeal(said func(name string) Memory) bool {
 	ran := func(name string) bool { return said(name).KeptRunning }
 	unsure := func(name string) bool { return !ran(name) || said(name).Epoch+1 < s.LastSealed() }
 	ahead := func(n wire.Node) bool { return said(n.Name).Pledge > s.Pledge() }
-	return slices.ContainsFunc(s.Accord.Names(wire.Tap), ran) && !slices.ContainsFunc(s.inspectors(), unsure) &&
-		!slices.ContainsFunc(s.Accord.Nodes, ahead)
+	return slices.ContainsFunc(s.Accord.LatestNames(wire.Tap), ran) && !slices.ContainsFunc(s.inspectors(), unsure) &&
+		!slices.ContainsFunc(s.Accord.LatestNodes, ahead)
 }
 
 func (s State) inspectors() []string {
-	return append(s.Accord.Names(wire.Office), s.Accord.Names(wire.Checker)...)
+	return append(s.Accord.LatestNames(wire.Office), s.Accord.LatestNames(wire.Checker)...)
 }

@@ -88,7 +88,7 @@ func (s State) HasClaim(claim *wire.LaneClaim) bool {
 // While the lane is kept open, its end may also be on the absent replica alone: see closing.go.
 func (s State) InDoubt(p *evidence.NonInclusionProof) bool {
 	r := &p.Release
-	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.Names(wire.Replica)) {
+	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.LatestNames(wire.Replica)) {
 		if closed, ok := s.Closed(r.Lane); s.IsOpen(r.Lane) || ok && p.Index() < closed.Size {
 			return true
 		}

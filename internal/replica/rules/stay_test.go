@@ -92,7 +92,7 @@ func TestLinksThatFlapGetAnEarlySealWhileARetiredVaultStays(t *testing.T) {
 		w.Publish()
 	}
 	for flap := range 30 {
-		for _, tap := range w.Accord.Names(wire.Tap) {
+		for _, tap := range w.Accord.LatestNames(wire.Tap) {
 			if err := tryLane(w, tap); err != nil {
 				t.Fatalf("after %d flaps: %v", flap, err)
 			}

@@ -201,7 +201,7 @@ func (w *Watcher) resume(s State, now time.Duration) {
 // cannot be before the last one that is certified ends.
 func (w *Watcher) follow(s State, previous *evidence.Watch) {
 	all, from, began := previous.Whole(), previous.Began, previous.Began+previous.Length
-	own := slices.Index(slices.Sorted(slices.Values(s.Accord.Names(wire.Replica))), w.Name)
+	own := slices.Index(slices.Sorted(slices.Values(s.Accord.LatestNames(wire.Replica))), w.Name)
 	if t := timesheets.at(s.LastTimed()).get(s).Timesheet(); t != nil {
 		from -= min(max(time.Duration(previous.Odometer-t.Odometers[own]), 0), from)
 	}

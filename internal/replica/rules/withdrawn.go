@@ -28,8 +28,8 @@ func (s State) Withdrawn(st wire.Statement) bool {
 		if terms == latest {
 			continue
 		}
-		for _, was := range terms.Nodes {
-			now, listed := latest.Node(was.Name)
+		for _, was := range terms.LatestNodes {
+			now, listed := latest.LatestNode(was.Name)
 			replaced := evidence.Withdrawal{Tap: was.Name, TapKey: was.Key}
 			if was.Role == wire.Tap && listed && now.Key != was.Key && replaced.Covers(s.Accord, st) {
 				return true
@@ -46,7 +46,7 @@ func (s State) KeyWithdrawn(n wire.Node) bool {
 
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
 func (s State) MustEnd(id wire.LaneID) bool {
-	tap, _ := s.Accord.Node(id.Tap)
+	tap, _ := s.Accord.LatestNode(id.Tap)
 	for w := range withdrawals.under(id.Tap).values(s) {
 		if claim := s.LaneClaim(id); w.TapKey == tap.Key || claim != nil && w.Covers(s.Accord, claim) {
 			return true

@@ -89,7 +89,7 @@ func sign(c *nodetest.Cluster, tap string, r *wire.Receipt, leaf wire.Hash) *wir
 	r.Release = wire.Release{Lane: wire.LaneID{Tap: tap, Number: 1}, Tag: wire.LaneTag{4}, Pieces: 3, Root: tree.Root()}
 	r.Leaf, r.Path = 1, tree.AppendPath(nil, 1)
 	c.Sign(&r.Release, tap)
-	for _, replica := range c.Accord.Names(wire.Replica)[:wire.Vouchers] {
+	for _, replica := range c.Accord.LatestNames(wire.Replica)[:wire.Vouchers] {
 		v := wire.Voucher{Lane: r.Release.Lane, Tag: r.Release.Tag}
 		c.Sign(&v, replica)
 		r.Vouchers = append(r.Vouchers, v.Signed)
