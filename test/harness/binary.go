@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tapseal/tapseal/test/support/checkout"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -92,9 +93,8 @@ func lockFile(name string) (*os.File, error) {
 // noteSources reads the programs' source folders. "go test" records that, and so does not reuse a cached
 // result once a file in them has changed.
 func noteSources() {
-	_, file, _, _ := runtime.Caller(0)
 	for _, dir := range []string{"cmd", "core", "evidence", "idle", "inference", "internal", "lab", "proto", "receipt", "standing"} {
-		filepath.WalkDir(filepath.Join(file, "../../..", dir), func(string, os.DirEntry, error) error { return nil })
+		filepath.WalkDir(checkout.Path(dir), func(string, os.DirEntry, error) error { return nil })
 	}
 }
 

@@ -13,11 +13,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/test/support/checkout"
 )
 
 // Context is the size of each slot's context, unless [Config] gives another.
@@ -48,10 +49,7 @@ func VLLMDir(t testing.TB) string {
 }
 
 // Weights returns the path of the test model.
-func Weights() string {
-	_, source, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(source), "../../../lab/engine/wordnet-f16.gguf")
-}
+func Weights() string { return checkout.Path("lab/engine/wordnet-f16.gguf") }
 
 // Template returns the path of the test model's chat template.
 func Template(t testing.TB) string { return filepath.Join(Dir(t), "chat.jinja") }
