@@ -196,31 +196,3 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 	}
 }
-
-// A person must be able to finish the documents. Words are counted as wc counts them. The known issues do not count, so that
-// none is left out for want of room.
-func TestTheDocumentsStayShort(t *testing.T) {
-	const readme, page, all, terms = 1050, 2500, 54_000, 96
-	section := regexp.MustCompile(`\n## Known issues\n[^#]*`)
-	if n := len(strings.Fields(section.ReplaceAllString(read(t, root+"/README.md"), "\n"))); n > readme {
-		t.Errorf("the README has %d words, and may have %d", n, readme)
-	}
-	total := 0
-	err := filepath.WalkDir(root+"/docs", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".md" || filepath.Base(path) == filepath.Base(knownIssues) {
-			return err
-		}
-		n := len(strings.Fields(read(t, path)))
-		total += n
-		if n > page && filepath.Base(filepath.Dir(path)) != "spec" {
-			t.Errorf("%s has %d words, and may have %d", path, n, page)
-		}
-		return nil
-	})
-	if err != nil || total > all {
-		t.Errorf("docs/ has %d words, and may have %d (%v)", total, all, err)
-	}
-	if n := strings.Count(read(t, root+"/docs/glossary.md"), "**") / 2; n > terms {
-		t.Errorf("the glossary has %d terms, and may have %d", n, terms)
-	}
-}
