@@ -75,14 +75,14 @@ func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
 		earlier := false // the lane ended before this epoch
 		if was := before.Entry(e.Head.Lane); was != nil {
 			from = &was.Head.Counters
-			earlier = s.Rules == wire.CurrentRules && isSuperseded(before, was) && was.Head.Size > 0
+			earlier = s.Rules.Since(wire.Format5Rules) && isSuperseded(before, was) && was.Head.Size > 0
 		}
 		switch {
 		case !hasEnded(s, &e) || e.Head.Size == 0:
 		case RetiredBy(a, e.Head.Lane.Tap, s.Epoch): // It was meant to stop.
 		case !earlier:
 			u.restarts++
-		case before.Rules != wire.CurrentRules:
+		case !before.Rules.Since(wire.Format5Rules):
 			u.undated++
 		}
 		if a.TermsAt(s.Epoch).Policy.CrashBudget > 0 {

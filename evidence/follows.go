@@ -70,7 +70,7 @@ func CheckFollows(s *wire.Seal, prev *wire.Seal) error {
 	if prev.Epoch > 0 && !slices.Equal(s.Earlier, prev.Next().Earlier) {
 		return fmt.Errorf("epoch %d does not continue the epoch log of epoch %d", s.Epoch, prev.Epoch)
 	}
-	if prev.Epoch > 0 && prev.Rules == wire.CurrentRules && s.Rules != wire.CurrentRules {
+	if prev.Epoch > 0 && !s.Rules.Since(prev.Rules) {
 		return fmt.Errorf("epoch %d goes back to earlier rules than those of epoch %d", s.Epoch, prev.Epoch)
 	}
 	for i := range prev.Cut {

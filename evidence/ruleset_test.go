@@ -68,11 +68,14 @@ func TestACrashExcusesWhatItCutAndNoMore(t *testing.T) {
 }
 
 func TestASealCannotGoBackToEarlierRules(t *testing.T) {
-	for _, before := range []wire.RuleSet{wire.CurrentRules, wire.Format4Rules} {
-		prev := &wire.Seal{Epoch: 1, Rules: before}
-		next := &wire.Seal{Epoch: 2, Rules: wire.Format4Rules, Previous: prev.Root(), Earlier: prev.Next().Earlier}
-		if err := evidence.CheckFollows(next, prev); err != nil != (before == wire.CurrentRules) {
-			t.Errorf("after rules %d: %v", before, err)
+	oldestFirst := []wire.RuleSet{wire.Format4Rules, wire.Format5Rules, wire.Format6Rules}
+	for i, before := range oldestFirst {
+		for j, after := range oldestFirst {
+			prev := &wire.Seal{Epoch: 1, Rules: before}
+			next := &wire.Seal{Epoch: 2, Rules: after, Previous: prev.Root(), Earlier: prev.Next().Earlier}
+			if err := evidence.CheckFollows(next, prev); err != nil != (j < i) {
+				t.Errorf("rules %d after rules %d: %v", after, before, err)
+			}
 		}
 	}
 }

@@ -277,7 +277,7 @@ func (s *Summary) Body(c *canon.Coder) {
 		c.U32(&t.Dissents)
 	})
 	s.Bundle.Code(c)
-	if s.Rules == wire.CurrentRules {
+	if s.Rules.Since(wire.Format5Rules) {
 		codeCount(c, &s.Unfinished.UnendedWork)
 		codeCount(c, &s.Unfinished.OpenWork)
 		codeCount(c, &s.Service.Withheld.Idle)
@@ -427,7 +427,7 @@ func (s *Summary) Diluted(a *wire.Accord) bool {
 		return false
 	}
 	most, n := p.MostSamples(s.Length), p.ForVolume(s.Totals)
-	return n > most || s.Rules == wire.CurrentRules && p.ForWork(s.Totals) > most-n
+	return n > most || s.Rules.Since(wire.Format5Rules) && p.ForWork(s.Totals) > most-n
 }
 
 // addGrowth adds what a lane counted between two of its heads. It saturates, so that an overflow cannot lower a bound.

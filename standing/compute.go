@@ -283,7 +283,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.length = evidence.SaturatingAdd(c.length, length)
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
 		tolerated, agreed := terms.Budget*capacity, terms.Budget*capacity
-		if e.Rules == wire.CurrentRules {
+		if e.Rules.Since(wire.Format5Rules) {
 			tolerated, agreed = budgetHours(terms, capacity, float64(e.Service.Unearned)/microsecondsPerHour)
 			unit := time.Duration(terms.Credit(1, terms.Idle.Operations())) * time.Microsecond
 			c.stall = max(c.stall, evidence.LongestStall+unit)
@@ -294,7 +294,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		unagreedHours += agreed - tolerated
 		if terms.ServingPercent > 0 {
 			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
-		} else if e.Rules == wire.CurrentRules {
+		} else if e.Rules.Since(wire.Format5Rules) {
 			openHours += unearned
 		}
 		unearnedHours += unearned

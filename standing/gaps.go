@@ -158,7 +158,7 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 	var now time.Duration
 	for _, e := range judged.Of(of.Epochs) {
 		now += e.Length
-		counts, old := of.Period.Includes(e.Epoch), e.Rules != wire.CurrentRules
+		counts, old := of.Period.Includes(e.Epoch), !e.Rules.Since(wire.Format5Rules)
 		for _, in := range e.Interruptions {
 			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
 			alone := in

@@ -29,7 +29,7 @@ func lostTime(a *wire.Accord, of CoverageEvidence, reports []*evidence.ProbeRepo
 		}
 	}
 	for _, e := range of.Period.Of(of.Epochs) {
-		if e.Epoch == 1 || e.Rules != wire.CurrentRules {
+		if e.Epoch == 1 || !e.Rules.Since(wire.Format5Rules) {
 			continue
 		}
 		slack, witness := max(a.TermsAt(e.Epoch).Policy.GapBudget.Duration, 10*time.Second), ""

@@ -27,7 +27,7 @@ import (
 type versions struct{ oldest, newest uint16 }
 
 // spoken are the versions that this build speaks. Builds of earlier versions lack messages on which safety now rests.
-var spoken = versions{5, 5}
+var spoken = versions{6, 6}
 
 const versionsFormat = "tapseal protocol %d-%d"
 

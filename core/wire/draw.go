@@ -160,7 +160,7 @@ func (s *Seal) Bases(a *Accord, seed []byte) []Basis {
 	firstByWork := len(bases) - int(total.WorkSamples(uint32(len(bases))))
 	if p := a.TermsAt(s.Epoch).Policy; p.VolumeSamples > 0 {
 		firstByWork = max(len(bases)-int(s.forWork(p, seed)), int(p.ForVolume(total)))
-	} else if p.DeclaresVolume() && s.Rules == CurrentRules {
+	} else if p.DeclaresVolume() && s.Rules.Since(Format5Rules) {
 		firstByWork = int(s.forTraffic(p))
 	}
 	for i := range bases {

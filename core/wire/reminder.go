@@ -79,7 +79,7 @@ func (r *Reminder) Code(c *canon.Coder) {
 	canon.List(c, &r.Amendments, CodeSigned)
 	if r.Permit != nil || c.Reading() && c.More() {
 		canon.Optional(c, &r.Permit, CodeSigned)
-		old := r.Seal != nil && r.Seal.Seal.Rules != CurrentRules && len(r.Milestones) == 0
+		old := r.Seal != nil && !r.Seal.Seal.Rules.Since(Format5Rules) && len(r.Milestones) == 0
 		c.Require(old && r.Permit != nil && r.Permit.Epoch <= r.Seal.Seal.Epoch, "a permit is out of place")
 	}
 }

@@ -43,7 +43,7 @@ func (s *Seal) answerSamples(a *Accord) int {
 		return int(min(p.ForVolume(t)+s.forWork(p, nil), p.MostSamples(s.Length)))
 	}
 	n := s.forTraffic(p)
-	if s.Rules == CurrentRules { // Samples by work are added, so that long prompts thin out neither those nor the others.
+	if s.Rules.Since(Format5Rules) { // Samples by work are added, so that long prompts thin out neither those nor the others.
 		n += min(max(t.WorkSamples(uint32(n)), p.ForWork(t)), p.MostSamples(s.Length)-n)
 	}
 	return int(n)

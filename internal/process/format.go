@@ -18,7 +18,7 @@ import (
 
 // dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
 // an earlier build would misread or overlook. [Migrate] converts the folders of earlier formats.
-const dataFormat = 5
+const dataFormat = 6
 
 // A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
 // such file is of format 1.

@@ -137,7 +137,7 @@ func (e *epoch) seal(records []wire.Record) {
 	head := wire.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
-	p.Seal = wire.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixMilli: 1_800_000_000, Cut: []wire.Entry{{Head: head}}}
+	p.Seal = wire.Seal{Epoch: 1, Rules: wire.Format5Rules, Previous: e.accord.ID(), Length: time.Hour, UnixMilli: 1_800_000_000, Cut: []wire.Entry{{Head: head}}}
 	nodetest.Justify(e.accord, &p.Seal, nil, e.sign)
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {
@@ -148,7 +148,11 @@ func (e *epoch) seal(records []wire.Record) {
 	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(wire.Marshal(&head)), hex.EncodeToString(wire.Marshal(&p.Seal))
 	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(evidence.Checkpoint(p, e.accord)))
 	var log []object // of this epoch and seven empty ones
+	format6 := p.Seal
+	format6.Rules = wire.Format6Rules
+	e.vectors["epoch_root_in_format_6"] = format6.Root()
 	for seal := &p.Seal; seal.Epoch <= 8; seal = seal.Next() {
+		seal.Rules = wire.Format5Rules
 		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]wire.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
 	}
 	e.vectors["epoch_log"] = log
@@ -195,11 +199,11 @@ func (e *epoch) order(records []wire.Record) {
 	draw := func(s *wire.Seal) *wire.Draw {
 		return must(evidence.NewDraw(a, s, drawSecret("draw"), drawSecret("checkers-draw")))
 	}
-	seal := &wire.Seal{Epoch: 1, Previous: a.ID(), Version: a.Version(), Cut: e.bundle.Published.Seal.Cut}
+	seal := &wire.Seal{Epoch: 1, Rules: wire.Format5Rules, Previous: a.ID(), Version: a.Version(), Cut: e.bundle.Published.Seal.Cut}
 	o := evidence.NewOrder(a, seal, draw(seal), "tap-0")
 	wire.Sign(a, o, "office-0", secrets("office-0").SigningKey())
 	next := seal.Next()
-	next.Version, next.Orders = seal.Version, []wire.Order{*o}
+	next.Rules, next.Version, next.Orders = seal.Rules, seal.Version, []wire.Order{*o}
 	all := must(draw(next).Samples(a, next))
 	var samples []object
 	for _, s := range []wire.Sample{all[0], all[len(all)-1]} {

@@ -78,7 +78,13 @@ func codeEntry(s *evidence.Summary) func(*canon.Coder) {
 		s.Where.Code(c)
 		s.Interruptions.Code(c)
 		if s.Rules == wire.Format3Rules || c.More() {
-			canon.Enum(c, &s.Rules, wire.Format3Rules)
+			const format3 = 2
+			mark := uint8(format3)
+			c.U8(&mark)
+			c.Require(mark == format3, "an epoch's rules are unknown")
+			if c.Reading() {
+				s.Rules = wire.Format3Rules
+			}
 		}
 	}
 }

@@ -200,7 +200,7 @@ func (d departure) lastEpoch() uint64 {
 		epochs = epochs[:later]
 	}
 	for _, doubt := range standing.ComputeDoubts(d.Accord, epochs) {
-		bound := d.Epoch(doubt.LastEpoch).Rules == wire.CurrentRules || doubt.SuggestsTraining()
+		bound := d.Epoch(doubt.LastEpoch).Rules.Since(wire.Format5Rules) || doubt.SuggestsTraining()
 		if doubt.Closed && bound || d.wasLongBefore(doubt.LastEpoch) {
 			last = max(last, doubt.LastEpoch)
 		}
@@ -221,7 +221,7 @@ func (d departure) lastEpoch() uint64 {
 func (d departure) wasLongBefore(epoch uint64) bool {
 	p, e := d.Accord.TermsAt(epoch+1).Policy, d.Epoch(epoch)
 	usual := max(p.Epoch.Duration, p.Deadline.Duration+p.Overdue.Duration) + standing.ClockSpread
-	return p.Compute.Declared() && e.Rules == wire.CurrentRules && !e.Unverified && d.site.Left.Sub(e.Time) > usual
+	return p.Compute.Declared() && e.Rules.Since(wire.Format5Rules) && !e.Unverified && d.site.Left.Sub(e.Time) > usual
 }
 
 // ErrUnjudged means that it is too soon to say whether a site may leave.

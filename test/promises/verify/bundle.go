@@ -41,8 +41,8 @@ type Seal struct {
 	Entries        []Entry
 	Orders         []Order
 
-	time    uint64
-	current bool // it is under the rules of format 5
+	time                       uint64
+	sinceFormat5, sinceFormat6 bool // it is under the rules of that data format, or later ones
 }
 
 // A Record is what a challenge's proof shows of its lane.
@@ -218,8 +218,9 @@ func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
 	s.Epoch, s.Previous = r.u64(), r.hash()
 	hasOrders := s.Epoch >= 1<<63
-	s.current = s.Epoch&(1<<62) != 0
-	s.Epoch %= 1 << 62
+	s.sinceFormat5, s.sinceFormat6 = s.Epoch&(1<<62) != 0, s.Epoch&(1<<61) != 0
+	r.require(s.sinceFormat5 || !s.sinceFormat6, "a seal's rules are unknown")
+	s.Epoch %= 1 << 61
 	r.require(a.fits(s.Epoch, r.hash()), "a seal names other terms than the accord's")
 	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
 	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
@@ -416,7 +417,7 @@ func (a *Accord) answerSamples(s Seal, seed []byte) (answers, byWork uint64) {
 	}
 	n = max(n, scaled(t.samples, all.Exchanges, t.volume.Exchanges), scaled(t.samples, all.Bytes, t.volume.Bytes))
 	most := scaled(t.maxSamples, length, t.epoch)
-	if t.volumeSamples == 0 && s.current {
+	if t.volumeSamples == 0 && s.sinceFormat5 {
 		n, share := withShare(min(n, most))
 		byWork = min(max(share, scaled(t.samples, all.Work/48, t.volume.Exchanges)), most-n)
 		return n + byWork, byWork

@@ -193,7 +193,7 @@ func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used 
 			crash[i] += (e.extra[1+i] - min(e.extra[1+i], from.extra[1+i])) * min(t.crashBudget, 1)
 		}
 		ended := e.Closed
-		if seal.current {
+		if seal.sinceFormat5 {
 			counted := from.Size > 0 && !slices.Contains(previous.Latest, e.Lane)
 			ended = (ended || !slices.Contains(seal.Latest, e.Lane)) && !counted
 		}
