@@ -122,6 +122,9 @@ type Exchange struct {
 	// Date is the day on which the tap admitted the request. Some chat templates tell the model today's date,
 	// and an engine must give them this one, or its answer could not be replayed tomorrow.
 	Date Date
+	// Legacy marks an exchange that a release of data format 5 or earlier committed. It is hashed, opened and replayed as
+	// that release did, since checkers may have voted on it already. No tap makes one.
+	Legacy bool
 	Request
 
 	// Profile is the digest of the profile that must answer. The tap chooses it, since only the tap knows on which side of an
@@ -149,9 +152,23 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.U64(&x.Number)
 	c.Fixed(x.TextSalt[:])
 	c.Fixed(x.MetaSalt[:])
-	c.U32((*uint32)(&x.Date))
+	date := x.markedDate()
+	c.U32(&date)
+	if c.Reading() {
+		x.Date, x.Legacy = Date(date&^notLegacy), date&notLegacy == 0
+	}
 	x.codeSettings(c)
 	c.Bytes(&x.Prompt)
+}
+
+// notLegacy is set in an exchange's encoded date, unless the exchange is Legacy.
+const notLegacy = 1 << 31
+
+func (x *Exchange) markedDate() uint32 {
+	if x.Legacy {
+		return uint32(x.Date)
+	}
+	return uint32(x.Date) | notLegacy
 }
 
 // Nonce returns a random value from the tap, which an engine must work into all the arithmetic that earns credit, if

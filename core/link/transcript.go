@@ -66,7 +66,7 @@ func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
 }
 
 func newMetadataHash(a *wire.Accord, x *Exchange) hashState {
-	return startHash(a.Domain("metadata"), x.MetaSalt[:], binary.BigEndian.AppendUint32(nil, uint32(x.Date)))
+	return startHash(a.Domain("metadata"), x.MetaSalt[:], binary.BigEndian.AppendUint32(nil, x.markedDate()))
 }
 
 // newTextHash returns a hash that has absorbed the salt and the request, and is ready for the answer's text.

@@ -9,6 +9,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -33,7 +35,7 @@ func (r tracedTask) floats() (all []float32) {
 }
 
 func traceTask(t *testing.T, s *Server, m *wire.Model, kind link.TaskKind, rest string) (r tracedTask, err error) {
-	x := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: kind}).Prompt([]byte(rest))}}
+	x := &link.Exchange{Legacy: true, Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: kind}).Prompt([]byte(rest))}}
 	r.trace, err = s.Replayer(m).Replay(t.Context(), x, make([]byte, 32), func(p *link.Piece) bool { r.Extend(p); return true })
 	return r, err
 }
@@ -106,15 +108,62 @@ func TestTheTraceOfHalfPrecisionNumbersNeedsAReplay(t *testing.T) {
 	knownbug.Shows(t, err, "needs no replay")
 }
 
-func TestTheTraceOfACountNeedsItsTokens(t *testing.T) {
+// The router passes on the request for a count, and no other.
+func TestACountIsReplayedBehindARouterThatGivesNoTokens(t *testing.T) {
+	t.Parallel()
+	direct := startLlama(t, enginetest.Config{})
+	m := describe(t, direct)
+	m.Accepts = append(m.Accepts, inference.HiddenBits) // as the profiles of data format 5 have
+	address, _ := url.Parse(direct.String())
+	proxy := httputil.NewSingleHostReverseProxy(address)
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/tokenize" || r.URL.Path == "/apply-template" {
+			http.NotFound(w, r)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer router.Close()
+	first, second := replayCount(t, direct, m), replayCount(t, mustServer(t, router.URL, Options{}), m)
+	if first.Usage != second.Usage || first.trace != second.trace {
+		t.Errorf("a checker behind the router counts %v, and would be called lazy by one that counts %v", second.Usage, first.Usage)
+	}
+}
+
+func TestACountIsReplayedThoughAProxyDropsItsTokens(t *testing.T) {
+	m := describe(t, oddRouter(t, true))
+	m.Accepts = append(m.Accepts, inference.HiddenBits)
+	with, without := replayCount(t, counting(t, `{"count":2,"tokens":[7,8]}`), m), replayCount(t, counting(t, `{"count":2}`), m)
+	if without.Usage.Prompt != 2 || with.trace != without.trace {
+		t.Errorf("it counts %v, or would be called lazy", without.Usage)
+	}
+}
+
+func replayCount(t *testing.T, s *Server, m *wire.Model) (r tracedTask) {
+	t.Helper()
+	x := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: link.Count}).Prompt([]byte("{" + probeChat))}}
+	var err error
+	r.trace, err = s.Replayer(m).Replay(t.Context(), x, make([]byte, 32), func(p *link.Piece) bool { r.Extend(p); return true })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// counting returns a vLLM that gives one response to every count.
+func counting(t *testing.T, response string) *Server {
+	mux := http.NewServeMux()
+	mux.Handle("GET /", respond(200, `{"data":[{"id":"m","owned_by":"vllm","max_model_len":100}]}`))
+	mux.Handle("POST /tokenize", respond(200, response))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return mustServer(t, server.URL, Options{})
+}
+
+func TestTheTraceOfALegacyCountNeedsItsTokens(t *testing.T) {
 	m := describe(t, oddRouter(t, true))
 	count := func(response string) (tracedTask, error) {
-		mux := http.NewServeMux()
-		mux.Handle("GET /", respond(200, `{"data":[{"id":"m","owned_by":"vllm","max_model_len":100}]}`))
-		mux.Handle("POST /tokenize", respond(200, response))
-		server := httptest.NewServer(mux)
-		defer server.Close()
-		return traceTask(t, mustServer(t, server.URL, Options{}), m, link.Count, "{"+probeChat)
+		return traceTask(t, counting(t, response), m, link.Count, "{"+probeChat)
 	}
 	honest, err := count(`{"count":2,"tokens":[7,8]}`)
 	if lazy, _ := count(`{"count":2,"tokens":[0,0]}`); err != nil || lazy.trace == honest.trace {

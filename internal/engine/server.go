@@ -496,8 +496,8 @@ func (t *target) replay(
 	}
 	traceOf := t.traceOfNumbers
 	if a.task.Kind == link.Count {
-		// Without metadata it is a known answer, which gateways must get through any router.
-		if len(metadata) == 0 || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
+		// A count asks nothing more of the engine, since a router may pass on nothing else. One without metadata is a known answer.
+		if !x.Legacy || len(metadata) == 0 || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
 			return a.state.traceSum(), nil
 		}
 		traceOf = t.traceOfCount

@@ -59,7 +59,7 @@ func (t *target) traceOfNumbers(ctx context.Context, replayed *answer) (trace wi
 	return replayed.state.traceSum(), nil
 }
 
-// traceOfCount returns the trace for a count, which hashes the ids of the tokens that were counted.
+// traceOfCount returns the trace for a [link.Exchange.Legacy] count, which hashes the ids of the tokens that were counted.
 func (t *target) traceOfCount(ctx context.Context, replayed *answer) (trace wire.Hash, err error) {
 	ids := replayed.counted
 	if d := dialects[t.model.Engine]; d.owner == "llamacpp" {

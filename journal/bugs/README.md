@@ -494,6 +494,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
 - [A checker could vote on embeddings, scores and counts without replaying them](numbers-need-no-replay.md)
+- [Counts of tokens got no verdict behind a router](counts-behind-a-router.md)
 - [An upgrade got an honest checker named as lazy](upgrade-changes-a-trace.md)
 - [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)
 - [Large openings jammed a slow link for good](large-openings-jam-a-slow-link.md)

@@ -10,4 +10,4 @@
 
 **Cost.** A vector's numbers differ from the engine's by up to 2^-23 of their size, and a score by 2^-15. An earlier profile must be made again to gain this. Replaying a count on llama.cpp takes two more requests, to `/apply-template` and `/tokenize`.
 
-**Test.** `TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed`, `TestTheTraceOfACountNeedsItsTokens`, `TestTwoLlamaServersAgreeOnTheTracesOfNumbers` and `TestAPrefixOfEmbeddingsHasATrace`.
+**Test.** `TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed`, `TestTheTraceOfALegacyCountNeedsItsTokens`, `TestTwoLlamaServersAgreeOnTheTracesOfNumbers` and `TestAPrefixOfEmbeddingsHasATrace`.

@@ -10,4 +10,4 @@
 
 **Cost.** Under an earlier profile, a checker can still skip those replays.
 
-**Test.** `TestTheTraceOfACountNeedsItsTokens` and `TestAPrefixOfEmbeddingsHasATrace`.
+**Test.** `TestTheTraceOfALegacyCountNeedsItsTokens` and `TestAPrefixOfEmbeddingsHasATrace`.
