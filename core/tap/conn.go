@@ -277,23 +277,27 @@ func (c *conn) dropIfSilent() {
 // calls. It is called like dropIfSilent.
 func (c *conn) dropIfStuck() {
 	c.stuck += heartbeatInterval
-	if !c.seedless.Load() || len(c.open) == len(c.seeds) {
+	if !c.seedless.Load() || !c.canMoveCalls() {
 		c.stuck = 0
-		return
+	} else if c.stuck > link.SilenceLimit {
+		c.drop(errors.New("the gateway cannot reach its vaults"))
 	}
+}
+
+// canMoveCalls reports whether clients are waiting on this connection, and other gateways could resume all their calls.
+// A cancelled exchange has no client. It stays open only because its gateway cannot store its end. The caller holds session.mu.
+func (c *conn) canMoveCalls() (waiting bool) {
 	for _, x := range c.open {
-		if x.isSeed() {
+		if x.isSeed() || x.cancelled != wire.Open {
 			continue
 		}
 		other := c.session.pickFor(x)
 		if x.request == nil || other == nil || other.refusing.Load() || other.lacksAll(x.profiles) {
-			c.stuck = 0
-			return
+			return false
 		}
+		waiting = true
 	}
-	if c.stuck > link.SilenceLimit {
-		c.drop(errors.New("the gateway cannot reach its vaults"))
-	}
+	return waiting
 }
 
 // mostlyWaiting reports whether most of the clients' exchanges, by a sample, have had no output for a second. The

@@ -51,11 +51,14 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 	}
 }
 
-// cancelLatecomers returns the exchanges that crossed the news of the vaults' failure.
+// cancelLatecomers returns the exchanges that crossed the news of the vaults' failure, unless another gateway will take them.
 // They end as the operator's refusals, since only its word shows that failure. Older ones wait for the vaults.
 func (c *conn) cancelLatecomers() (late []*exchange) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
+	if c.canMoveCalls() {
+		return nil
+	}
 	for _, x := range c.open {
 		if x.size == 0 && !x.isSeed() && time.Since(x.admitted) < 2*link.HeartbeatInterval {
 			x.cancelLocked(wire.Unavailable)

@@ -11,3 +11,13 @@
 **Cost.** Those calls count against the budgets, like any moved call.
 
 **Test.** `TestAGatewayThatCanStoreNothingLosesItsCalls`, in `test/link`.
+
+## It came back on a busy link
+
+**Found by** a stress test of availability. At 50 requests a second, three to eight calls got 503, and the other 19 to 50 stood still for 30 s.
+
+**Cause.** Two fixes met. A later one had the tap give up the calls that crossed the gateway's news, so that their clients could try elsewhere. A call that is given up frees its request, but stays open, since the gateway cannot store its end. The rule above then found a call that it could not resume, and kept the connection. A client that hung up did the same. The first test had one call, so it met neither.
+
+**Fix.** One function, `canMoveCalls`, now decides both. It passes over cancelled calls. While it holds, the latest calls are not given up either, but move with the rest.
+
+**Test.** `TestABusyGatewayThatLosesItsVaultsFailsNoCallAndHoldsNoneForLong`. Without the fix, 29 of its 200 calls failed, and one took 30 s.
