@@ -771,6 +771,9 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The console, reports and the webhook
 
+- [A dossier gave a wrong count of the violations outside its period](dossier-undercounts-violations-outside.md)
+- [A failed download was repeated for ever, and a list with the focus went stale](live-page-repeats-a-download.md)
+- [The Back button flipped a decision, and typed text was lost](back-button-flips-a-decision.md)
 - [An acknowledgement covered what came while it was being typed](acknowledgement-covers-the-unseen.md)
 - [Damage in the archive went unnoticed until the office restarted](archive-damage-unnoticed.md)
 - [The API gave a bound of zero when nothing had been checked](assurance-of-zero.md)

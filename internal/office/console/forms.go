@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -39,12 +40,14 @@ type draft struct {
 	ID           string `json:"id"` // see [cases.Note.ID]
 
 	Offered []string `json:"-"` // the items that a question's form had a box for
+	Draft   string   `json:"-"` // the key under which the browser keeps the form: see static/drafts.js
 }
 
 func draftIn(r *http.Request) draft {
 	d := draft{Author: r.PostFormValue("author"), Text: r.PostFormValue("text"), Due: r.PostFormValue("due")}
 	d.Items, d.Finding = r.PostForm["item"], r.PostFormValue("finding")
 	d.Offered, d.ID = r.PostForm["offered"], r.PostFormValue("note_id")
+	d.Draft = r.PostFormValue("draft")
 	_ = d.Reply.UnmarshalText([]byte(r.PostFormValue("reply"))) // Any but the latest reply's is refused later.
 	if outcome := r.PostFormValue("outcome"); outcome != "" {
 		d.Explained = new(outcome == "explained")
@@ -136,8 +139,17 @@ func (c *console) submit(kind string, save action) http.HandlerFunc {
 			c.render(w, q, refused.Status, "unsaved", q.unsaved(form{d, kind, r.URL.Path, c.user(r), refused.Message}))
 			return
 		}
-		http.Redirect(w, r, page.(string), http.StatusSeeOther)
+		http.Redirect(w, r, afterSaving(page.(string), d), http.StatusSeeOther)
 	}
+}
+
+// afterSaving returns the address of a page that also tells the browser to drop its copy of a saved draft.
+func afterSaving(page string, d draft) string {
+	if d.Draft == "" {
+		return page
+	}
+	path, fragment, hasFragment := strings.Cut(page, "#")
+	return path + "?saved=" + url.QueryEscape(d.Draft) + choose(hasFragment, "#"+fragment, "")
 }
 
 // unconfirmed puts an error from saving at the replicas into words.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"net/http"
@@ -82,7 +83,8 @@ func (c *console) guard(private http.Handler) http.HandlerFunc {
 			writeJSON(w, http.StatusUnauthorized, refusal{Message: "Send the console's token as a bearer token."})
 		case r.PostFormValue("text") != "":
 			const problem = "Your session had ended, so what you wrote was not saved."
-			c.askToSignIn(w, r, loginForm{Next: "/cases", Problem: problem, Unsaved: r.PostFormValue("text")})
+			page, _, _ := strings.Cut(r.PostFormValue("draft"), "#") // where the browser will put the form back
+			c.askToSignIn(w, r, loginForm{Next: cmp.Or(page, "/cases"), Problem: problem, Unsaved: r.PostFormValue("text")})
 		case r.Method == http.MethodPost:
 			c.askToSignIn(w, r, loginForm{Next: "/", Problem: "Your session had ended, so nothing was done."})
 		default:
@@ -128,7 +130,7 @@ func (c *console) askToSignIn(w http.ResponseWriter, r *http.Request, form login
 
 // ownPage matches the paths to which a login may redirect. It excludes any that a browser would treat
 // as another site, such as "//example.com".
-var ownPage = regexp.MustCompile(`^/([a-z?][\w/?=&.-]*)?$`)
+var ownPage = regexp.MustCompile(`^/([a-z?][\w/?=&.%:+-]*)?$`)
 
 func ownPageOrHome(path string) string {
 	if !ownPage.MatchString(path) {

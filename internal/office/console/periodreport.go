@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/typed"
 	"github.com/tapseal/tapseal/standing"
@@ -98,6 +99,7 @@ func NewPeriodReport(
 	a *wire.Accord, r *recount.Reading, s standing.Standing, from, to time.Time, outside []*evidence.Summary,
 ) *PeriodReport {
 	whole := newSnapshot(a, r)
+	whole.hasEveryViolation = len(outside) > 0
 	for _, e := range outside {
 		whole.findings = append(whole.findings, listFindings(a, &recount.Reading{Epochs: []*evidence.Summary{e}})...)
 	}
@@ -133,7 +135,7 @@ func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from
 	}
 	r.Failing, r.Cases = s.failing(standing.Range), NewCases(s.casesAbout(r.Findings), now)
 	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
-	r.Cautions = r.cautions(violationsOutside, s.Last())
+	r.Cautions = r.cautions(violationsOutside, s.hasEveryViolation || s.Range == ledger.EpochRange{}, s.Last())
 	if holes := s.Holes(); len(holes) > 0 {
 		r.Cautions = append(r.Cautions, "The record of "+recount.NameHoles(holes)+" cannot be read, and may hold violations.")
 	}
@@ -152,10 +154,14 @@ func (s *snapshot) casesAbout(findings []*Finding) []*evidence.Case {
 }
 
 // cautions returns a sentence for each way in which the report covers less than its dates suggest, and one for the
-// violations that a choice of dates leaves out. lastRead is the last epoch that was read.
-func (r *PeriodReport) cautions(violationsOutside int, lastRead uint64) []string {
+// violations that a choice of dates leaves out. counted is false if there may be more of those, in epochs that were not
+// read. lastRead is the last epoch that was.
+func (r *PeriodReport) cautions(violationsOutside int, counted bool, lastRead uint64) []string {
 	cautions := []string{}
-	if violationsOutside > 0 {
+	if violationsOutside > 0 && !counted {
+		cautions = append(cautions, "Outside this period, the record holds violations, which are left out here. "+
+			"They are not counted, since only part of the record was read.")
+	} else if violationsOutside > 0 {
 		cautions = append(cautions, fmt.Sprintf("Outside this period, the record holds %s of a violation. %s left out here.",
 			count(violationsOutside, "finding"), choose(violationsOutside == 1, "It is", "They are")))
 	}

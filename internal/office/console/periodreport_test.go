@@ -166,3 +166,24 @@ func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
 		t.Error("the file lacks its finding or its styles")
 	}
 }
+
+// A dossier has only the epochs that its period needs, so its count would differ from the console's.
+func TestAReportOfPartOfTheRecordDoesNotCountTheViolationsOutsideIt(t *testing.T) {
+	w := newWorld(100)
+	for _, i := range []int{9, 49} {
+		w.epochs[i].ByByte = evidence.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	}
+	c := w.freshConsole(t)
+	a, whole, from := c.self.Accord(), c.snapshot.Load().Reading, w.epochs[59].Time
+	part := *whole
+	part.Range.Skip, part.Epochs, part.Archived = 40, whole.Epochs[40:], max(whole.Archived-40, 0)
+	s := whole.StandingBetween(a, from, time.Time{}, "")
+	for want, r := range map[string]*PeriodReport{
+		"holds 2 findings": NewPeriodReport(a, &part, s, from, time.Time{}, whole.Epochs[9:10]),
+		"are not counted":  NewPeriodReport(a, &part, s, from, time.Time{}, nil),
+	} {
+		if !strings.Contains(r.Cautions[0], want) {
+			t.Errorf("the caution is %q, and should have %q", r.Cautions[0], want)
+		}
+	}
+}

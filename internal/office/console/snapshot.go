@@ -38,10 +38,12 @@ const ViolationsFile = "violations.v5"
 type snapshot struct {
 	*recount.Reading
 	findings []*Finding // from listFindings, newest first
+
+	hasEveryViolation bool // findings also has those of the epochs that the reading leaves out
 }
 
 func newSnapshot(a *wire.Accord, r *recount.Reading) *snapshot {
-	return &snapshot{r, listFindings(a, r)}
+	return &snapshot{Reading: r, findings: listFindings(a, r)}
 }
 
 // publish replaces the snapshot with one of a new reading, or of the same if that is nil, and returns it. It adds some

@@ -7,11 +7,11 @@ const page = document.body.dataset.live;
 const interval = 2000;
 const timeout = 10000;
 
-// inUse reports whether the reader is in a form, or has changed something in it.
-function inUse(form) {
+// isChanged reports whether the reader has entered something in a form. drafts.js keeps those that have words.
+function isChanged(form) {
   const fields = [...form.querySelectorAll("input, textarea")];
   const changed = (field) => field.value !== field.defaultValue || field.checked !== field.defaultChecked;
-  return form.contains(document.activeElement) || fields.some(changed);
+  return Boolean(form.elements.draft) || fields.some(changed);
 }
 
 function patch(old, fresh) {
@@ -21,7 +21,7 @@ function patch(old, fresh) {
     return;
   }
   if (old.nodeName === "FORM") { // never field by field, which could give a ticked box another meaning
-    if (!inUse(old)) old.replaceWith(fresh);
+    if (!old.contains(document.activeElement) && !isChanged(old)) old.replaceWith(fresh);
     return;
   }
   if (old.nodeName === "DETAILS" && (old.open || old.dataset.state === fresh.dataset.state)) fresh.open = old.open;
@@ -34,23 +34,51 @@ function patch(old, fresh) {
   olds.slice(freshes.length).forEach((node) => node.remove());
 }
 
+// selectorOf returns what identifies a link or a row's button, wherever it is, or else null.
+function selectorOf(element) {
+  const name = element.matches("main a") ? "href" : element.matches("main button[form]") ? "id" : null;
+  return name && `main ${element.localName}[${name}="${CSS.escape(element.getAttribute(name))}"]`;
+}
+
+function update(fresh) {
+  const focused = document.activeElement, selector = selectorOf(focused);
+  for (const id of ["live", "main"]) patch(document.getElementById(id), fresh.getElementById(id));
+  placeDrafts();
+  if (!selector) {
+    if (focused !== document.activeElement) focused.focus({ preventScroll: true }); // Its draft has moved.
+  } else if (selectorOf(document.activeElement) !== selector) { // New rows have pushed the old ones down.
+    document.activeElement.blur();
+    document.querySelector(selector)?.focus({ preventScroll: true });
+  }
+}
+
+// refresh returns false once the page has nothing more to wait for.
 async function refresh() {
   const response = await fetch(location.href, { signal: AbortSignal.timeout(timeout) });
-  if (response.status === 401 || (page === "error" && response.ok)) return location.reload();
-  if (!response.ok && page !== "error") throw new Error(response.statusText);
-  const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
-  // New rows push old ones down, so focus follows the link and not its position.
-  const href = document.activeElement.closest("main a")?.getAttribute("href");
-  for (const id of ["live", "main"]) patch(document.getElementById(id), fresh.getElementById(id));
-  if (href && document.activeElement.getAttribute("href") !== href) {
-    document.querySelector(`main a[href="${CSS.escape(href)}"]`)?.focus({ preventScroll: true });
+  const signedOut = response.status === 401;
+  if (page === "error" && response.ok && response.headers.has("Content-Disposition")) {
+    response.body.cancel(); // A reload would download the file, and leave this page to do so again.
+    document.getElementById("failed").hidden = true;
+    document.getElementById("ready").hidden = false;
+    return false;
   }
+  if (signedOut ? ![...document.forms].some(isChanged) : page === "error" && response.ok) {
+    location.reload();
+    return true;
+  }
+  document.getElementById("signed-out").hidden = !signedOut;
+  if (signedOut) return true;
+  if (!response.ok && page !== "error") throw new Error(response.statusText);
+  update(new DOMParser().parseFromString(await response.text(), "text/html"));
+  return true;
 }
 
 async function follow() {
   const began = performance.now();
   if (!document.hidden) {
-    document.getElementById("lost").hidden = await refresh().then(() => true, () => false);
+    const goesOn = await refresh().catch(() => null);
+    document.getElementById("lost").hidden = goesOn !== null;
+    if (goesOn === false) return;
   }
   // A report of years takes the office seconds.
   setTimeout(follow, page === "period-report" ? Math.max(interval, 4 * (performance.now() - began)) : interval);
