@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -80,6 +81,7 @@ type Call struct {
 	Shape   openai.Shape // of its task
 	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
 	Headers link.Headers // for the operator
+	Client  room.Client  // its key, and its address
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
 	Heavy   int          // 1 if its address has many bytes of open requests, and 2 if its key has
 

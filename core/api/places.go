@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -34,6 +35,14 @@ func addressOf(c net.Conn) uint64 {
 // keyOf never returns 0, which stands for all the keys of an address.
 func keyOf(h *link.Headers) uint64 {
 	return maphash.Comparable(clientSeed, [link.XAPIKey + 1]string(h[:])) | 1
+}
+
+// charged returns who is charged for the space that a call takes. p may be nil.
+func (p *place) charged() room.Client {
+	if p == nil {
+		return room.Client{}
+	}
+	return room.Client{Key: p.key ^ p.address, Group: p.address}
 }
 
 // places counts who holds the places of one kind. It is safe for concurrent use.

@@ -294,6 +294,9 @@ func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, dige
 			counters.AbortedBytes += uint64(wire.Padded(x.size))
 		}
 	}
+	if !x.isSeed() {
+		c.session.settleOpening(x)
+	}
 	if !x.isSeed() && reason == wire.OverAge {
 		c.session.counters.OverAge++
 	}

@@ -20,7 +20,7 @@
 //
 // resume.go moves it to another gateway, if its own is lost.
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
-// the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
+// the samples can cover, as openings.go does within the replicas' space. seeds.go hands out idle work, and says what credit an exchange earns.
 //
 // The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
@@ -104,6 +104,7 @@ type tap struct {
 	idleCredit, servedCredit, resumes atomic.Uint64 // since the tap started, for its metrics
 
 	rounding rounding // of what answers earn
+	openings openings
 
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
@@ -425,7 +426,9 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	if !t.sightings.Load().vouchFor(a, models.changes[model.Name], now) {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
-	if size := len(call.Request.Prompt); size > wire.SmallBody && !t.relay.TakePrompt(uint64(size)) {
+	prompt, metadata := len(call.Request.Prompt), wire.MaxMetadata(call.Request.MaxTokens, model.MetadataPerToken)
+	charged, fits := t.openings.admit(t.relay.Room(), call.Client, int64(prompt), int64(metadata))
+	if !fits {
 		return nil, t.turnAway(wire.ByClient, openai.ErrOverloaded)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Headers: call.Headers}
@@ -437,7 +440,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		call: call, session: s, profiles: profiles, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
-	x.soFar.Preamble = call.Bind(a)
+	x.soFar.Preamble, x.prompt, x.charged = call.Bind(a), uint32(prompt), charged
 	call.ReceiptSoFar, x.counts.model = x.receiptSoFar, &model.Profile
 	if request.Earns() {
 		x.earns = &model.Profile
@@ -446,6 +449,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 		x.scheduled = new(scheduled)
 	}
 	if err := s.admit(x, request, &model.Profile); err != nil {
+		s.settleOpening(x)
 		return nil, err
 	}
 	return x.cancel, nil

@@ -43,16 +43,17 @@ func (s *service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, 
 	reply.Prompt, reply.Unfetched = prompt, s.revealer.stopwatch.Unfetched(s.uptime())
 	reply.Progress.Pledging = s.guard.checkPledgeHeld(state) != nil
 	reply.LostOpening = s.losses.first(state.LastArchived())
-	reply.LongPrompt, reply.PromptRoom = s.promptLimits(state)
+	reply.OrdinaryOpening, reply.RoomBeyond = s.divideRoom(state)
 	return reply, nil
 }
 
-// promptLimits divides this replica's room for openings, so that clients' prompts cannot fill its disk. Half is for the
-// samples that are still to be opened, which gives the length up to which any number of prompts fit. The taps share the
-// other half, for longer ones.
-func (s *service) promptLimits(state rules.State) (long, room uint64) {
+// divideRoom divides this replica's room for openings, so that clients cannot fill its disk. Half is for the samples of the
+// epochs that can be opened at once, which gives a size at which all their openings fit. The taps share the other half,
+// for what exchanges have beyond that size.
+func (s *service) divideRoom(state rules.State) (ordinary, beyond uint64) {
 	p, half := s.progress(state), s.lanes.RoomForOpenings()/2
-	return half / max((p.Sealed+1-p.Settled)*p.samples, 1), half / uint64(max(len(state.Accord.LatestNames(wire.Tap)), 1))
+	epochs := min(p.Sealed+1-p.Settled, rules.InFlight)
+	return half / max(epochs*p.samples, 1), half / uint64(max(len(state.Accord.At(p.Sealed+1).LatestNames(wire.Tap)), 1))
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,

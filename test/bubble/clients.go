@@ -31,6 +31,9 @@ func Request(prompt string, tokens int, stream bool) string {
 // is invalid fails the test.
 func (c *Cluster) Post(to, body string) Answer { return c.post(c.t.Context(), to, "", body) }
 
+// PostAs is like Post, with a bearer token.
+func (c *Cluster) PostAs(key, to, body string) Answer { return c.post(c.t.Context(), to, key, body) }
+
 func (c *Cluster) post(ctx context.Context, to, key, body string) Answer {
 	a := Answer{Answer: harness.Answer{Request: []byte(body)}, Sent: time.Now()}
 	if n, ok := lastEntry(c.Accord(), to); ok {

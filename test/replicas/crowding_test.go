@@ -95,3 +95,43 @@ func TestOneClientsLongAnswersKeepNoOtherClientOut(t *testing.T) {
 		knownbug.Shows(t, broken, "status 503")
 	})
 }
+
+// Neither a prompt nor an answer is long enough to be counted by itself.
+func TestAClientIsChargedForItsAnswersOpenings(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--vaults=3", "--policy=probe=1000h")
+		c.leaveFree(reserve+2<<20, "replica")
+		time.Sleep(time.Second)
+		long := bubble.Request(strings.Repeat("a", 30<<10), 4000, false)
+		for i, key := range []string{"one", "one", "another"} {
+			if a := c.PostAs(key, "tap-0", long); a.Whole() == (i == 1) {
+				t.Errorf("request %d got status %d", i, a.Status)
+			}
+		}
+		if a := c.PostAs("one", "tap-0", bubble.Request("Hello", 5, false)); !a.Whole() {
+			t.Errorf("a request that cannot be long got status %d", a.Status)
+		}
+	})
+}
+
+func TestLongPromptsAreServedWhileNoOfficeDraws(t *testing.T) {
+	longUnderRace(t)
+	for name, size := range map[string]int{"ordinary": 200 << 10, "beyond that": 1 << 20} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--vaults=3", "--epoch=2s", "--samples=5", "--policy=probe=1000h")
+				c.leaveFree(reserve*3/2+8<<20, "replica")
+				c.Kill("office")
+				for i := range 30 {
+					if a := c.Post("tap-0", bubble.Request(fmt.Sprint(i, strings.Repeat("a", size)), 1, false)); !a.Whole() {
+						t.Fatalf("after %d epochs, a prompt got status %d", i, a.Status)
+					}
+					time.Sleep(2 * time.Second)
+				}
+				c.Restart("office")
+				c.WantClean()
+			})
+		})
+	}
+}

@@ -283,17 +283,17 @@ func (x *Epoch) GetStored() bool {
 }
 
 type StandByReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                                                                  // for the tap's next wire.Standby
-	Prompt        bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
-	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
-	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
-	LostOpening   uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived and needs an opening that is gone from every replica
-	LongPrompt    uint64                 `protobuf:"varint,7,opt,name=long_prompt,json=longPrompt,proto3" json:"long_prompt,omitempty"`                                                     // the disk could not hold every sample's opening if prompts were longer than this
-	PromptRoom    uint64                 `protobuf:"varint,8,opt,name=prompt_room,json=promptRoom,proto3" json:"prompt_room,omitempty"`                                                     // how many bytes of such prompts the tap may take until another epoch is settled
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Progress        *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Nonce           []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                                                                  // for the tap's next wire.Standby
+	Prompt          bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
+	Revealed        map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
+	Unfetched       bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
+	LostOpening     uint64                 `protobuf:"varint,6,opt,name=lost_opening,json=lostOpening,proto3" json:"lost_opening,omitempty"`                                                  // the oldest epoch that is not archived and needs an opening that is gone from every replica
+	OrdinaryOpening uint64                 `protobuf:"varint,7,opt,name=ordinary_opening,json=ordinaryOpening,proto3" json:"ordinary_opening,omitempty"`                                      // see relay.Room
+	RoomBeyond      uint64                 `protobuf:"varint,8,opt,name=room_beyond,json=roomBeyond,proto3" json:"room_beyond,omitempty"`                                                     // likewise
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StandByReply) Reset() {
@@ -368,16 +368,16 @@ func (x *StandByReply) GetLostOpening() uint64 {
 	return 0
 }
 
-func (x *StandByReply) GetLongPrompt() uint64 {
+func (x *StandByReply) GetOrdinaryOpening() uint64 {
 	if x != nil {
-		return x.LongPrompt
+		return x.OrdinaryOpening
 	}
 	return 0
 }
 
-func (x *StandByReply) GetPromptRoom() uint64 {
+func (x *StandByReply) GetRoomBeyond() uint64 {
 	if x != nil {
-		return x.PromptRoom
+		return x.RoomBeyond
 	}
 	return 0
 }
@@ -2197,18 +2197,17 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
 	"\vas_archived\x18\x0f \x01(\bR\n" +
 	"asArchived\x12\x16\n" +
-	"\x06stored\x18\x10 \x01(\bR\x06stored\"\xfc\x02\n" +
+	"\x06stored\x18\x10 \x01(\bR\x06stored\"\x86\x03\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06prompt\x18\x03 \x01(\bR\x06prompt\x12G\n" +
 	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x12\x1c\n" +
 	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x12!\n" +
-	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x12\x1f\n" +
-	"\vlong_prompt\x18\a \x01(\x04R\n" +
-	"longPrompt\x12\x1f\n" +
-	"\vprompt_room\x18\b \x01(\x04R\n" +
-	"promptRoom\x1a;\n" +
+	"\flost_opening\x18\x06 \x01(\x04R\vlostOpening\x12)\n" +
+	"\x10ordinary_opening\x18\a \x01(\x04R\x0fordinaryOpening\x12\x1f\n" +
+	"\vroom_beyond\x18\b \x01(\x04R\n" +
+	"roomBeyond\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\")\n" +

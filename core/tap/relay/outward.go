@@ -100,20 +100,6 @@ func (r *Relay) hasRoom(epoch uint64) bool {
 	return held < maxHeld && !(stuck && oldest <= epoch)
 }
 
-// TakePrompt reports whether the replicas have room for a prompt's opening, in case it is drawn, and if so counts it.
-func (r *Relay) TakePrompt(size uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.replies) < r.self.Accord().Majority() || r.majority(func(a reply) bool { return size <= a.LongPrompt }) {
-		return true
-	}
-	fits := r.majority(func(a reply) bool { return r.longPrompts+size <= a.PromptRoom })
-	if fits {
-		r.longPrompts += size
-	}
-	return fits
-}
-
 // timeToPost returns how long the bytes of the held openings may fairly take. The caller holds r.mu.
 func (r *Relay) timeToPost() time.Duration {
 	held := 0

@@ -2,7 +2,7 @@
 // reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
 // docs/internals/promises.md). The relay:
 //
-//   - follows the audit, by asking every replica on its own schedule (relay.go, duty.go);
+//   - follows the audit, by asking every replica on its own schedule (relay.go, duty.go, room.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
 //   - hands the vaults back what the gateways have said is stored (stored.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
@@ -42,6 +42,7 @@ type Relay struct {
 	checking chan struct{}         // a semaphore: one call's openings are checked at a time
 	failure  atomic.Pointer[error] // see Err
 	posted   atomic.Uint32         // the replica that last took openings, as in [quorum.Client.Preferred], with which the next epoch begins
+	room     atomic.Pointer[Room]
 	notes    notes
 	Memory   *quorum.Memory // the tap's, which its caller must run
 
@@ -61,7 +62,6 @@ type Relay struct {
 	heard    vaultCalls           // what it then found
 
 	vaultsWanted time.Time // when VaultsHeard was last called
-	longPrompts  uint64    // the bytes that TakePrompt has counted since an epoch was last settled
 
 	lost      map[wire.Hash]lostOpening // see restore.go
 	restoring int                       // the bytes of those that vaults have handed back
@@ -88,6 +88,7 @@ func New(self *node.Self) *Relay {
 		replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64]verdicts{},
 	}
 	r.failure.Store(new(error))
+	r.room.Store(&unknownRoom)
 	r.posted.Store(r.ledger.Preferred.Load())
 	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
 		return float64(r.statement().Offered)
@@ -260,14 +261,12 @@ func (r *Relay) learn(replica string, latest reply) {
 		return r.agreed(known, func(a reply) uint64 { return field(a.Progress) })
 	}
 	s := &r.status
-	if agreed(0, (*pb.Progress).GetSettled) > s.Settled {
-		r.longPrompts = 0
-	}
 	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
 	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
 	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
 	s.Frozen, s.Released = agreed(s.Frozen, (*pb.Progress).GetFrozen), agreed(s.Released, (*pb.Progress).GetReleased)
 	r.noteRollback()
+	r.noteRoom()
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
 	r.noteDuty()

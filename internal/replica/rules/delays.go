@@ -187,7 +187,7 @@ func (o *Observer) isAt(epoch uint64, st stage) bool {
 // timeDraw measures an epoch that has been free to be drawn for longer than the policy's Overdue. Time in which the
 // replicas would have refused the draw counts against nobody. That needs an earlier epoch that really lacks openings.
 func (o *Observer) timeDraw(s State, epoch uint64, e *observedEpoch, over bool) {
-	paced := (o.isAt(epoch-1, awaitingReveals) || o.isAt(epoch-inFlight, awaitingReveals)) && s.Now()-o.step < s.DrawHeldUntil(epoch)
+	paced := (o.isAt(epoch-1, awaitingReveals) || o.isAt(epoch-InFlight, awaitingReveals)) && s.Now()-o.step < s.DrawHeldUntil(epoch)
 	if paced || o.isAt(epoch-1, awaitingDraw) {
 		e.restart()
 		return
@@ -208,11 +208,11 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 		return
 	}
 	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
-	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
+	// An unsettled epoch delays the draw that comes InFlight epochs later (see [State.DrawHeldUntil]). So the sign of
 	// falling behind is that this later epoch has been waiting for its draw for longer than Overdue.
 	limit := window + 2*TickEvery // The draw and the opening are each noticed up to a tick late.
-	if held := epoch + inFlight; o.isAt(held, awaitingDraw) && o.now-o.epochs[held].publishedAt > policy.Overdue.Duration {
-		limit = min(limit, inFlight*policy.Epoch.Duration)
+	if held := epoch + InFlight; o.isAt(held, awaitingDraw) && o.now-o.epochs[held].publishedAt > policy.Overdue.Duration {
+		limit = min(limit, InFlight*policy.Epoch.Duration)
 	}
 	if e.waited > limit+awayAfter { // Taps need a moment to fetch a draw.
 		o.measure(s, inEpoch(evidence.RevealsOverdue, evidence.Inspection, epoch, e.waited, awaited), over)

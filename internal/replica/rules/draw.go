@@ -41,9 +41,9 @@ func (s State) AdmitDraw(d *wire.Draw) error {
 	return nil
 }
 
-// inFlight is how many epochs the vaults may be answering at once. If it were one, the vaults would
+// InFlight is how many epochs the vaults may be answering at once. If it were one, the vaults would
 // idle while the next epoch is proved and read, and short epochs could fall behind for that reason alone.
-const inFlight = 3
+const InFlight = 3
 
 // DrawHeldUntil returns the ledger time before which an epoch may not be drawn, because the vaults are busy with
 // earlier ones. Without this backpressure, an office that came back from an outage would start all the waiting epochs'
@@ -51,7 +51,7 @@ const inFlight = 3
 // 10, they are:
 //
 //   - Epoch 9, the previous one. It holds the draw for at most half an epoch's length after its own draw.
-//   - Epoch 7, which is inFlight epochs before. It holds the draw for as long as its openings keep coming.
+//   - Epoch 7, which is InFlight epochs before. It holds the draw for as long as its openings keep coming.
 //     It lets go after half an epoch's length with no opening, and in any case when its openings are due.
 //
 // So vaults that keep answering set the rate of draws, but vaults that withhold cannot stop them.
@@ -61,7 +61,7 @@ func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 	if s.Unrevealed(epoch-1) > 0 {
 		until = s.timeOf(drawTimes.at(epoch-1)) + halfEpoch
 	}
-	if old := epoch - inFlight; epoch > inFlight && s.Unrevealed(old) > 0 {
+	if old := epoch - InFlight; epoch > InFlight && s.Unrevealed(old) > 0 {
 		until = max(until, min(s.quietSince(old)+halfEpoch, s.dueAt(old)))
 	}
 	return until

@@ -113,7 +113,7 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 		{"never move the deadline", "deadline_example", "deadline.go", ", s.timeOf(openingTimes.at(epoch)))", ")"},
 		{"never stop service", "deadline_example", "deadline.go", "if s.quietSince(epoch) > overdue ||", "if"},
 		{"stop service for silence", "deadline_slow", "deadline.go", "if s.quietSince(epoch) > overdue", "if s.Now() > overdue"},
-		{"ignore draws that pile up", "deadline_slow", "delays.go", "limit = min(limit, inFlight*policy.Epoch.Duration)", ""},
+		{"ignore draws that pile up", "deadline_slow", "delays.go", "limit = min(limit, InFlight*policy.Epoch.Duration)", ""},
 		{"take a proposal for a slot that is decided", "deadline_races", "slots.go", "return slot.Epoch <= s.LastArchived() || slot.Number < next.Number", "return false"},
 		{"restart only the epoch's own window", "deadline_order", "reveals.go", "epoch > after && r.unrevealed > 0", "false"},
 		{"miss an epoch before an earlier one", "deadline_order", "lapse.go", "s.Deadline(epoch) {\n\t\t\tbreak", "s.Deadline(epoch) {\ncontinue"},
