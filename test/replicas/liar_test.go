@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/liar"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -62,7 +61,8 @@ func TestALiarsFalseBundlesStopNoLinkOnNearlyFullDisks(t *testing.T) {
 		c := start(t, shape{replicas: 4, taps: 1, smallDisks: true}, "--vaults=3", "--policy=probe=1000h")
 		c.Kill("office") // so that no epoch is archived meanwhile
 		c.storeJunk(lanes.Permanent)
-		knownbug.Shows(t, c.Ready("replica-1"), "the disk is full")
+		c.must(c.Ready("replica-1"))
+		c.Chat(1)
 	})
 }
 

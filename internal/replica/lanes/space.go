@@ -36,7 +36,15 @@ const (
 var ErrFull = errors.New("the disk is full but for the reserve that lets the audit finish")
 
 // space is a measurement of the disk.
-type space struct{ free, reserve uint64 }
+type space struct {
+	free, reserve uint64
+	// unnamed is the bytes of the bundles that no certificate names, if less than the reserve is free. A liar can store
+	// those, and they are deleted only once later epochs are archived. So they count as part of the reserve.
+	unnamed uint64
+}
+
+// full reports whether there is no room for new work.
+func (s *space) full() bool { return s.free+s.unnamed < s.reserve || !s.fits(oldestEpoch, 0) }
 
 // fits reports whether a write of the given priority and size may be made.
 func (s *space) fits(p priority, size int) bool { return s.free >= s.reserve*uint64(p)/8+uint64(size) }
@@ -50,16 +58,21 @@ func (inc *incarnation) measureSpace() error {
 	if err != nil {
 		return err
 	}
-	now := &space{free, min(reserve, total/8)}
+	now := &space{free: free, reserve: min(reserve, total/8)}
+	if now.full() && inc.Unnamed != nil && inc.blobs != nil {
+		for _, hash := range inc.Unnamed(Permanent, inc.blobs.List(Permanent)) {
+			now.unnamed += uint64(inc.blobs.Size(Permanent, hash))
+		}
+	}
 	was := inc.space.Swap(now)
-	if !now.fits(newWork, 0) && (was == nil || was.fits(newWork, 0)) {
+	if now.full() && (was == nil || !was.full()) {
 		inc.log.Error("taking no new work until the audit has freed some space", "problem", ErrFull, "free", free)
 	}
 	return nil
 }
 
 // full reports whether the disk had no room for new work when it was last measured.
-func (inc *incarnation) full() bool { return !inc.space.Load().fits(newWork, 0) }
+func (inc *incarnation) full() bool { return inc.space.Load().full() }
 
 // hasRoom measures the disk, and reports whether a write of the given priority and size may be made.
 func (inc *incarnation) hasRoom(p priority, size int) bool {
