@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -25,9 +22,8 @@ import (
 // so other nodes remind them of what a majority has signed (remind.go). A replica which finds that a majority knows
 // nothing of that marks its own store, and stops for good.
 //
-// That can only follow a cold start, in which too few replicas kept running to vouch for the disks. After one, a
-// replica counts in no majority until it has had the reminders that [rules.State.Awaited] names, and publishes no seal
-// until it has had those of [rules.State.AwaitedForSeal].
+// That can only follow a cold start, in which too few replicas kept running to vouch for the disks. Package recovery
+// says whom a replica then waits for.
 
 const lossRemedy = `if the accord is new, stop each replica, empty its data folder and run "tapseal genesis"; otherwise put back the replicas' own disks, ` +
 	`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
@@ -35,15 +31,12 @@ const lossRemedy = `if the accord is new, stop each replica, empty its data fold
 // A guard says whether this replica's disk can be trusted enough to count in a majority, and to publish.
 type guard struct {
 	*base
-	wait           atomic.Pointer[reminderWait]
-	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
-	allowCosigning func()
+	heard atomic.Pointer[hearing] // replaced at a cold start
 }
 
 func newGuard(b *base) *guard {
-	g := &guard{base: b, mayCosign: make(chan struct{})}
-	g.allowCosigning = sync.OnceFunc(func() { close(g.mayCosign) })
-	g.wait.Store(new(reminderWait))
+	g := &guard{base: b}
+	g.heard.Store(new(hearing))
 	return g
 }
 
@@ -62,12 +55,6 @@ func (g *guard) fitToKeepTime() error {
 		return lanes.ErrCatchingUp
 	}
 	return cmp.Or(g.halted(), g.lanes.HasRoom(lanes.Permanent))
-}
-
-// A reminderWait is what a replica has heard since its cold start, or since the process began.
-type reminderWait struct {
-	heard sync.Map                  // from each node that has found nothing missing, to its rules.Memory
-	since atomic.Pointer[time.Time] // when the replica could first take reminders, or nil
 }
 
 // checkNotRolledBack returns an error if the store records that it was found to be an old copy.
@@ -89,13 +76,6 @@ func (g *guard) lost() error {
 
 // halted is like lost, but also returns an error while this replica awaits reminders.
 func (g *guard) halted() error { return cmp.Or(g.lost(), g.checkReminded(g.local())) }
-
-func (g *guard) checkReminded(state rules.State) error {
-	if !state.AwaitsReminders() {
-		return nil
-	}
-	return fmt.Errorf("most replicas have restarted together, and their disks may be old copies: waiting to hear from %s", strings.Join(g.awaited(state), ", "))
-}
 
 // inheritColdNotes takes over, with its sources' history, what they have noted about that history. Otherwise replacing the disks one
 // at a time would make the replicas forget that it is in doubt.
@@ -128,48 +108,6 @@ func askColdNotes(ctx context.Context, replica pb.ReplicaClient) (notes rules.Co
 		return rules.ColdNotes{}, err
 	}
 	return notes, nil
-}
-
-// said returns what a node's last reminder has shown.
-func (w *reminderWait) said(name string) rules.Memory {
-	value, _ := w.heard.Load(name)
-	memory, _ := value.(rules.Memory)
-	return memory
-}
-
-func (w *reminderWait) waited() time.Duration {
-	if since := w.since.Load(); since != nil {
-		return time.Since(*since)
-	}
-	return 0
-}
-
-func (g *guard) awaited(state rules.State) []string {
-	wait := g.wait.Load()
-	return state.Awaited(wait.waited(), wait.said, g.laneSize)
-}
-
-func (g *guard) awaitedVaults(state rules.State) []string {
-	wait := g.wait.Load()
-	return state.AwaitedForSeal(wait.waited() >= rules.ReminderWait, wait.said)
-}
-
-// checkVaultsHeard returns an error while this replica may publish no seal, for want of some reminders.
-func (g *guard) checkVaultsHeard(state rules.State) error {
-	if !state.AwaitsVaults() {
-		return nil
-	}
-	return fmt.Errorf("most replicas have restarted together, so no epoch is sealed until they have heard from %s: "+
-		"start each, on an empty folder if its disk is lost", strings.Join(g.awaitedVaults(state), ", "))
-}
-
-func (g *guard) endWaitIfOver() {
-	if state := g.local(); state.AwaitsReminders() && len(g.awaited(state)) == 0 {
-		g.change(func(rules.State) kv.Txn { return rules.EndWait() })
-	}
-	if state := g.local(); state.AwaitsVaults() && len(g.awaitedVaults(state)) == 0 {
-		g.change(func(rules.State) kv.Txn { return rules.EndWaitForVaults() })
-	}
 }
 
 func (g *guard) recordRollback(why string) error {

@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -47,7 +48,6 @@ func newReminders(b *base, g *guard, c *copier) *reminders {
 func (r *reminders) start(t *tasks) {
 	t.repeat("awaiting reminders", rules.TickEvery, r.timeWait)
 	t.repeat("signing milestones", 0, r.signMilestones())
-	t.run(r.awaitReminder)
 	t.run(r.logLoss)
 	t.run(r.hintOffices)
 }
@@ -93,7 +93,7 @@ func (r *reminders) signMilestones() task {
 
 // Remind compares the store with what the caller remembers.
 func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, error) {
-	caller, wait, came := rpc.Caller(ctx), s.guard.wait.Load(), time.Now()
+	caller, wait, came := rpc.Caller(ctx), s.guard.heard.Load(), time.Now()
 	notice, word := s.reminders.notice.Load(), req.Tap
 	reminder, reply := new(wire.Reminder), new(pb.Reminded)
 	if len(req.Data) > 0 && canon.Decode(req.Data, reminder.Code) != nil || word != nil && caller.Role != wire.Tap ||
@@ -132,23 +132,19 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if err != nil || len(req.Data) == 0 {
 		return reply, toStatus(err)
 	}
-	s.guard.noteHeard(wait, caller.Name, rules.Memory{
+	s.guard.noteHeard(wait, caller.Name, recovery.Word{
 		Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
-		Witnessed: req.Witnessed, Pledge: req.Pledge,
+		Witnessed: req.Witnessed, Holds: req.Pledge,
 	})
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, came)
 		for _, vault := range s.self.Accord().LatestNames(wire.Vault) {
 			if slices.Contains(word.GetVaults(), vault) {
-				s.guard.noteHeard(wait, vault, rules.Memory{})
+				s.guard.noteHeard(wait, vault, recovery.Word{})
 			}
 		}
 	}
-	unheard := func(name string) bool { _, heard := wait.heard.Load(name); return !heard }
-	if caller.Role == wire.Office && !slices.ContainsFunc(s.self.Accord().LatestNames(wire.Office), unheard) {
-		s.guard.allowCosigning()
-	}
-	if req.Nonce != notice.nonce || s.local().AwaitsVaults() {
+	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() {
 		notice = nil
 	}
 	reply.Spares = s.listSpares(ctx, req, notice)
@@ -157,8 +153,8 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	}
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
-	reply.AwaitsVaults = state.AwaitsVaults() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
-	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.AwaitsVaults()
+	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
+	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.DoubtsItsDisk()
 	if state.Pledge() > req.Pledge && s.store.Sync() == nil {
 		reply.Pledge = state.Pledge()
 	}
@@ -166,9 +162,8 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 }
 
 // noteHeard notes that a node has found nothing missing.
-func (g *guard) noteHeard(wait *reminderWait, name string, memory rules.Memory) {
-	memory.Heard = true
-	if _, again := wait.heard.Swap(name, memory); !again {
+func (g *guard) noteHeard(heard *hearing, name string, word recovery.Word) {
+	if first := heard.note(name, word); first {
 		g.change(func(state rules.State) kv.Txn { return state.NoteReminder(name) })
 		g.endWaitIfOver()
 	}
@@ -251,10 +246,7 @@ func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uin
 }
 
 // confirmCurrent returns nil once somebody who would know has found nothing missing, after the call began: every
-// other replica, or else two of the office and the checkers. No draw can be made without two of those anyway.
-//
-// Replicas that were restored together with their memory take that for a pause, and have no cold start. Two of them
-// and one that was cut off would otherwise seal an epoch a second time, while the fourth is absent.
+// other replica, or else those whom [recovery.SealWithoutAReplica] waits for.
 func (r *reminders) confirmCurrent(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
@@ -265,15 +257,13 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 		copying.Go(func() error { _, err := r.copier.copyPeer(ctx, name, 0); return err })
 	}
 	go func() { copied <- copying.Wait() }()
-	inspectors := append(state.Accord.LatestNames(wire.Office), state.Accord.LatestNames(wire.Checker)...)
-	inspectors = slices.DeleteFunc(inspectors, func(name string) bool { return !state.HasReminded(name) })
-	for {
-		silent := slices.DeleteFunc(slices.Clone(inspectors), func(name string) bool {
-			at, ever := r.remindedAt.Load(name)
-			return ever && !at.(time.Time).Before(began)
-		})
-		heard := slices.DeleteFunc(slices.Clone(inspectors), func(name string) bool { return slices.Contains(silent, name) })
-		if state.Parties(inspectors) < 2 || state.Parties(heard) >= 2 || len(copied) > 0 && <-copied == nil {
+	for v := r.guard.view(state); ; {
+		for i := range v.Nodes {
+			at, ever := r.remindedAt.Load(v.Nodes[i].Name)
+			v.Nodes[i].Fresh = ever && !at.(time.Time).Before(began)
+		}
+		silent := recovery.Names(v.Waits(recovery.SealWithoutAReplica))
+		if len(silent) == 0 || len(copied) > 0 && <-copied == nil {
 			return nil
 		}
 		if !sleep.For(ctx, rules.TickEvery/20) {
@@ -285,7 +275,7 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 // noteColdStart is the hook by which the lane store reports one: see [lanes.Hooks]. The wait is saved, so that no restart ends it.
 func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64) error {
 	r.renewNotice(nil)
-	r.guard.wait.Store(new(reminderWait))
+	r.guard.heard.Store(new(hearing))
 	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes) })
 	r.guard.endWaitIfOver()
 	return r.store.Sync()
@@ -293,9 +283,10 @@ func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64) error {
 
 // timeWait is the task that ends the wait for reminders that do not come. Time counts once this replica could act on one.
 func (r *reminders) timeWait(ctx context.Context, state rules.State) error {
-	if wait := r.guard.wait.Load(); (state.AwaitsReminders() || state.AwaitsVaults()) && wait.since.Load() == nil {
+	heard := r.guard.heard.Load()
+	if _, begun := heard.waited(); !begun {
 		if _, err := r.copier.freshWhileHalted(ctx); err == nil {
-			wait.since.Store(new(time.Now()))
+			heard.begin()
 		}
 	}
 	r.guard.endWaitIfOver()
@@ -303,22 +294,6 @@ func (r *reminders) timeWait(ctx context.Context, state rules.State) error {
 		r.change(func(state rules.State) kv.Txn { return state.TidyColdNotes(r.laneSize) })
 	}
 	return nil
-}
-
-// awaitReminder lets cosigning begin even if the office sends no reminder. Cosigning is what publishes a seal, so after any start the
-// office first has [rules.ReminderWait], even if this replica has never heard of it.
-func (r *reminders) awaitReminder(ctx context.Context) {
-	for {
-		if _, err := r.copier.freshWhileHalted(ctx); err == nil {
-			break
-		}
-		if !sleep.For(ctx, rules.TickEvery/2) {
-			return
-		}
-	}
-	if sleep.For(ctx, rules.ReminderWait) {
-		r.guard.allowCosigning()
-	}
 }
 
 // logLoss logs an error whenever this replica learns of a loss, until ctx ends.

@@ -43,7 +43,7 @@ func (s *sealer) seal(ctx context.Context, state rules.State) error {
 		sleep.For(ctx, max(wait, time.Millisecond))
 		return nil
 	}
-	if err := s.guard.checkVaultsHeard(state); err != nil {
+	if err := s.guard.checkNoDoubt(state); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(state.Edges(), func(e rules.Edge) bool { return e.Fence }) {

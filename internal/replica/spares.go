@@ -8,9 +8,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // A reminder proves how far the seals had come, and nothing of the facts since. So the offices and the checkers get
@@ -21,7 +19,7 @@ import (
 // only after a cold start, since they pass no quota.
 func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares, error) {
 	caller := rpc.Caller(ctx)
-	if len(given.GetFacts()) > 0 && s.local().AwaitsVaults() {
+	if len(given.GetFacts()) > 0 && s.local().DoubtsItsDisk() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
 			return err != nil || !s.local().TakesSpare(f, caller.Role, s.guard.mayReveal(s.local()))
@@ -34,17 +32,6 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 		return nil, nil
 	}
 	return &pb.Spares{Cursor: s.cursorAt(0), Owed: true}, nil
-}
-
-// mayReveal reports whether this replica may endorse reveals. After a cold start it first hears every checker, or two
-// that kept running. Any verdict that it has forgotten has the vote of one of those, which brings its copy.
-func (g *guard) mayReveal(state rules.State) bool {
-	said := g.wait.Load().said
-	unsure := slices.DeleteFunc(state.Accord.LatestNames(wire.Checker), func(name string) bool {
-		return !state.AwaitsVaults() || !state.HasReminded(name) || said(name).KeptRunning
-	})
-	silent := slices.ContainsFunc(unsure, func(name string) bool { return !said(name).Heard })
-	return !state.AwaitsReminders() && (len(unsure) < 2 || !silent)
 }
 
 // listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -30,21 +31,21 @@ func TestAfterAColdStartASealWaitsForWhoeverMayRemember(t *testing.T) {
 	w.Open("tap-0")
 	w.Commit(w.State().NoteColdStart(nil))
 	w.Skip(2 * evidence.LongestPutOff)
-	awaited := func(odd string, its rules.Memory) []string {
-		return w.State().AwaitedForSeal(true, func(name string) rules.Memory {
+	awaited := func(odd string, its recovery.Word) []string {
+		return awaitedForSeal(w, func(name string) recovery.Word {
 			if name == odd {
 				return its
 			}
-			return rules.Memory{Heard: true, KeptRunning: name != "tap-0" && name != "office-0"}
+			return recovery.Word{Heard: true, KeptRunning: name != "tap-0" && name != "office-0"}
 		})
 	}
 	for _, name := range names {
-		if got := awaited(name, rules.Memory{}); !slices.Equal(got, []string{name}) {
+		if got := awaited(name, recovery.Word{}); !slices.Equal(got, []string{name}) {
 			t.Errorf("without %s, it waits for %v", name, got)
 		}
 	}
 	for witnessed, want := range map[uint64]int{0: 0, 1: 1, math.MaxUint64: 1} {
-		if got := awaited("office-0", rules.Memory{Heard: true, Witnessed: witnessed}); len(got) != want {
+		if got := awaited("office-0", recovery.Word{Heard: true, Witnessed: witnessed}); len(got) != want {
 			t.Errorf("with a witness of %d epochs, it waits for %v", witnessed, got)
 		}
 	}
@@ -54,8 +55,8 @@ func TestNoWitnessHoldsUpAnAccordsFirstStart(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Commit(w.State().NoteColdStart(nil))
 	w.Open("tap-0")
-	said := func(string) rules.Memory { return rules.Memory{Heard: true, Witnessed: 100_000} }
-	if got := w.State().AwaitedForSeal(true, said); len(got) > 0 {
+	said := func(string) recovery.Word { return recovery.Word{Heard: true, Witnessed: 100_000} }
+	if got := awaitedForSeal(w, said); len(got) > 0 {
 		t.Errorf("it waits for %v", got)
 	}
 }

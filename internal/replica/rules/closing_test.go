@@ -3,12 +3,14 @@ package rules_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -52,12 +54,12 @@ func TestVaultsThatStayAwayPutASealOffForADayInAll(t *testing.T) {
 	w.Commit(w.State().NoteReminder("vault-0"))
 	for range 2 {
 		w.Commit(w.State().NoteColdStart(nil))
-		if w.State().AwaitedVaults(true, nobody) == nil {
+		if awaitedVaults(w, nobody) == nil {
 			t.Fatal("it does not wait")
 		}
 		w.Skip(evidence.LongestPutOff/2 + time.Second)
 	}
-	if vaults := w.State().AwaitedVaults(true, nobody); len(vaults) > 0 {
+	if vaults := awaitedVaults(w, nobody); len(vaults) > 0 {
 		t.Errorf("it still waits for %v", vaults)
 	}
 }
@@ -65,7 +67,7 @@ func TestVaultsThatStayAwayPutASealOffForADayInAll(t *testing.T) {
 // If it waits for fewer, those are a bare majority, of which one must have been running at the last write.
 func TestASealWaitsForNoMoreVaultsThanAWriteDoes(t *testing.T) {
 	for n := 1; n < 40; n++ {
-		seal, write := rules.VaultsToHear(n), shard.CodesFor(n, false).Sturdiest.Quorum()
+		seal, write := recovery.VaultsToHear(n), shard.CodesFor(n, false).Sturdiest.Quorum()
 		if seal > write || seal < write && (seal+write <= n || seal != n/2+1) {
 			t.Errorf("of %d vaults, a seal needs %d and a write %d", n, seal, write)
 		}
@@ -87,8 +89,23 @@ func TestTheVaultsOfOneRackDoNotEndASealsWait(t *testing.T) {
 	w.Commit(w.State().NoteColdStart(nil))
 	for n, want := range map[int]bool{6: true, 7: true, 8: false} {
 		heard := func(name string) bool { return slices.Contains(vaults[:n], name) }
-		if waits := len(w.State().AwaitedVaults(true, heard)) > 0; waits != want {
+		if waits := len(awaitedVaults(w, heard)) > 0; waits != want {
 			t.Errorf("with one rack and %d other vaults heard, it waits: %t", n-6, waits)
 		}
 	}
+}
+
+// awaitedForSeal returns whom a seal waits for, once the brief waits are over.
+func awaitedForSeal(w *rulestest.World, said func(name string) recovery.Word) []string {
+	v := w.State().Recovery(said, func(wire.LaneID) uint64 { return 0 })
+	v.Waited = recovery.TapWait
+	return recovery.Names(v.Waits(recovery.Seal))
+}
+
+// awaitedVaults is like awaitedForSeal, if all the other nodes have kept running.
+func awaitedVaults(w *rulestest.World, heard func(vault string) bool) []string {
+	return awaitedForSeal(w, func(name string) recovery.Word {
+		isVault := strings.HasPrefix(name, "vault")
+		return recovery.Word{Heard: !isVault || heard(name), KeptRunning: !isVault}
+	})
 }

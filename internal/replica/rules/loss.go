@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
@@ -115,17 +114,10 @@ func RecordRollback(why string) kv.Txn { return put(lostKey.entry(why)) }
 // RolledBack reports whether the store is marked as an old copy, and why.
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }
 
-const (
-	// ReminderWait is how long a replica waits for every reminder. It cannot wait for ever, since the audit must go on while a node is down.
-	ReminderWait = 2 * time.Second
-	// tapWait is how long it waits for the first tap. Only taps know what was committed since the last seal, and nothing is served without one.
-	tapWait = 10 * time.Second
-)
-
 // NoteColdStart returns the change that makes this replica wait for reminders, and notes how far each tap's lanes then reached.
 func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
-	change.Put = slices.Concat(change.Put, s.awaitVaults(), s.awaitRecords())
+	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitRecords())
 	for _, tap := range s.Accord.LatestNames(wire.Tap) {
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
@@ -159,22 +151,6 @@ func EndWait() kv.Txn {
 // heard. If the accord has a history already, a second must not begin, and be remembered, before they can say so.
 func AwaitFounders() kv.Txn { return put(foundingKey.entry("")) }
 
-// awaitedFounders returns those of them that are silent. After a while three parties will do, as for an audit.
-func (s State) awaitedFounders(waited time.Duration, said func(name string) Memory) []string {
-	var heard, silent []string
-	for _, name := range append(s.Accord.LatestNames(wire.Office), s.Accord.LatestNames(wire.Checker)...) {
-		if said(name).Heard {
-			heard = append(heard, name)
-		} else {
-			silent = append(silent, name)
-		}
-	}
-	if waited >= ReminderWait && s.Parties(heard) >= 3 {
-		return nil
-	}
-	return silent
-}
-
 // NoteReminder returns the change after which this replica waits for the named node at a cold start.
 func (s State) NoteReminder(name string) kv.Txn {
 	if reminders.named(name).exists(s) {
@@ -185,60 +161,6 @@ func (s State) NoteReminder(name string) kv.Txn {
 
 // HasReminded reports whether a node has ever sent this replica a reminder, or for a vault, shown a tap one.
 func (s State) HasReminded(name string) bool { return reminders.named(name).exists(s) }
-
-// A Memory is what a node's reminder has shown. The zero value stands for a node that is silent.
-type Memory struct {
-	Heard     bool   // it has found nothing missing
-	Remembers bool   // it has not lost its disk
-	Epoch     uint64 // of the last seal that it knows
-	Pledge    uint64 // the highest [State.Pledge] that its process has had from this replica
-
-	Witnessed uint64 // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
-
-	KeptRunning bool // its process has heard from replicas that were in no doubt, so this comes from no old disk
-}
-
-// Awaited returns the nodes whose reminders this replica still waits for, or none if it may go on. It has waited so long since its
-// cold start, and said gives each node's reminder. size gives the size of a lane.
-//
-// It waits briefly for all who have ever reminded it. It then goes on without some of the office and the checkers, but only on the word of
-// two that remember something, since a node that has lost its disk finds nothing missing from any copy. Nor does one that was off when the
-// copy was made. So if only two answer, neither may lack more than the last seal, which may have come just before the stop.
-//
-// A tap cannot stand in for one of those, since it may have been off since before the disks were copied.
-func (s State) Awaited(waited time.Duration, said func(name string) Memory, size func(wire.LaneID) uint64) []string {
-	var taps, inspectors, remembering, current []string
-	tapsHeard := 0
-	for _, n := range s.Accord.LatestNodes {
-		m := said(n.Name)
-		switch id := (wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}); {
-		case !s.HasReminded(n.Name) || n.Role == wire.Vault:
-		case n.Role != wire.Tap && !m.Heard:
-			inspectors = append(inspectors, n.Name)
-		case n.Role != wire.Tap:
-			if m.Remembers {
-				remembering = append(remembering, n.Name)
-			}
-			if m.Remembers && m.Epoch+1 >= s.LastSealed() {
-				current = append(current, n.Name)
-			}
-		case m.Heard || !s.UnheardSinceColdStart(n.Name, size):
-			tapsHeard++
-		case s.IsOpen(id) && !s.HasGap(id):
-			taps = append(taps, n.Name)
-		}
-	}
-	if waited >= ReminderWait && (s.Parties(current) >= 2 || s.Parties(remembering) > 2) {
-		inspectors = nil
-	}
-	if foundingKey.exists(s) && s.LastSealed() == 0 && len(s.OpenLanes()) == 0 {
-		inspectors = s.awaitedFounders(waited, said)
-	}
-	if waited >= tapWait || waited >= ReminderWait && tapsHeard > 0 {
-		taps = nil
-	}
-	return append(inspectors, taps...)
-}
 
 // Parties counts some offices and checkers. The offices count as one, since one party runs them all.
 func (s State) Parties(names []string) int {
@@ -334,7 +256,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 
 // ColdNotes returns this replica's.
 func (s State) ColdNotes() *ColdNotes {
-	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.AwaitsVaults(), began: beganKey.get(s)}
+	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.DoubtsItsDisk(), began: beganKey.get(s)}
 	for _, node := range s.Accord.LatestNodes {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
@@ -376,7 +298,7 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		change.Put = append(change.Put, s.noteBegan(began[enough-1])...)
 	}
 	if len(slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !n.awaitsVaults })) >= enough {
-		change.Put = append(change.Put, s.awaitVaults()...)
+		change.Put = append(change.Put, s.beginDoubt()...)
 	}
 	for _, node := range s.Accord.LatestNodes {
 		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })

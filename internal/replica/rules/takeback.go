@@ -35,7 +35,7 @@ func (s State) AwaitRecordsOf(tap string) kv.Txn { return put(s.stamp(coldTap(ta
 // AwaitsRecords reports whether a tap may have records that the replicas have lost, and has yet to say.
 func (s State) AwaitsRecords(tap string) bool {
 	since := coldTap(tap)
-	patient := s.AwaitsVaults() || s.Now()-s.timeOf(since) < evidence.LongestPutOff
+	patient := s.DoubtsItsDisk() || s.Now()-s.timeOf(since) < evidence.LongestPutOff
 	return since.exists(s) && patient && slices.Contains(s.tapsInService(), tap)
 }
 

@@ -1,0 +1,154 @@
+// Package recovery says whom a replica waits for after a start, and why. It does no I/O.
+//
+// A disk that was put back from a copy looks like a sound one. While half of the replicas keep running, they make up
+// for that. If fewer did, the start is cold, and only other nodes can know that the disks have gone back. So each
+// [Action] waits until the nodes that might know better have been heard.
+//
+// Package replica fills in a [View], and asks it with [View.Waits]. rules.go has every rule, in one table.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// An Action is something that a replica would do.
+type Action uint8
+
+const (
+	// Serve is to count in majorities, so that taps can commit.
+	Serve Action = iota
+	// Reveal is to endorse a batch of reveals.
+	Reveal
+	// Seal is to propose or cosign a seal. Once nothing holds that up, the doubt from a cold start is over.
+	Seal
+	// SealWithoutAReplica is to propose a seal that lacks some replica's report.
+	SealWithoutAReplica
+	// Extend is to cosign a seal or an amendment, which make up the chain.
+	Extend
+	// Cosign is to let a cosignature leave the replica.
+	Cosign
+)
+
+// A Wait is one node that holds up an action.
+type Wait struct {
+	Node   string
+	Reason Reason
+}
+
+// A View is all that the rules look at.
+type View struct {
+	Notes
+	Nodes []Node // in the accord's order, without those that an amendment has retired, unless they are Retiring
+
+	// Waited is for how long the replica could have taken reminders, since its cold start or else since its start.
+	Waited time.Duration
+}
+
+// Notes are what the replica's disk says.
+type Notes struct {
+	Founding bool // it is a genesis, which has yet to hear the office and the checkers, and has no lane or seal
+	Halted   bool // it has had a cold start, and has not served since
+	InDoubt  bool // it has had a cold start, and a rollback is not ruled out
+	HasPast  bool // the ledger had a lane or a seal at that start
+
+	DoubtedFor time.Duration // in ledger time
+	Sealed     uint64        // the last epoch
+	Pledged    uint64        // what a node must hold before a cosignature leaves
+	Behind     bool          // a node has shown that the disk lacks something which the replica had synced
+}
+
+// A Node is one member of the accord, with what the replica knows of it.
+type Node struct {
+	Name string
+	Role wire.Role
+	Rack string
+
+	Known    bool // it has been heard at some time, and so may remember something
+	Retiring bool // a tap that is retired, but only from a later epoch
+	Serving  bool // a tap whose lane was live at the cold start
+	Resumed  bool // a tap that has written since then, or has no need to
+
+	Word
+}
+
+// A Word is what a node has said since the cold start. The zero value stands for a node that is silent.
+type Word struct {
+	Heard     bool   // it has found nothing missing
+	Remembers bool   // it has not lost its disk
+	Epoch     uint64 // of the last seal that it knows
+	Holds     uint64 // the highest pledge that it has from this replica
+
+	// KeptRunning says that its process has heard from replicas that were in no doubt, so that this comes from no old disk.
+	KeptRunning bool
+	// Fresh says that it was heard after the action was begun.
+	Fresh bool
+	// Witnessed is the most epochs that an office's outside witnesses hold, or the highest number while it asks them.
+	Witnessed uint64
+}
+
+// Waits returns the nodes that hold up an action, or none if the replica may go on. A node can have several reasons.
+// It is sometimes enough to hear only some of them.
+func (v *View) Waits(a Action) []Wait { return v.waitsBy(rules, a) }
+
+func (v *View) waitsBy(table []rule, a Action) (waits []Wait) {
+	for _, r := range table {
+		if slices.Contains(r.holdsUp, a) {
+			for _, name := range r.awaited(v) {
+				waits = append(waits, Wait{name, r.reason})
+			}
+		}
+	}
+	return waits
+}
+
+// Names returns the nodes of some waits, each once.
+func Names(waits []Wait) (names []string) {
+	for _, w := range waits {
+		if !slices.Contains(names, w.Node) {
+			names = append(names, w.Node)
+		}
+	}
+	return names
+}
+
+// A test picks nodes.
+type test func(*Node) bool
+
+func (v *View) names(such test) (names []string) {
+	for i := range v.Nodes {
+		if such(&v.Nodes[i]) {
+			names = append(names, v.Nodes[i].Name)
+		}
+	}
+	return names
+}
+
+func (v *View) any(such test) bool {
+	for i := range v.Nodes {
+		if such(&v.Nodes[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// parties counts such offices and checkers. The offices count as one, since one party runs them all.
+func (v *View) parties(such test) int {
+	offices, checkers := 0, 0
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Role == wire.Office && such(n) {
+			offices = 1
+		} else if n.Role == wire.Checker && such(n) {
+			checkers++
+		}
+	}
+	return offices + checkers
+}
+
+func (n *Node) inspects() bool { return n.Role == wire.Office || n.Role == wire.Checker }
+
+// isSilent reports whether the node may remember something, and has not said so.
+func (n *Node) isSilent() bool { return n.Known && !n.Heard }

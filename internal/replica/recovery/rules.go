@@ -1,0 +1,212 @@
+package recovery
+
+import (
+	"math"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// A Reason says which rule makes a replica wait for a node.
+type Reason uint8
+
+// Each is described at the method that applies its rule.
+const (
+	MayKnowAHistory Reason = iota + 1
+	MayKnowOfLaterEpochs
+	MayKeepRecords
+	MayKeepVerdicts
+	MayRememberASeal
+	MayKeepASeal
+	AsksWitnesses
+	WitnessIsAhead
+	MayKnowOfASnapshot
+	OfficeComesFirst
+	LacksThePledge
+)
+
+// IsAbsence reports whether the wait would end if the node merely ran, and could reach the replica.
+func (r Reason) IsAbsence() bool { return r != AsksWitnesses && r != WitnessIsAhead }
+
+type rule struct {
+	reason  Reason
+	holdsUp []Action
+	awaited func(*View) []string
+}
+
+var rules = []rule{
+	{MayKnowAHistory, []Action{Serve}, (*View).founders},
+	{MayKnowOfLaterEpochs, []Action{Serve}, (*View).inspectors},
+	{MayKeepRecords, []Action{Serve}, (*View).firstTap},
+	{MayKeepVerdicts, []Action{Reveal}, (*View).voters},
+	{MayRememberASeal, []Action{Seal}, (*View).everybody},
+	{MayKeepASeal, []Action{Seal}, (*View).mostVaults},
+	{AsksWitnesses, []Action{Seal}, (*View).askingOffices},
+	{WitnessIsAhead, []Action{Seal}, (*View).contradictedOffices},
+	{MayKnowOfASnapshot, []Action{SealWithoutAReplica}, (*View).twoParties},
+	{OfficeComesFirst, []Action{Extend}, (*View).offices},
+	{LacksThePledge, []Action{Cosign}, (*View).holders},
+}
+
+const (
+	// ReminderWait is how long a replica waits for nodes that it can do without. A running node is heard within that.
+	ReminderWait = 2 * time.Second
+	// TapWait is how long it waits for the first tap. Nothing is served without one.
+	TapWait = 10 * time.Second
+)
+
+// founders makes a genesis wait for the office and the checkers, of whom it has never heard. If the accord has a history
+// already, a second must not begin before they can say so. After a while three parties will do, as for an audit.
+func (v *View) founders() []string {
+	heard := func(n *Node) bool { return n.Heard }
+	if !v.Halted || !v.Founding || v.Waited >= ReminderWait && v.parties(heard) >= 3 {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.inspects() && !n.Heard })
+}
+
+// inspectors makes a replica wait briefly for every office and checker. It then goes on without some, but only on the
+// word of two parties that remember something, since a node that has lost its disk finds nothing missing from any copy.
+// Nor does one that was off when the copy was made. So if only two answer, neither may lack more than the last seal,
+// which may have come just before the stop.
+func (v *View) inspectors() []string {
+	remembers := func(n *Node) bool { return n.Known && n.Heard && n.Remembers }
+	current := func(n *Node) bool { return remembers(n) && n.Epoch+1 >= v.Sealed }
+	if !v.Halted || v.Founding || v.Waited >= ReminderWait && (v.parties(current) >= 2 || v.parties(remembers) > 2) {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.inspects() && n.isSilent() })
+}
+
+// firstTap makes a replica wait briefly for the taps that were serving, and longer for one of them. Only they know what
+// was committed since the last seal.
+func (v *View) firstTap() []string {
+	isTap := func(n *Node) bool { return n.Role == wire.Tap && n.Known && !n.Retiring }
+	heard := func(n *Node) bool { return isTap(n) && (n.Heard || n.Resumed) }
+	if !v.Halted || v.Waited >= TapWait || v.Waited >= ReminderWait && v.any(heard) {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return isTap(n) && !heard(n) && n.Serving })
+}
+
+// voters makes reveals wait for every checker, or for two that kept running. Any verdict that the replicas have forgotten
+// has the vote of one of those, which brings its copy.
+func (v *View) voters() []string {
+	unsure := func(n *Node) bool { return n.Role == wire.Checker && n.Known && !n.KeptRunning }
+	if !v.InDoubt || v.parties(unsure) < 2 {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return unsure(n) && !n.Heard })
+}
+
+// everybody makes a seal wait for every node, for ever. Any may be the only one that remembers a seal, since even those
+// that kept running may have been cut off from it. One that has lost its disk is heard once it starts on an empty folder.
+//
+// Taps and vaults are spared if no cosignature is forgotten. Vaults hear only through taps, so they are also spared if
+// every tap has kept running.
+func (v *View) everybody() []string {
+	if !v.InDoubt {
+		return nil
+	}
+	sparesTaps, sparesVaults := v.forgotNothing(), v.sparesVaults()
+	return v.names(func(n *Node) bool {
+		spared := n.Role == wire.Tap && sparesTaps || n.Role == wire.Vault && sparesVaults
+		return n.isSilent() && !n.Retiring && !spared
+	})
+}
+
+// forgotNothing reports whether the replica is sure to remember all that it has cosigned. Each pledge is held by an
+// office or a checker, or else by every tap. So all offices and checkers and one tap know of each, if they kept running.
+func (v *View) forgotNothing() bool {
+	unsure := func(n *Node) bool { return n.inspects() && (!n.KeptRunning || n.Epoch+1 < v.Sealed) }
+	tapRan := func(n *Node) bool { return n.Role == wire.Tap && !n.Retiring && n.KeptRunning }
+	return !v.Behind && v.any(tapRan) && !v.any(unsure)
+}
+
+func (v *View) everyTapRan() bool {
+	return !v.any(func(n *Node) bool { return n.Role == wire.Tap && !n.KeptRunning })
+}
+
+func (v *View) sparesVaults() bool { return v.forgotNothing() || v.everyTapRan() }
+
+// VaultsToHear returns for how many of so many vaults a seal waits: a majority, or as many as can confirm a write, if
+// that is fewer. Six of nine confirm nothing, but they can open what was served before, so its audit must go on.
+func VaultsToHear(vaults int) int { return min(vaults/2+1, max(2, min(vaults, 9)-2)) }
+
+// mostVaults makes a seal wait for vaults that [View.everybody] spares: briefly for all, and for a day for
+// [VaultsToHear]. The operator can thereby put off the seal, but then serves nothing either.
+func (v *View) mostVaults() []string {
+	if !v.InDoubt || !v.sparesVaults() || v.DoubtedFor >= evidence.LongestPutOff {
+		return nil
+	}
+	vaults, heard, places, inRack := 0, 0, 0, map[string]int{}
+	for _, n := range v.Nodes {
+		if n.Role != wire.Vault {
+			continue
+		}
+		vaults++
+		if n.Heard {
+			heard++
+		}
+		if n.Heard && n.Rack != "" && inRack[n.Rack] < wire.RackShards {
+			inRack[n.Rack]++
+			places++
+		}
+	}
+	enough := heard >= VaultsToHear(vaults)
+	if places > 0 { // With racks, five vaults can confirm a write, however many there are, but not those of one rack.
+		enough = 2*heard > vaults || places >= VaultsToHear(wire.WidestStripe)
+	}
+	if enough && v.Waited >= ReminderWait {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.Role == wire.Vault && n.isSilent() })
+}
+
+// askingOffices makes a seal wait until the offices have asked their outside witnesses. A witness cannot prove what it
+// says, so it does not hold up an accord's first start.
+func (v *View) askingOffices() []string {
+	return v.names(func(n *Node) bool { return v.InDoubt && v.HasPast && n.Witnessed == math.MaxUint64 })
+}
+
+// contradictedOffices makes a seal wait while an office's witness holds an epoch that the replicas lack.
+func (v *View) contradictedOffices() []string {
+	return v.names(func(n *Node) bool {
+		return v.InDoubt && v.HasPast && n.Witnessed > v.Sealed && n.Witnessed != math.MaxUint64
+	})
+}
+
+// twoParties makes a seal that lacks a replica's report wait until two of the office and the checkers have found nothing
+// missing. No draw can be made without two of those anyway.
+//
+// Replicas that were restored together with their memory take that for a pause, and have no cold start. Two of them
+// and one that was cut off would otherwise seal an epoch a second time, while the fourth is absent.
+func (v *View) twoParties() []string {
+	known := func(n *Node) bool { return n.Known }
+	if v.parties(known) < 2 || v.parties(func(n *Node) bool { return n.Known && n.Fresh }) >= 2 {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.inspects() && n.Known && !n.Fresh })
+}
+
+// offices gives the offices a moment after any start, even if the replica has never heard of them, since its disk may be
+// a copy from before it had.
+func (v *View) offices() []string {
+	return v.names(func(n *Node) bool { return v.Waited < ReminderWait && n.Role == wire.Office && !n.Heard })
+}
+
+// holders makes a cosignature wait until an office or a checker holds the replica's pledge, or else every tap does. A node
+// that is cut off from the replicas cannot tell that from their outage. Without pledges it could therefore never say that
+// they had decided nothing.
+//
+// If no office or checker was ever heard, none could vouch for this replica without first getting the pledge.
+func (v *View) holders() []string {
+	lacks := func(n *Node) bool { return n.Known && n.Holds < v.Pledged }
+	holds := func(n *Node) bool { return n.inspects() && n.Holds >= v.Pledged }
+	if v.any(holds) || !v.any(func(n *Node) bool { return n.Role == wire.Tap && lacks(n) }) ||
+		!v.any(func(n *Node) bool { return n.inspects() && n.Known }) {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return (n.inspects() || n.Role == wire.Tap) && lacks(n) })
+}
