@@ -966,7 +966,9 @@ type Ack struct {
 	// The oldest epoch that can still be opened, as far as the vault knows. See shard.Shard.Born.
 	OldestEpoch uint64 `protobuf:"varint,12,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
 	// About how many microseconds gateways have lately waited for this vault. They prefer the quicker vaults.
-	DelayMicros   uint32 `protobuf:"varint,13,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	DelayMicros uint32 `protobuf:"varint,13,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	// Set in the first Ack, and whenever it has changed.
+	Space         *Space `protobuf:"bytes,14,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,68 @@ func (x *Ack) GetDelayMicros() uint32 {
 	return 0
 }
 
+func (x *Ack) GetSpace() *Space {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// Space says how much of a vault is left to share out among clients.
+type Space struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many more bytes it can take before it is nearly full.
+	Free int64 `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
+	// The bytes of its shards.
+	Used          int64 `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Space) Reset() {
+	*x = Space{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Space) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Space) ProtoMessage() {}
+
+func (x *Space) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Space.ProtoReflect.Descriptor instead.
+func (*Space) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Space) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *Space) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded shard.Stream.
@@ -1103,7 +1167,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1179,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[16]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1192,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{16}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRequest) GetStream() []byte {
@@ -1162,7 +1226,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1238,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[17]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1251,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{17}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetRunId() uint64 {
@@ -1240,7 +1304,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1316,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[18]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1329,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{18}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InventoryRequest) GetFrom() *Cursor {
@@ -1308,7 +1372,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1384,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[19]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1397,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{19}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Watermark) GetTap() string {
@@ -1392,7 +1456,7 @@ type InventoryPage struct {
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1468,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[20]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1481,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{20}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InventoryPage) GetListing() []byte {
@@ -1537,7 +1601,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1613,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[21]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1626,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{21}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -1625,7 +1689,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1701,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[22]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1714,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{22}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Section) GetStream() []byte {
@@ -1700,7 +1764,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1776,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[23]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1789,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{23}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IndexEntry) GetStart() uint64 {
@@ -1907,7 +1971,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_extents\"\x81\x03\n" +
+	"\b_extents\"\xa5\x03\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tstands_in\x18\x14 \x01(\bR\bstandsIn\x12\x1a\n" +
 	"\brefilled\x18\x15 \x01(\bR\brefilled\x12\x16\n" +
@@ -1926,7 +1990,11 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"takesSeeds\x12\x18\n" +
 	"\arefused\x18\v \x03(\x04R\arefused\x12!\n" +
 	"\foldest_epoch\x18\f \x01(\x04R\voldestEpoch\x12!\n" +
-	"\fdelay_micros\x18\r \x01(\rR\vdelayMicros\"=\n" +
+	"\fdelay_micros\x18\r \x01(\rR\vdelayMicros\x12\"\n" +
+	"\x05space\x18\x0e \x01(\v2\f.vault.SpaceR\x05space\"/\n" +
+	"\x05Space\x12\x12\n" +
+	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\"=\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"\x8d\x01\n" +
@@ -2021,7 +2089,7 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*PacksRequest)(nil),     // 0: vault.PacksRequest
 	(*PackList)(nil),         // 1: vault.PackList
@@ -2039,15 +2107,16 @@ var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*DrawnReply)(nil),       // 13: vault.DrawnReply
 	(*Shards)(nil),           // 14: vault.Shards
 	(*Ack)(nil),              // 15: vault.Ack
-	(*ReadRequest)(nil),      // 16: vault.ReadRequest
-	(*Cursor)(nil),           // 17: vault.Cursor
-	(*InventoryRequest)(nil), // 18: vault.InventoryRequest
-	(*Watermark)(nil),        // 19: vault.Watermark
-	(*InventoryPage)(nil),    // 20: vault.InventoryPage
-	(*IndexHead)(nil),        // 21: vault.IndexHead
-	(*Section)(nil),          // 22: vault.Section
-	(*IndexEntry)(nil),       // 23: vault.IndexEntry
-	nil,                      // 24: vault.Shards.SourcesEntry
+	(*Space)(nil),            // 16: vault.Space
+	(*ReadRequest)(nil),      // 17: vault.ReadRequest
+	(*Cursor)(nil),           // 18: vault.Cursor
+	(*InventoryRequest)(nil), // 19: vault.InventoryRequest
+	(*Watermark)(nil),        // 20: vault.Watermark
+	(*InventoryPage)(nil),    // 21: vault.InventoryPage
+	(*IndexHead)(nil),        // 22: vault.IndexHead
+	(*Section)(nil),          // 23: vault.Section
+	(*IndexEntry)(nil),       // 24: vault.IndexEntry
+	nil,                      // 25: vault.Shards.SourcesEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	2,  // 0: vault.PackList.packs:type_name -> vault.Pack
@@ -2056,35 +2125,36 @@ var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	8,  // 3: vault.FailedReply.erased:type_name -> vault.KeptCase
 	5,  // 4: vault.EraseReply.erased:type_name -> vault.DrawnRequest
 	5,  // 5: vault.EraseReply.waiting:type_name -> vault.DrawnRequest
-	24, // 6: vault.Shards.sources:type_name -> vault.Shards.SourcesEntry
-	17, // 7: vault.InventoryRequest.from:type_name -> vault.Cursor
-	19, // 8: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	17, // 9: vault.InventoryPage.next:type_name -> vault.Cursor
-	19, // 10: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	23, // 11: vault.Section.entries:type_name -> vault.IndexEntry
-	14, // 12: vault.Vault.Write:input_type -> vault.Shards
-	16, // 13: vault.Vault.Read:input_type -> vault.ReadRequest
-	18, // 14: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	5,  // 15: vault.Vault.Drawn:input_type -> vault.DrawnRequest
-	9,  // 16: vault.Vault.Keep:input_type -> vault.KeepRequest
-	6,  // 17: vault.Vault.Failed:input_type -> vault.FailedRequest
-	11, // 18: vault.Vault.Erase:input_type -> vault.EraseRequest
-	3,  // 19: vault.Vault.Status:input_type -> vault.StatusRequest
-	0,  // 20: vault.Gateway.Packs:input_type -> vault.PacksRequest
-	15, // 21: vault.Vault.Write:output_type -> vault.Ack
-	14, // 22: vault.Vault.Read:output_type -> vault.Shards
-	20, // 23: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	13, // 24: vault.Vault.Drawn:output_type -> vault.DrawnReply
-	10, // 25: vault.Vault.Keep:output_type -> vault.KeepReply
-	7,  // 26: vault.Vault.Failed:output_type -> vault.FailedReply
-	12, // 27: vault.Vault.Erase:output_type -> vault.EraseReply
-	4,  // 28: vault.Vault.Status:output_type -> vault.StatusReply
-	1,  // 29: vault.Gateway.Packs:output_type -> vault.PackList
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	25, // 6: vault.Shards.sources:type_name -> vault.Shards.SourcesEntry
+	16, // 7: vault.Ack.space:type_name -> vault.Space
+	18, // 8: vault.InventoryRequest.from:type_name -> vault.Cursor
+	20, // 9: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	18, // 10: vault.InventoryPage.next:type_name -> vault.Cursor
+	20, // 11: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	24, // 12: vault.Section.entries:type_name -> vault.IndexEntry
+	14, // 13: vault.Vault.Write:input_type -> vault.Shards
+	17, // 14: vault.Vault.Read:input_type -> vault.ReadRequest
+	19, // 15: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	5,  // 16: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	9,  // 17: vault.Vault.Keep:input_type -> vault.KeepRequest
+	6,  // 18: vault.Vault.Failed:input_type -> vault.FailedRequest
+	11, // 19: vault.Vault.Erase:input_type -> vault.EraseRequest
+	3,  // 20: vault.Vault.Status:input_type -> vault.StatusRequest
+	0,  // 21: vault.Gateway.Packs:input_type -> vault.PacksRequest
+	15, // 22: vault.Vault.Write:output_type -> vault.Ack
+	14, // 23: vault.Vault.Read:output_type -> vault.Shards
+	21, // 24: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	13, // 25: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	10, // 26: vault.Vault.Keep:output_type -> vault.KeepReply
+	7,  // 27: vault.Vault.Failed:output_type -> vault.FailedReply
+	12, // 28: vault.Vault.Erase:output_type -> vault.EraseReply
+	4,  // 29: vault.Vault.Status:output_type -> vault.StatusReply
+	1,  // 30: vault.Gateway.Packs:output_type -> vault.PackList
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }
@@ -2100,7 +2170,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

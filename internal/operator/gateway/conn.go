@@ -92,6 +92,8 @@ type exchange struct {
 	isSeed     bool // nobody is waiting for its answer
 	divided    bool // see divide.go
 
+	beforeOutput func() // nil unless its request has yet to be retained; owned by the engine once that has started it
+
 	waiting []link.Piece // for later frames; see addByPrompt
 
 	// These are for a stream that a release schedule holds to its pace.
@@ -163,6 +165,10 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	embeds, unstreamed := link.Embeds(x.Prompt), !x.Stream && !e.isSeed
 	scheduledTask := x.Stream && link.HasTask(x.Prompt) && c.self.Accord().Limits().Schedule.On()
 	cancel := engine.Start(x, func(p *link.Piece) {
+		if e.beforeOutput != nil && retention.MayBeDrawn(p) {
+			e.beforeOutput()
+			e.beforeOutput = nil
+		}
 		if embeds && len(p.Text) > vectorsInRound {
 			c.addDivided(e, p, divideVectors, 1)
 		} else if unstreamed && len(p.Text) > vectorsInRound {
@@ -184,7 +190,7 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 // refusalFor returns the reason for refusing an exchange after an error. Clients can fill the vaults, or their queues,
 // so that is overload, and no fault of the operator's.
 func refusalFor(err error) wire.FinishReason {
-	if errors.Is(err, retention.ErrBacklog) || errors.Is(err, retention.ErrNearlyFull) {
+	if errors.Is(err, retention.ErrBacklog) || errors.Is(err, retention.ErrNearlyFull) || errors.Is(err, retention.ErrShare) {
 		return wire.Overloaded
 	}
 	return wire.Unavailable

@@ -39,7 +39,7 @@ func (c *conn) holdUntil(ctx context.Context, number uint64, write *retention.Co
 		if h.writes == 0 {
 			delete(c.holds, number)
 		}
-		if err != nil && refuse {
+		if err != nil && refuse && h.exchange != nil {
 			c.refuse(number, h.exchange, err)
 		}
 		if h.exchange == nil || c.pieceOf(number, h.exchange) != nil {

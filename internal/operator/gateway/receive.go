@@ -111,6 +111,10 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 	e.whole, e.perMetadata = true, c.paceOf(x)
 	c.mu.Unlock()
 
+	if c.writer.Doubts(x) {
+		c.startUnretained(ctx, x, e)
+		return
+	}
 	switch retained := c.writer.Request(x); {
 	case retained == nil:
 		c.line.join(c, waiter{
@@ -123,6 +127,17 @@ func (c *conn) retain(ctx context.Context, x *link.Exchange) {
 	default:
 		go c.start(x, e, retained.Wait(ctx))
 	}
+}
+
+// startUnretained starts a request that will probably get no output, and retains it only if it does.
+func (c *conn) startUnretained(ctx context.Context, x *link.Exchange, e *exchange) {
+	retain, err := c.writer.RequestLater(x)
+	e.beforeOutput = func() { c.holdUntil(ctx, x.Number, retain(), true) }
+	if err != nil || len(x.Prompt) > link.SliceSize {
+		go c.start(x, e, err)
+		return
+	}
+	c.line.join(c, waiter{start: func() { c.start(x, e, nil) }, shed: func() { c.shed(x, e) }})
 }
 
 // shed refuses a client's request that has waited too long. A seed is for another engine, and so is started.

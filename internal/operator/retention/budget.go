@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An allowance says how much text a gateway may store a second time for one purpose: one byte for so many that it
+// An allowance says how much text a gateway may store in addition for one purpose: one byte for so many that it
 // retains, and so many bytes a second. At most burst can be saved up.
 type allowance struct{ oneIn, rate, burst int64 }
 
@@ -37,4 +37,11 @@ func (b *budget) take(a allowance, size int, text int64) bool {
 	}
 	b.balance -= int64(size)
 	return true
+}
+
+// spend counts bytes that have been stored already. The debt stays small enough to be paid off in minutes.
+func (b *budget) spend(a allowance, size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.balance = max(b.balance-size, -a.burst)
 }

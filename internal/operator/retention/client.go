@@ -1,5 +1,5 @@
 // Package retention writes exchanges to the operator's vaults, and reads them back. For writing, read writer.go
-// first, and then large.go, segment.go, client.go, queue.go, hedge.go and silence.go.
+// first, and then large.go, segment.go, client.go, queue.go, hedge.go and silence.go. room.go shares out the space.
 // For reading, start with reader.go. Package shard defines the
 // words stream, segment, block, stripe and limit.
 //
@@ -85,6 +85,7 @@ type Client struct {
 	largeBytes       atomic.Int64 // the part of that which is of large requests
 
 	index    *chunk.Index
+	rations  rations
 	acks     *intake.Loop[struct{}] // reads all vaults' Acks on one thread
 	resolved atomic.Bool            // a write has had its outcome since that thread last looked
 
@@ -96,7 +97,7 @@ type Client struct {
 
 	// These are exported as metrics. See NewClientWithCode.
 	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes atomic.Int64
-	unshared, lateRecipes, unheardPeers                            atomic.Int64
+	unshared, lateRecipes, unheardPeers, overShare, doubtful       atomic.Int64
 }
 
 // NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
@@ -144,6 +145,8 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	counter("hedged_segments_total", "Segments whose waiting blocks were also written elsewhere, because their vaults were late.", &c.twins)
 	counter("failed_recipes_total", "Requests stored whole, since their recipes were refused or late.", &c.unshared)
 	counter("late_recipes_total", "Those of the failed recipes that were only late.", &c.lateRecipes)
+	counter("over_share_total", "Requests refused because their key or their link holds too much of the vaults.", &c.overShare)
+	counter("doubtful_requests_total", "Requests that were to be stored only once answered, since too many get no output.", &c.doubtful)
 	counter("text_bytes_total", "Prompt and answer text that was retained.", &c.textBytes)
 	counter("shard_bytes_total", "Shards made of that text and its metadata.", &c.shardBytes)
 	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {
@@ -176,6 +179,7 @@ func (c *Client) run() {
 		}
 		c.ring.Load().findLaggards()
 		c.updateRefusal()
+		c.updateRations()
 		c.pingQuietVaults()
 	}
 }

@@ -41,6 +41,7 @@ type largeWrite struct {
 	answer      link.Piece // so far; it has begun only in a renewal
 	first, last uint64     // the blocks that it may use
 	limit       uint64
+	renewal     bool // which has an allowance of its own, and is not charged to the client
 }
 
 // sizeUp decides whether a new request is retained on its own, and returns ErrBacklog if there is no room for it. Each
@@ -84,7 +85,7 @@ func sharer(x *link.Exchange) tenant.ID {
 // retainLarge retains an exchange on its own, in the background. The caller holds requestsMu.
 func (w *Writer) retainLarge(x *exchange) *Confirmation {
 	size, retained := int64(x.size()), new(sequence).add()
-	l := &largeWrite{Writer: w, exchange: x, answer: x.answer, first: w.bulkBlock, limit: w.bound.Load()}
+	l := &largeWrite{Writer: w, exchange: x, answer: x.answer, first: w.bulkBlock, limit: w.bound.Load(), renewal: x.renewedAs > 0}
 	w.bulkBlock += uint64(max(1, (size+blockSize-1)/blockSize))
 	l.last = w.bulkBlock - 1
 	x.at, x.retained = origin{Kind: shard.Bulk, Block: l.last}, retained
@@ -111,10 +112,16 @@ func (l *largeWrite) run(size int64) error {
 	}
 	recipe := l.writeRecipe(id)
 	queued()
+	saved := 0
+	if !l.renewal {
+		saved = len(l.exchange.request.Prompt) - recipe.newBytes()
+	}
+	c.rations.charge(l.exchange.client, -saved)
 	if !recipe.awaitOrGiveUp(int(size)) {
 		return l.finish(recipe)
 	}
 	c.unshared.Add(1)
+	c.rations.charge(l.exchange.client, saved)
 	c.addUnconfirmed(true, size)
 	whole := l.writeWhole()
 	queued()
@@ -218,6 +225,14 @@ func (l *largeWrite) writeRecipe(id tenant.ID) *recipeWrite {
 		c.flushLarge()
 	}
 	return r
+}
+
+// newBytes returns how much of the text the vaults did not have yet.
+func (r *recipeWrite) newBytes() (n int) {
+	for _, pack := range r.New {
+		n += len(pack.Text)
+	}
+	return n
 }
 
 func lowestBorn(packs []*chunk.Pack) (lowest uint64) {

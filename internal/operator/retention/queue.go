@@ -108,6 +108,7 @@ type vaultQueue struct {
 	lagging     atomic.Bool   // see findLaggards
 	oldestEpoch atomic.Uint64 // as in its last Ack
 	delayMicros atomic.Uint32 // likewise
+	free, used  atomic.Int64  // likewise
 	// Each vault has a second queue, with a stream of its own, so that no frame waits behind a large request.
 	large *vaultQueue // nil in that second queue
 
@@ -284,6 +285,10 @@ func (v *vaultQueue) runStream() error {
 		v.standsIn.Store(ack.StandsIn)
 		v.oldestEpoch.Store(ack.OldestEpoch)
 		v.delayMicros.Store(ack.DelayMicros)
+		if space := ack.Space; space != nil {
+			v.free.Store(space.Free)
+			v.used.Store(space.Used)
+		}
 		if first := ack.Key != 0; first && !slices.Contains(append(ack.OtherKeys, ack.Key), v.client.key) {
 			return errOtherKey
 		} else if first {

@@ -39,7 +39,7 @@ func (w *Writer) Renew(below uint64) (begun map[uint64]*Confirmation, done *Conf
 	var due []*exchange
 	size, all := 0, true
 	for _, x := range w.open {
-		if retained := x.at.Kind != shard.Frames || x.at.Block > 0; !retained || max(x.number, x.renewedAs) >= below {
+		if !x.isRetained() || max(x.number, x.renewedAs) >= below {
 			continue
 		}
 		if size >= renewStep {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/room"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/chunk"
@@ -101,6 +102,7 @@ type Writer struct {
 // An exchange is the writer's state for one open exchange.
 type exchange struct {
 	number uint64
+	client room.Client
 	// at locates the exchange's request at first, and later its latest frame. It is zero if the request was not
 	// retained. Since shard.Frames is 0 and frames are numbered from 1, that reads as Kind == shard.Frames with Block
 	// == 0.
@@ -141,6 +143,9 @@ func (x *exchange) add(a *wire.Accord, p *link.Piece) {
 		x.copy.pending.Extend(p)
 	}
 }
+
+// isRetained reports whether the exchange's request has been written.
+func (x *exchange) isRetained() bool { return x.at.Kind != shard.Frames || x.at.Block > 0 }
 
 // size returns the bytes of the exchange's prompt and of its answer so far.
 func (x *exchange) size() int {
@@ -199,11 +204,8 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 			w.endRequests()
 		}
 	}
-	w.bound.Store(max(w.bound.Load(), request.Number+1))
-	x := &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
-	w.arrived = append(w.arrived, x)
-	large, backlog := w.client.sizeUp(request)
-	if err := cmp.Or(w.refusal(request), backlog); err != nil {
+	x, large, err := w.arrive(request, true)
+	if err != nil {
 		return resolvedWith(err)
 	}
 	w.client.textBytes.Add(int64(len(request.Prompt)))
@@ -223,6 +225,46 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 		w.endRequests()
 	}
 	return nil
+}
+
+// RequestLater is like Request, for one that will probably get no output (see room.go). It stores nothing yet. Unless
+// it returns an error, the gateway must call retain before any frame has output of the exchange, and treat the result
+// like that of Request.
+func (w *Writer) RequestLater(request *link.Exchange) (retain func() *Confirmation, _ error) {
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	w.client.doubtful.Add(1)
+	x, _, err := w.arrive(request, false)
+	return func() *Confirmation {
+		w.framesMu.Lock()
+		defer w.framesMu.Unlock()
+		w.requestsMu.Lock()
+		defer w.requestsMu.Unlock()
+		if w.isClosed() {
+			return resolvedWith(errClosed)
+		}
+		w.client.rations.charge(x.client, len(request.Prompt))
+		w.client.textBytes.Add(int64(len(request.Prompt)))
+		return w.retainLarge(x)
+	}, err
+}
+
+// arrive opens an exchange, and returns an error if it must be refused. Otherwise, if charge is set, it charges the
+// client for the prompt. The caller holds requestsMu.
+func (w *Writer) arrive(request *link.Exchange, charge bool) (x *exchange, large bool, _ error) {
+	w.bound.Store(max(w.bound.Load(), request.Number+1))
+	x = &exchange{number: request.Number, request: request, arrived: w.client.now.Load()}
+	w.arrived = append(w.arrived, x)
+	large, backlog := w.client.sizeUp(request)
+	if err := cmp.Or(w.refusal(request), backlog); err != nil || request.Idle() {
+		return x, large, err
+	}
+	x.client = w.clientOf(request)
+	err := w.client.rations.admit(x.client, len(request.Prompt), charge)
+	if err != nil {
+		w.client.overShare.Add(1)
+	}
+	return x, large, err
 }
 
 // refusal returns why the vaults cannot take a new request. While they are too few, a refusal would wait for them
@@ -274,6 +316,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.admitArrived()
 	if !slices.ContainsFunc(f.Pieces, w.hasOutput) {
 		for i := range f.Pieces {
+			w.client.rations.ended(w.open[f.Pieces[i].Exchange], 0)
 			delete(w.open, f.Pieces[i].Exchange)
 		}
 		if len(w.open) == 0 {
@@ -332,11 +375,16 @@ func (w *Writer) admitArrived() {
 // hasOutput reports whether p's exchange has had output, may still have some, or has results of idle work. Only such
 // an exchange can be drawn.
 func (w *Writer) hasOutput(p link.Piece) bool {
-	if p.Size() > 0 || p.Finish == wire.Open || p.Finish == wire.Worked {
+	if MayBeDrawn(&p) {
 		return true
 	}
 	x := w.open[p.Exchange]
 	return x != nil && x.answer.Size() > 0
+}
+
+// MayBeDrawn reports whether an exchange needs its request retained, if p is its first piece.
+func MayBeDrawn(p *link.Piece) bool {
+	return p.Size() > 0 || p.Finish == wire.Open || p.Finish == wire.Worked
 }
 
 // encode fills w.encoder with a frame of the segment that begins at frame start. It returns one more than the highest
@@ -375,12 +423,15 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		} else if t != nil {
 			t.remove(accord)
 		}
+		if p.Finish != wire.Open && x.last == nil {
+			w.client.rations.ended(x, int(x.answer.Size()+p.Size()))
+		}
 		if !w.hasOutput(*p) {
 			// The exchange cannot be drawn, and its request may not have been retained. But a reader that opens
 			// another piece of this frame needs the Merkle leaf of every piece. An empty origin makes the frame carry
 			// the exchange's transcript, from which that leaf can be computed.
 			x.at = origin{}
-		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
+		} else if !x.isRetained() {
 			return 0, errors.New("a frame has output for a request that was not retained")
 		}
 		if x.retained != nil && p.Size() > 0 && !x.answered.Load() {

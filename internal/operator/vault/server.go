@@ -56,6 +56,7 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
 	var lost []shard.Stream // as the gateway was last told
+	var left *vaultpb.Space // likewise
 	// Only this gateway may know that the vault's folder lacks something, so a provisional vault hears it out first.
 	var unheard atomic.Bool
 	unheard.Store(s.askedTaps != nil && s.provisional.Load())
@@ -90,10 +91,13 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 				ack.Lost = append(ack.Lost, stream.Append(nil))
 			}
 		}
+		if now := s.left.Load(); now != left {
+			left, ack.Space = now, now
+		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull || ack.OutOfSpace != last.OutOfSpace ||
 			ack.Withholding != last.Withholding || len(ack.Lost) > 0 || ack.OldestEpoch != last.OldestEpoch ||
 			ack.DelayMicros != last.DelayMicros || ack.StandsIn != last.StandsIn || ack.Refilled != last.Refilled ||
-			ack.TakesSeeds != last.TakesSeeds
+			ack.TakesSeeds != last.TakesSeeds || ack.Space != nil
 		if wanted := pinged.Swap(false); ctx.Err() == nil && (changed || wanted) {
 			if err := call.Send(ack); err != nil {
 				fail(err)

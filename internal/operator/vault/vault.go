@@ -96,9 +96,10 @@ type Vault struct {
 	copiesUnkept  atomic.Int64 // bytes of other vaults' cases that wait for the disk
 	revealing     func() bool  // whether it is handing in openings; nil if no revealer runs beside the vault
 
-	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
-	space   atomic.Int32  // a spaceState
-	refused atomic.Bool   // a write has failed since the last call of updateSpace
+	pruned  atomic.Uint64                 // the latest epoch for which pruning has finished
+	space   atomic.Int32                  // a spaceState
+	left    atomic.Pointer[vaultpb.Space] // replaced only when it changes
+	refused atomic.Bool                   // a write has failed since the last call of updateSpace
 
 	refilled   atomic.Bool // it has rebuilt shards while it was refilling
 	outOfSpace atomic.Bool // it is full, or soon will be
@@ -316,11 +317,17 @@ func (v *Vault) updateSpace() {
 	}
 	v.outOfSpace.Store(err == nil && free < min(total/8, 1<<30))
 	v.takesSeeds.Store(err == nil && free >= min(total/15, 384<<20))
+	margin := min(total/5, 2<<30)
+	step := max(total>>16, 1<<10) // so that a vault at rest has no news
+	left := &vaultpb.Space{Free: max(free-margin, 0) / step * step, Used: v.store.Stats().Bytes / step * step}
+	if was := v.left.Load(); was == nil || was.Free != left.Free || was.Used != left.Used {
+		v.left.Store(left)
+	}
 	now := hasSpace
 	switch refused := v.refused.Swap(false); {
 	case refused || err != nil || free < min(total/20, 256<<20):
 		now = full
-	case free < min(total/5, 2<<30):
+	case free < margin:
 		now = nearlyFull
 	}
 	if was := spaceState(v.space.Swap(int32(now))); now == nearlyFull && was == hasSpace {

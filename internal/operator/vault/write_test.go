@@ -178,8 +178,9 @@ func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
 		for range 72 { // 86% of each vault
 			number, refused := l.Ask(noise(50_000))
 			if refused != nil {
-				confirm(t, l.Send(l.Piece(number, "", wire.Unavailable)))
-				break
+				// No client's prompts may fill the vaults, but an answer that is under way can.
+				confirm(t, l.Send(l.Piece(number, "", wire.Unavailable), l.Piece(stream, string(noise(50_000)), wire.Open)))
+				continue
 			}
 			confirm(t, l.Send(l.Piece(number, "done", wire.Stop)))
 		}
