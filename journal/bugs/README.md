@@ -435,6 +435,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
 - [A liar's false bundles stopped the links for good](false-bundles-fill-the-reserve.md)
+- [An absent office made every link refuse long prompts](absent-office-refuses-long-prompts.md)
+- [A lying replica's false bundles stopped every link on nearly full disks](false-bundles-stop-the-links.md)
 - [One client's long prompts filled the replicas, and stopped every link](long-prompts-fill-the-replicas.md)
 - [With 150 taps, a link that restarted stayed down until the epoch ended](link-waits-for-the-epoch.md)
 - [Orders could make a seal too large, and so stop all sealing](orders-overfill-a-seal.md)
@@ -529,6 +531,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### Retaining and pruning text
 
 - [Losing audited data stopped all service for the whole hold](audited-loss-stopped-service-for-the-hold.md)
+- [A stranger with no key filled the vaults, and stopped every link](stranger-fills-the-vaults.md)
 - [Answers under way could fill the vaults, and the operator was blamed](clients-fill-vaults.md)
 - [A vault that kept crashing never freed text](crashes-kept-text.md)
 - [Vaults kept the text of failed samples for ever](failed-samples-kept-for-ever.md)
