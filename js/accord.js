@@ -137,14 +137,14 @@ export class Accord {
 
   /**
    * Throws unless the statement's signer has the role, and signed it with the key that it had in the epoch or a later one.
-   * A cosignature signs a message of its own, in place of its encoding.
+   * A cosignature signs a message of its own, in place of its encoding. It resolves to the key.
    */
   async verify(kind, statement, role, epoch, message = join([this.domain(kind), statement.signed])) {
     const inForce = this.#versions.findLastIndex((version) => version.from <= epoch);
     const nodes = this.#versions.slice(inForce).flatMap((version) => version.terms.nodes);
     const keys = nodes.filter((node) => node.name === statement.signer && node.role === role).map((node) => [hex(node.key), node.key]);
     for (const key of new Map(keys).values()) {
-      if (await signedBy(key, statement.signature, message)) return;
+      if (await signedBy(key, statement.signature, message)) return key;
     }
     throw new Error(`the ${kind} lacks a valid signature by "${statement.signer}" as ${role}`);
   }

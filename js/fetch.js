@@ -1,8 +1,9 @@
 // Wraps fetch, so that no byte of an answer gets through until a receipt has been verified for it.
 
-import { base64, fromUTF8, utf8 } from "./bytes.js";
+import { base64, equal, fromUTF8, utf8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
 import { checkCovers, checkPath, needless, refusalIn } from "./exchange.js";
+import { checkLeases } from "./lease.js";
 import { Finish, isComplete, parseReceipt, verifyRelease, verifyVouchers } from "./receipt.js";
 
 const receiptComment = ": tapseal-receipt ";
@@ -35,9 +36,9 @@ function withNonce(body) {
 
 /**
  * See Verifier.wrapFetch in index.d.ts. mayBeStolen judges a release's key by an accord, and asks the office if need
- * be. findSite resolves to the verifier of the site under whose accord a check passes. freshen keeps the accord recent.
+ * be. findSite resolves to the verifier of the site under whose accord a check passes. recheck fetches a site's accord again, and never rejects.
  */
-export function wrapFetch(verifier, { mayBeStolen, findSite, freshen }, { fetch = globalThis.fetch, onVerified } = {}) {
+export function wrapFetch(verifier, { mayBeStolen, findSite, recheck }, { fetch = globalThis.fetch, onVerified } = {}) {
   return async (input, init) => {
     const original = new Request(input, init);
     const body = withNonce(new Uint8Array(await original.arrayBuffer()));
@@ -47,8 +48,7 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, freshen }, { fetch 
     // A redirect could lead to the one path whose body is not checked, so none is followed.
     const { method, url } = original;
     const signal = init?.signal ?? input.signal;
-    await freshen();
-    const sent = new Date().toISOString().replace(/\.\d+/, "");
+    const sent = new Date(Date.now()).toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
     const isStolen = (site, release) => mayBeStolen(site, known ?? site.accord, release);
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
@@ -59,7 +59,8 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, freshen }, { fetch 
       // If the call itself failed, a library would take that for a network error, and send the prompt again.
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
-    const check = checkerFor(findSite, isStolen, { request: body, path: new URL(url).pathname, sent }, onVerified);
+    const leases = response.headers.get("Tapseal-Lease");
+    const check = checkerFor({ findSite, isStolen, recheck }, { request: body, path: new URL(url).pathname, sent, leases }, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
@@ -69,8 +70,9 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, freshen }, { fetch 
  * Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended.
  * isStolen goes by the accord that the verifier had when the request was sent. first is a stream's first receipt.
  */
-function checkerFor(findSite, isStolen, { request, path, sent }, onVerified) {
+function checkerFor({ findSite, isStolen, recheck }, { request, path, sent, leases }, onVerified) {
   let verifier;
+  let leased = new Uint8Array(); // the key whose leases have been checked; a stream may outlast them
   return async (body, receipt, last, first = receipt) => {
     if (!receipt) throw missingReceipt();
     const parsed = await orInvalid(() => parseReceipt(receipt));
@@ -78,15 +80,21 @@ function checkerFor(findSite, isStolen, { request, path, sent }, onVerified) {
     const { release, vouchers } = parsed;
     const needsOwn = vouchers.length > 0 || parsed.finish !== Finish.open;
     const verifySigners = async () => {
-      await verifyRelease(verifier.accord, release);
+      const key = await verifyRelease(verifier.accord, release);
       await verifyVouchers(verifier.accord, { release, vouchers: needsOwn ? vouchers : parseReceipt(first).vouchers });
+      return key;
     };
     // An amendment may have given a signer a new key. If that cannot be fetched, the error says that the key is unknown.
-    await verifySigners().catch(() => verifier.refresh().catch(() => {}).then(() => orInvalid(verifySigners)));
+    const key = await verifySigners().catch(() => verifier.refresh().catch(() => {}).then(() => orInvalid(verifySigners)));
     const ended = await orInvalid(() => {
       checkPath(path, parsed);
       return checkCovers(verifier.accord, request, body, parsed);
     });
+    if (!equal(key, leased)) {
+      const checkKey = () => checkLeases(verifier.accord, leases, release.signer, key, sent);
+      await checkKey().catch(() => recheck(verifier).then(() => orInvalid(checkKey))); // Replicas may have new keys.
+      leased = key;
+    }
     if (await isStolen(verifier, release)) {
       throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced or retired, and the office does not say that the answer is on record");
     }

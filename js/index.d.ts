@@ -17,8 +17,11 @@ export interface Exchange {
   signed_roster?: string;
 }
 
-/** Whether the record that a receipt promises exists. `missing` is concealment, unless the record may have been lost. */
-export type Status = "committed" | "sealed" | "expired" | "missing";
+/**
+ * Whether the record that a receipt promises exists. `missing` is concealment, unless the record may have been lost.
+ * `awaited` means that the replicas have restarted without the record, and its tap may yet send it again: ask later.
+ */
+export type Status = "committed" | "sealed" | "expired" | "missing" | "awaited";
 
 /** What a verified proof of inclusion shows. Both members are absent if there is none. */
 export interface Proved {
@@ -45,8 +48,9 @@ export class ReceiptError extends Error {
    * `earlier-accord`: a saved exchange was not checked, because a loss of the ledger has ended its accord.
    * `expired-early`: the office calls the receipt expired, but its answer is too new for that, so it may be forged.
    * `unproven`: a saved receipt has no proof, and its key has been replaced, so a thief may have made it since.
+   * `out-of-date`: replicas did not confirm a new answer's key within an hour of this machine's time. A clock is wrong, or the key is stolen.
    */
-  code: "missing" | "invalid" | "truncated" | "earlier-accord" | "expired-early" | "unproven";
+  code: "missing" | "invalid" | "truncated" | "earlier-accord" | "expired-early" | "unproven" | "out-of-date";
 }
 
 /** Checks receipts against one accord, and follows its amendments. It never sends text, or a receipt's salt, to the office. */

@@ -12,10 +12,9 @@ import { parseRoster } from "./roster.js";
 
 export { ReceiptError };
 
-const statuses = ["committed", "sealed", "expired", "missing"];
+const statuses = ["committed", "sealed", "expired", "missing", "awaited"];
 const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
-const [freshenEvery, freshenWithin] = [600_000, 2000]; // milliseconds
 const maxEarlier = 65; // bounds the work that a console can add to a check that fails
 const dateTime = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/; // RFC 3339
 
@@ -24,11 +23,8 @@ export class Verifier {
   #id;
   #accord;
   #earlier = []; // the accords before this one, by the console's word; they only ever change why a check fails
-  #retired = []; // taps, by the console's word; it only ever has their new answers looked up
   #rechecked = -Infinity; // when #recheck last began to ask
   #rechecking; // its promise
-  #freshened = Date.now(); // when #freshen last began to ask
-  #freshening; // its promise
   #roster; // undefined unless #id is that of a roster
   #sites; // then a verifier for each of its sites
   #site; // and in each of those, its entry
@@ -62,8 +58,7 @@ export class Verifier {
     if (!this.#console) return false;
     const served = await this.#call("accord", undefined, signal);
     if (served.roster) return this.#learnRoster(served.roster, served.accords).then(() => false);
-    const { accord, predecessor, earlier, stale, retired } = served;
-    this.#retired = Array.isArray(retired) ? retired : [];
+    const { accord, predecessor, earlier, stale } = served;
     this.#earlier = [predecessor, earlier].flat().filter(Boolean).slice(0, maxEarlier);
     await this.#learn(accord);
     return stale === true;
@@ -144,43 +139,19 @@ export class Verifier {
   wrapFetch(options) {
     expect(this.#accord || (this.#roster && this.#console), "wrapping fetch needs the accord, and so a console");
     const mayBeStolen = (site, known, release) => site.#mayBeStolen(known, release);
-    const findSite = async (covers) => {
-      const site = await this.#findSite(covers);
-      await site.#freshen();
-      return site;
-    };
-    return wrapFetch(this, { mayBeStolen, findSite, freshen: () => this.#freshen() }, options);
+    return wrapFetch(this, { mayBeStolen, findSite: (covers) => this.#findSite(covers), recheck: (site) => site.#recheck() }, options);
   }
 
-  /**
-   * Fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
-   * It waits only briefly, so that an absent console fails no request.
-   */
-  #freshen() {
-    // performance.now() stops in a suspended machine.
-    if (Math.abs(Date.now() - this.#freshened) >= freshenEvery) {
-      this.#freshened = Date.now();
-      let timer;
-      const late = new Promise((resolve) => (timer = setTimeout(resolve, freshenWithin)));
-      this.#freshening = Promise.race([this.#recheck(0), late]).then(() => clearTimeout(timer));
-    }
-    return this.#freshening;
-  }
-
+  /** A client that knows a key to be replaced need not wait for its leases to end. But the true tap may have answered as it was being cut off. */
   async #mayBeStolen(known, release) {
-    // The retirement of a tap that is no longer listed may have begun by now.
-    if (!this.#accord.listsTap(release.signer) && !this.#retired.includes(release.signer)) await this.#recheck(60_000);
-    const retired = this.#site?.left || this.#retired.includes(release.signer);
-    if (!retired && !(await known.keyWasReplaced(release))) return false;
+    if (!this.#site?.left && !(await known.keyWasReplaced(release))) return false;
     const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
-    if (!["committed", "sealed"].includes(answer?.receipts?.[0]?.status)) return true;
-    if (retired) await this.#recheck(5000); // It still records, so it may have been listed again.
-    return false;
+    return !["committed", "sealed"].includes(answer?.receipts?.[0]?.status);
   }
 
-  /** Asks the console which taps have retired, unless it has done so within some milliseconds. If that fails, its last word stands. */
-  #recheck(every) {
-    if (performance.now() - this.#rechecked >= every) {
+  /** Fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands. */
+  #recheck() {
+    if (performance.now() - this.#rechecked >= 1000) {
       this.#rechecked = performance.now();
       this.#rechecking = this.#refresh(AbortSignal.timeout(5000)).catch(() => {});
     }
@@ -302,7 +273,7 @@ export class Verifier {
     });
     if (checked.provedBy) return { ...checked, status: "sealed", exchange };
     const { release } = parseReceipt(exchange.receipt);
-    const asked = this.#call("receipts", { releases: [encodeRelease(release)], prove: true });
+    const asked = this.#call("receipts?partial", { releases: [encodeRelease(release)], prove: true });
     // The console of a site that has left may be gone, or be its successor's.
     if (this.#site?.left) await asked.catch(() => this.#checkKey(release));
     const { status, proof } = (await asked).receipts?.[0] ?? {};
@@ -336,7 +307,7 @@ export class Verifier {
     try {
       return await this.#callOnce(name, request, signal);
     } catch (error) {
-      if (this.#register) await this.#register.#recheck(1000);
+      if (this.#register) await this.#register.#recheck();
       if (this.#console === tried) throw error;
       return this.#callOnce(name, request, signal);
     }

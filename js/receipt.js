@@ -55,10 +55,10 @@ export function parseReceipt(text) {
 /** Returns a release as the office takes it. That is all of a receipt that ever leaves this machine. */
 export const encodeRelease = (release) => base64(join([["release".length], "release", release.encoded]));
 
-/** Throws unless the tap of the release's lane signed it, with any key that it has had. */
+/** Throws unless the tap of the release's lane signed it, with any key that it has had. It resolves to that key. */
 export async function verifyRelease(accord, release) {
   expect(release.lane.startsWith(`${release.signer}/`), `the release of lane ${release.lane} is signed by "${release.signer}"`);
-  await accord.verify("release", release, "tap", 0n);
+  return accord.verify("release", release, "tap", 0n);
 }
 
 /**

@@ -96,7 +96,6 @@ type servedAccord struct {
 	Predecessor wire.Hash   // the accord that it succeeded, if there is one
 	Earlier     []wire.Hash // those before that
 	Stale       bool        // the office cannot tell whether there are more amendments
-	Retired     []string    // the taps whose retirement has begun
 
 	// A register gives these instead.
 	Roster  []byte
@@ -115,7 +114,7 @@ func (c *Console) LookUp(ctx context.Context, releases []wire.Release) ([]Status
 func (c *Console) lookUp(ctx context.Context, releases []wire.Release, prove bool) (statuses []Status, _ error) {
 	path, most := "/receipts?partial", 256 // that the office takes at once
 	if prove {
-		path, most = "/receipts", 16
+		most = 16
 	}
 	for batch := range slices.Chunk(releases, most) {
 		var encoded [][]byte

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -64,13 +63,13 @@ func (v *Verifier) verifiersOf(sites []evidence.Site) (verifiers []*Verifier) {
 			verifiers = append(verifiers, v.sites[i])
 			continue
 		}
-		own := &Verifier{id: s.Accord, site: s, legacy: v.legacy, rechecking: make(chan struct{}, 1), freshened: time.Now()}
+		own := &Verifier{id: s.Accord, site: s, legacy: v.legacy, rechecking: make(chan struct{}, 1)}
 		if v.console != nil {
 			own.console, _ = NewConsole(s.Console, &v.console.client) // With no valid address, it works offline.
 		}
 		if own.console != nil {
 			own.console.moved = func(ctx context.Context) *Console {
-				v.recheck(ctx, time.Second)
+				v.recheck(ctx)
 				return v.Sites()[i].console
 			}
 		}

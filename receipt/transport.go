@@ -28,6 +28,8 @@ import (
 // [ErrInvalid]. It is not RoundTrip that fails, because client libraries take that for a network error. They would
 // send the prompt to the same place again, and hide the failure if a retry worked.
 //
+// An answer is also invalid unless replicas have confirmed its key within an hour, by this machine's clock: see [ErrOutOfDate].
+//
 // Refusals, /health and the list of models have no receipt, and pass unchecked. A refusal has an error status, or is
 // a stream with nothing but an error event.
 // A redirect, or any other status but 200, is not followed: it becomes a 200 whose body fails.
@@ -51,7 +53,6 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.Verifier.freshen(r.Context())
 	x := &arrival{
 		Transport: t, ctx: r.Context(), verifier: t.Verifier, known: t.Verifier.Accord(), sent: link.NewSent(request),
 		exchange: Exchange{Request: request, Path: r.URL.Path, Sent: time.Now().UTC().Truncate(time.Second)},
@@ -71,6 +72,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		response.Header = http.Header{"Content-Type": {"application/json"}}
 		return response, nil
 	}
+	x.leases = response.Header.Get(openai.LeaseHeader)
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
 		response.Body, response.ContentLength = newStream(x, response.Body), -1
 		response.Header.Del("Content-Length")
@@ -137,6 +139,8 @@ type arrival struct {
 	exchange Exchange     // its response is kept only for Verified
 	sent     link.Sent
 	last     *wire.Receipt // the latest that was checked
+	leases   string        // from the response's header
+	leased   wire.Key      // the key for which those have been checked
 }
 
 func (t *arrival) checkWhole(body []byte, receipt string) error {
@@ -167,16 +171,8 @@ func (t *arrival) check(more []byte, receipt, first string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if _, listed := t.verifier.Accord().LatestNode(r.Release.Lane.Tap); !listed && !t.verifier.hasRetired(r.Release.Lane.Tap) {
-		t.verifier.recheck(ctx, time.Minute) // Its retirement may have begun by now.
-	}
-	retired := t.verifier.hasRetired(r.Release.Lane.Tap)
-	ended := retired || t.known != nil && keyWasReplaced(t.known, &r.Release)
-	if ended && !t.verifier.isOnRecord(ctx, &r.Release) {
-		return fmt.Errorf("%w: its key has been replaced or retired, and the office does not say that the answer is on record", ErrInvalid)
-	}
-	if retired {
-		t.verifier.recheck(ctx, 5*time.Second) // It still records, so it may have been listed again.
+	if err := t.checkKey(&r.Release); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	t.last, t.exchange.Receipt = r, receipt
 	if t.Verified != nil {
@@ -209,6 +205,28 @@ func (t *arrival) checkReceipt(receipt, first string) (*wire.Receipt, error) {
 	return r, evidence.VerifyVouchers(&r.Release, vouched.Vouchers, t.verifier.Accord())
 }
 
+// checkKey checks that a verified release's key is in force. A stream may outlast its leases, which count from when it was asked for.
+func (t *arrival) checkKey(r *wire.Release) error {
+	if key := keyOf(t.verifier.Accord(), r); key != t.leased {
+		check := func() error { return checkLeases(t.verifier.Accord(), t.leases, r.Signer, key, t.exchange.Sent) }
+		err := check()
+		if errors.Is(err, errNotLeased) || errors.Is(err, ErrOutOfDate) { // Replicas may have new keys.
+			t.verifier.recheck(t.ctx)
+			err = check()
+		}
+		if err != nil {
+			return err
+		}
+		t.leased = key
+	}
+	// A client that knows better need not give a thief the rest of the hour. But the true tap may have answered as it was being cut off.
+	ended := t.verifier.HasLeft() || t.known != nil && keyWasReplaced(t.known, r)
+	if ended && !t.verifier.isOnRecord(t.ctx, r) {
+		return errors.New("its key has been replaced or retired, and the office does not say that the answer is on record")
+	}
+	return nil
+}
+
 // findSite replaces a roster's verifier with that of the site which gave a receipt for all that has come.
 func (t *arrival) findSite(response []byte, receipt string) error {
 	if t.verifier.Roster() == nil {
@@ -218,7 +236,6 @@ func (t *arrival) findSite(response []byte, receipt string) error {
 		return bodies.Covers(a, t.exchange.Request, response, receipt)
 	})
 	if err == nil {
-		site.freshen(t.ctx)
 		t.verifier, t.known = site, site.Accord()
 	}
 	return err
@@ -252,54 +269,18 @@ func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 	return false
 }
 
-func (v *Verifier) hasRetired(tap string) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.site.HasLeft() || slices.Contains(v.retired, tap)
-}
-
 // recheckWithin is the longest that an answer waits for [Verifier.recheck].
 const recheckWithin = 5 * time.Second
 
-// recheck asks the console which taps have retired, unless it has done so lately. If that fails, the console's last word stands.
-func (v *Verifier) recheck(ctx context.Context, every time.Duration) {
-	if v.console == nil {
-		return
-	}
+// recheck fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands.
+func (v *Verifier) recheck(ctx context.Context) {
 	v.rechecking <- struct{}{}
 	defer func() { <-v.rechecking }()
-	if time.Since(v.rechecked) >= every {
+	if time.Since(v.rechecked) >= time.Second {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recheckWithin) // Other requests rely on it too.
 		defer cancel()
 		_ = v.Refresh(ctx)
 		v.rechecked = time.Now()
-	}
-}
-
-const (
-	freshenEvery  = 10 * time.Minute
-	freshenWithin = 2 * time.Second
-)
-
-// freshen fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
-// It waits only briefly, so that an absent console fails no request.
-func (v *Verifier) freshen(ctx context.Context) {
-	v.mu.Lock()
-	if time.Since(v.freshened.Round(0)).Abs() >= freshenEvery { // The monotonic clock stops in a suspended machine.
-		waiting, done := context.WithTimeout(context.Background(), freshenWithin)
-		v.freshened, v.freshening = time.Now(), waiting.Done()
-		go func() {
-			defer done()
-			v.recheck(waiting, 0)
-		}()
-	}
-	freshening := v.freshening
-	v.mu.Unlock()
-	if freshening != nil {
-		select {
-		case <-freshening:
-		case <-ctx.Done():
-		}
 	}
 }
 

@@ -12,7 +12,7 @@
 // A valid receipt is the tap's promise that the answer was recorded. [Verifier.Prove] later asks the inspectors' office
 // for proof that the promise was kept, which can be saved and checked offline for ever.
 //
-// Read verifier.go first. transport.go and stream.go have the Transport, and console.go the calls to the office.
+// Read verifier.go first. transport.go, stream.go and lease.go have the Transport, and console.go the calls to the office.
 package receipt
 
 import (
@@ -58,8 +58,8 @@ type Config struct {
 	Console string
 
 	// AccordID pins the accord by its identity, 64 hexadecimal digits that never change. Get them from somebody whom
-	// you trust, and never from the operator. Then the console cannot make a false receipt pass,
-	// unless it hides that a stolen key was replaced. It is required, unless Accord is set.
+	// you trust, and never from the operator. Then the console cannot make a false receipt pass.
+	// It is required, unless Accord is set.
 	AccordID string
 
 	// Accord is a copy that you trust already. It pins the accord as AccordID does.
@@ -139,7 +139,6 @@ type Verifier struct {
 	bodies  *bodies.Verifier
 	learned []byte      // the last encoded accord that was accepted
 	earlier []wire.Hash // the accords before it, by its file or the console's word; they only change why a check fails
-	retired []string    // taps, by the console's word; it only ever has their new answers looked up
 
 	roster evidence.Roster // nil unless id is that of a roster
 	sites  []*Verifier     // one for each of its sites
@@ -147,16 +146,12 @@ type Verifier struct {
 
 	rechecking chan struct{} // has a value during [Verifier.recheck], and so guards rechecked
 	rechecked  time.Time
-
-	// These belong to [Verifier.freshen], and mu guards them.
-	freshened  time.Time
-	freshening <-chan struct{} // closed once requests need wait no longer
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
 // Given a copy of a roster, it fetches nothing until a receipt needs it.
 func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
-	v = &Verifier{legacy: c.CoversLegacy, rechecking: make(chan struct{}, 1), freshened: time.Now()}
+	v = &Verifier{legacy: c.CoversLegacy, rechecking: make(chan struct{}, 1)}
 	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == wire.Hash{}) {
 		return nil, errors.New("an accord's identity is 64 hexadecimal digits, as at the foot of the console's pages")
 	}
@@ -226,7 +221,6 @@ func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
 		return false, v.learnRoster(served.Roster, served.Accords)
 	}
 	v.mu.Lock()
-	v.retired = served.Retired
 	if served.Predecessor != (wire.Hash{}) {
 		v.earlier = append(served.Earlier[:min(len(served.Earlier), maxEarlier)], served.Predecessor)
 	}

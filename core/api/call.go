@@ -85,6 +85,9 @@ type Call struct {
 	Modest  bool         // another client has far more calls open, so a backend that is short of room should favour this one
 	Heavy   int          // 1 if its address has many bytes of open requests, and 2 if its key has
 
+	WantsLeases bool   // the client checks receipts, so the backend's Start should set Leases
+	Leases      string // for [openai.LeaseHeader]
+
 	// ReceiptSoFar, if the backend's Start sets it, returns a receipt for the text of the last Send that reported true.
 	// Any goroutine may call it, under mu, when a stream that lacks EveryRelease ends with an error.
 	ReceiptSoFar func() []byte
@@ -112,6 +115,7 @@ type output struct {
 	largest int           // the most bytes that one release has added to body
 	receipt string        // for the header of an unstreamed answer
 	usage   string        // likewise
+	leases  string        // for the header of any answer
 	refusal *openai.Error // if set, the whole response is this error, and no text was sent
 	last    bool          // the response ends with this part
 }
@@ -395,6 +399,7 @@ func (c *Call) take(reused []byte) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := c.output
+	out.leases = c.Leases
 	taken := len(out.body) - c.withheld
 	if cap(out.body) > 4<<10 && c.withheld == 0 { // an open stream should not hold a large buffer
 		c.output = output{}

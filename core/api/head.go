@@ -156,6 +156,9 @@ func (s *server) describe(headers []string, f form, first *output, stream bool) 
 	if first.receipt != "" {
 		headers = append(headers, openai.ReceiptHeader, first.receipt)
 	}
+	if first.leases != "" && first.refusal == nil {
+		headers = append(headers, openai.LeaseHeader, first.leases)
+	}
 	if first.usage != "" {
 		headers = append(headers, openai.UsageHeader, first.usage)
 	}

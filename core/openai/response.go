@@ -23,6 +23,8 @@ const (
 	// after each release of a stream, not only the last.
 	ReceiptsHeader = "Tapseal-Receipts"
 	EveryRelease   = "every-release"
+	// LeaseHeader holds [wire.Leases], in the response to any request that has ReceiptsHeader.
+	LeaseHeader = "Tapseal-Lease"
 
 	// ReceiptComment starts the line of a stream that has a receipt.
 	ReceiptComment = ": tapseal-receipt "

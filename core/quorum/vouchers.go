@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
@@ -16,20 +17,29 @@ type VouchedLane struct {
 	Tag      wire.LaneTag
 	Vouchers []wire.Signed
 	Claim    wire.LaneClaim
+
+	Leases wire.Leases // of the tap's key
+	Asked  time.Time   // for those
 }
 
-// OpenVouchedLane is like [Client.ClaimLane], and also has replicas vouch for the lane. If they do not, the next call makes
-// the same claim again.
+// OpenVouchedLane is like [Client.ClaimLane], and also has replicas vouch for the lane, and lease the tap its key. If they do
+// not, the next call makes the same claim again.
 func (c *Client) OpenVouchedLane(ctx context.Context) (VouchedLane, error) {
 	claim, err := c.ClaimLane(ctx)
 	if err != nil {
 		return VouchedLane{}, err
 	}
-	vouchers, err := c.vouchers(ctx, &claim)
+	lane := VouchedLane{ID: claim.Lane, Tag: claim.Tag(), Claim: claim, Asked: time.Now()}
+	leased := make(chan error)
+	var leases wire.Leases
+	go func() { leased <- c.Leases(ctx, func(first wire.Leases) bool { leases = first; return false }) }()
+	lane.Vouchers, err = c.vouchers(ctx, &claim)
+	err = cmp.Or(err, <-leased)
 	if err != nil {
 		c.refused.Store(&claim)
 	}
-	return VouchedLane{claim.Lane, claim.Tag(), vouchers, claim}, err
+	lane.Leases = leases
+	return lane, err
 }
 
 // vouchers returns the first replicas' vouchers for a claim that a majority has saved.

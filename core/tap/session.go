@@ -51,6 +51,7 @@ type session struct {
 	id          wire.LaneID
 	tag         wire.LaneTag
 	vouchers    []wire.Signed
+	leases      atomic.Pointer[heldLeases]
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
@@ -149,6 +150,8 @@ func (t *tap) newSession(ctx context.Context, lane quorum.VouchedLane) *session 
 	id := lane.ID
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
 	s.tag, s.vouchers, s.owners = lane.Tag, lane.Vouchers, map[string]string{}
+	s.leases.Store(&heldLeases{lane.Leases.Header(), lane.Asked})
+	s.connections.Go(func() { s.keepLeases(ctx) })
 	// If the replicas and this tap have gone back to old disks, the lane's number may have been used before. The vaults would then
 	// mix the frames of the two, were their connections numbered alike.
 	s.connBase = rand.Uint32N(1 << 27)

@@ -18,7 +18,7 @@
 //   - release.go waits for the replicas, and hands the text to the client;
 //   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
-// resume.go moves it to another gateway, if its own is lost.
+// resume.go moves it to another gateway, if its own is lost. leases.go shows its client that the tap's key is in force.
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
 // the samples can cover, as openings.go does within the replicas' space. seeds.go hands out idle work, and says what credit an exchange earns.
 //
@@ -413,6 +413,12 @@ func (t *tap) Start(call *api.Call) (cancel func(wire.FinishReason), err error) 
 func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason), err error) {
 	if t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
+	}
+	if call.WantsLeases {
+		call.Leases = s.leaseHeader()
+		if call.Leases == "" {
+			return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
+		}
 	}
 	// The quota may have filled while the request was uploaded. The rate limit has counted it already, unless there is a schedule.
 	models, now := t.models(), time.Now()

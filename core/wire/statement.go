@@ -99,6 +99,16 @@ func (a *Accord) SignedWithOneKey(s, t Statement, role Role) bool {
 	})
 }
 
+// SignedWith reports whether s is signed with the given key.
+func (a *Accord) SignedWith(s Statement, key Key) bool {
+	return key.signs(a.message(s), s.signed().Signature)
+}
+
+// KeysOf returns every key that a node has had in a role, newest first. The node may be retired.
+func (a *Accord) KeysOf(name string, role Role) []Key {
+	return a.keysSince(name, AnyEpoch, []Role{role})
+}
+
 // keysSince returns the keys that the named node has had in one of the roles, from the given epoch on.
 // The latest comes first, since most statements are new. Each key is listed only once, so that the cost
 // of verifying an old statement does not grow with amendments that left its signer's key alone.

@@ -90,7 +90,7 @@ func (p *prober) atSibling(ctx context.Context, x probeResult, sent time.Time, f
 			return rerouted
 		case recorded:
 			return dark
-		case err == nil, !sleep.For(ctx, time.Second):
+		case err == nil && state != receipt.Awaited, !sleep.For(ctx, time.Second):
 			p.self.Log.Warn("a probe got another site's receipt, which is not borne out", "state", state, "error", err)
 			return odd
 		}

@@ -42,6 +42,7 @@ var access = rpc.Access{
 	pb.Replica_Verdicts_FullMethodName:   {wire.Tap},
 	pb.Replica_Lost_FullMethodName:       {wire.Tap, wire.Checker},
 	pb.Replica_Vouch_FullMethodName:      {wire.Tap},
+	pb.Replica_Lease_FullMethodName:      {wire.Tap},
 	pb.Replica_LastFrames_FullMethodName: {wire.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,

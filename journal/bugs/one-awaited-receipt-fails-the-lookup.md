@@ -8,6 +8,6 @@
 
 **Fix.** The status `awaited` says so. The command shows it as `unproven`, and saves the other proofs. The console gives it only with `?partial`, since older clients do not know it. A complaint still fails.
 
-**Cost.** The browser's page and the JavaScript client do not ask for it yet.
+At first the browser's page, the JavaScript package and Go's `Prove` did not ask for it, and gave an error of the office's in its place. All three now give the status.
 
-**Test.** `TestARecordThatRestoredReplicasAwaitHoldsUpNoOtherLookup`.
+**Test.** `TestARecordThatRestoredReplicasAwaitHoldsUpNoOtherLookup` and `TestAnAwaitedReceiptHasAStatusOfItsOwn`.

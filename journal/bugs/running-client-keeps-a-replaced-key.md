@@ -4,14 +4,12 @@
 
 **How it showed.** 25 hours after an amendment had replaced a tap's key, a client that had started before it still passed that key's receipts.
 
-**Cause.** The packages for Go, Python and JavaScript fetched the accord only when a receipt gave them a reason. A thief's never does.
+**Cause.** Nothing in an answer had a date. The packages for Go, Python and JavaScript could learn of a replacement only from the console, and of a withdrawal not at all.
 
-**Fix.** Before a request, a client fetches the accord if it last tried ten minutes ago or more. Under a roster it does the same for the site that answers. It goes by the wall clock, which also counts a machine's sleep. A request waits two seconds at most, and a failure leaves the last accord in force.
+**First fix.** A client fetched the accord every ten minutes. A console that withheld the amendment, or somebody who cut the client off from it, still kept the key in force.
 
-Refusing answers under an old accord was not chosen, since the office's outage would then stop every user.
+**Fix.** Replicas [lease](../leases.md) a tap its key, and clients refuse a new answer whose leases are an hour old. That needs no console, and covers withdrawn keys and retired taps. The periodic fetch is gone.
 
-**Cost.** One call in ten minutes for each client in use, and the wait for it. A console that takes over two seconds protects only later requests.
+**Cost.** A client's clock must be right to half an hour. A thief has up to an hour, even where the console works.
 
-**What stays open.** A console that withholds the amendment, or somebody who cuts the client off from it, still keeps the key in force (`TestAConsoleCannotHideThatAKeyWasReplaced`). Ending that needs a dated statement of the replicas in each receipt, which is a new format.
-
-**Test.** `TestARunningClientStopsTakingAReplacedKeyAndNeedsNoConsole`, for all three packages.
+**Test.** `TestAConsoleCannotHideThatAKeyWasReplaced` and `TestANewAnswerPassesOnlyWithTwoRecentLeasesOfItsKey`, for all three packages, and `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole`, in `test/restarts`.

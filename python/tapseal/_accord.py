@@ -121,18 +121,18 @@ class Accord:
     def domain(self, purpose: str) -> bytes:
         return tag(purpose) + self.id
 
-    def is_release(self, signature: Signature) -> bool:
-        """Reports whether a tap signed a release, with any key that it has had."""
-        return self._signed("release", signature, "tap", self.versions)
+    def key_of(self, release: Signature) -> bytes | None:
+        """Returns the key with which a tap signed a release, if it is any that the tap has had."""
+        return self._signing_key("release", release, "tap", self.versions)
+
+    def is_lease(self, signature: Signature) -> bool:
+        """Reports whether a replica signed a lease, with its newest key."""
+        return self._signed("lease", signature, "replica", self.versions[-1:])
 
     def are_vouchers(self, vouchers: list[Signature]) -> bool:
         """Reports whether two replicas have vouched for a lane, with any keys that they have had."""
         are_two = len(vouchers) == 2 and vouchers[0].signer < vouchers[1].signer
         return are_two and all(self._signed("voucher", voucher, "replica", self.versions) for voucher in vouchers)
-
-    def lists_tap(self, name: str) -> bool:
-        """Reports whether the latest terms list a tap."""
-        return (name, "tap") in self.versions[-1].keys
 
     def key_was_replaced(self, release: Signature) -> bool:
         """Reports whether a release is signed with an earlier key than the last that is listed for its tap.
@@ -145,5 +145,8 @@ class Accord:
         return self._signed("release", release, "tap", [terms for terms in listed if terms.keys[tap] != listed[-1].keys[tap]])
 
     def _signed(self, kind: str, signature: Signature, role: str, versions: list[Terms]) -> bool:
+        return self._signing_key(kind, signature, role, versions) is not None
+
+    def _signing_key(self, kind: str, signature: Signature, role: str, versions: list[Terms]) -> bytes | None:
         keys = {terms.keys.get((signature.signer, role)) for terms in versions}
-        return any(key and signed_by(key, signature.value, self.domain(kind) + signature.signed) for key in keys)
+        return next((key for key in keys if key and signed_by(key, signature.value, self.domain(kind) + signature.signed)), None)

@@ -57,8 +57,8 @@ class Checking:
         headers["Content-Type"] = "text/event-stream" if streamed else "application/json"  # no receipt covers a charset
         headers.pop("Content-Length", None)
         headers.pop("Content-Encoding", None)
-        receipt = headers.get("Tapseal-Receipt", "")
-        exchange = Exchange(self._console, known, request.url.path, request.content, sent, streamed, receipt)
+        receipt, leases = headers.get("Tapseal-Receipt", ""), headers.get("Tapseal-Lease", "")
+        exchange = Exchange(self._console, known, request.url.path, request.content, sent, streamed, receipt, leases)
         body = VerifiedBody(response, exchange, self._on_verified)
         checked = httpx2.Response(200, headers=headers, stream=body, request=request, extensions=response.extensions)
         body.owner = weakref.ref(checked)
@@ -91,7 +91,6 @@ class Client(Checking, httpx2.Client):
 
     def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         request.read()
-        self._console.freshen()
         request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = super().send(request, **sending(request, options))
@@ -110,8 +109,6 @@ class AsyncClient(Checking, httpx2.AsyncClient):
 
     async def send(self, request: httpx2.Request, *, stream: bool = False, **options: Any) -> httpx2.Response:
         await request.aread()
-        if self._console.is_due():
-            await to_thread.run_sync(self._console.freshen)
         request = with_nonce(request)
         sent, known = time.time(), self._console.accord
         response = await super().send(request, **sending(request, options))

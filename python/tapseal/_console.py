@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVar
 
 import httpx2
 
@@ -15,7 +15,8 @@ from ._roster import Roster, Site
 from ._wire import Signature, expect
 
 MAX_TRIES = 30  # a second apart, while the office limits the rate
-FRESHEN_EVERY, FRESHEN_WITHIN = 600, 2  # seconds
+
+T = TypeVar("T")
 
 
 class Console:
@@ -31,9 +32,7 @@ class Console:
         self._url, self._http_options = url.rstrip("/") + "/api/v1", http_options
         self._id = bytes.fromhex(accord_id)
         self._refreshing = threading.Lock()
-        self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._rechecking, self._rechecked = threading.Lock(), float("-inf")
-        self._freshening, self._freshened = threading.Lock(), time.time()
         self._site = site
         self._register: Console | None = None  # of a site
         self._accord: Accord | None = None
@@ -46,8 +45,9 @@ class Console:
     def accord(self) -> Accord | None:
         return self._accord
 
-    def has_retired(self, tap: str) -> bool:
-        return tap in self.retired or bool(self._site and self._site.left)
+    def has_left(self) -> bool:
+        """Reports whether this is the console of a site that has left its roster."""
+        return bool(self._site and self._site.left)
 
     def site(self, covers: Callable[[Site], bool]) -> "Console":
         """Returns the console of the site under whose accord a receipt covers its exchange, or else raises."""
@@ -59,55 +59,39 @@ class Console:
         found = next((console for site, console in self._sites.items() if covers(site)), None)
         if not found:
             raise ValueError("it is not for this request and response, at any site that the roster is known to have")
-        found.freshen()
         return found
 
-    def verify(self, release: Signature) -> Accord:
-        """Raises unless a tap signed the release."""
+    def verify(self, release: Signature) -> tuple[Accord, bytes]:
+        """Raises unless a tap signed the release. It returns the accord that shows so, and the tap's key."""
         problem = f"the release lacks a valid signature by {release.signer!r} as a tap"
-        return self._require(lambda accord: accord.is_release(release), problem)
+        return self._require(lambda accord: accord.key_of(release), problem)
 
     def verify_vouchers(self, vouchers: list[Signature]) -> None:
         """Raises unless two replicas signed them."""
         self._require(lambda accord: accord.are_vouchers(vouchers), "no two replicas vouch for the receipt's lane")
 
-    def _require(self, holds: Callable[[Accord], bool], problem: str) -> Accord:
-        """Raises unless a check of signatures holds. It asks the console again first, since a signer may have a new key."""
-        if self._accord and holds(self._accord):
-            return self._accord
+    def _require(self, check: Callable[[Accord], T | None], problem: str) -> tuple[Accord, T]:
+        """Raises unless a check of signatures has a true result. It asks the console again first, since a signer may have a new key."""
+        if (accord := self._accord) and (result := check(accord)):
+            return accord, result
         with self._refreshing:
-            if self._accord and holds(self._accord):  # another request has fetched the amendment meanwhile
-                return self._accord
+            if (accord := self._accord) and (result := check(accord)):  # another request has fetched the amendment meanwhile
+                return accord, result
             try:
                 self._refresh()
             except (ValueError, httpx2.HTTPError) as error:
                 problem += f", and any new keys could not be fetched: {error}"
-        if self._accord and holds(self._accord):
-            return self._accord
+        if (accord := self._accord) and (result := check(accord)):
+            return accord, result
         raise ValueError(problem)
 
-    def recheck(self, every: float) -> None:
-        """Asks which taps have retired, unless it has done so within some seconds. If that fails, the console's last word stands."""
+    def recheck(self) -> None:
+        """Fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands."""
         with self._rechecking:
-            if time.monotonic() - self._rechecked >= every:
+            if time.monotonic() - self._rechecked >= 1:
                 with suppress(ValueError, httpx2.HTTPError):
                     self._refresh(tries=3, timeout=5)
                 self._rechecked = time.monotonic()
-
-    def is_due(self) -> bool:
-        return abs(time.time() - self._freshened) >= FRESHEN_EVERY  # The monotonic clock stops in a suspended machine.
-
-    def freshen(self) -> None:
-        """Fetches the accord again if that is due, since nothing in a receipt shows that its key has been replaced.
-
-        It waits only briefly, so that an absent console fails no request.
-        """
-        with self._freshening:
-            if self.is_due():
-                fetching = threading.Thread(target=self.recheck, args=(0,), daemon=True)
-                fetching.start()
-                fetching.join(FRESHEN_WITHIN)
-                self._freshened = time.time()
 
     def _adopt(self, encoded: str) -> None:
         accord = Accord(base64.b64decode(encoded))
@@ -154,7 +138,7 @@ class Console:
 
     def _has_moved_from(self, url: str) -> bool:
         if self._register:
-            self._register.recheck(every=1)
+            self._register.recheck()
         return self._url != url
 
     def _call_once(self, method: str, name: str, body: object, tries: int, timeout: float) -> httpx2.Response:
@@ -174,4 +158,3 @@ class Console:
             self._adopt_roster(served["roster"], served.get("accords") or [])
         else:
             self._adopt(served.get("accord", ""))
-            self.retired = served.get("retired") or []

@@ -4,12 +4,12 @@ import base64
 import functools
 import json
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ._accord import Accord
 from ._console import Console
+from ._lease import as_text, read_leases, valid_leases, why_out_of_date
 from ._receipt import OPEN, Receipt, Sent
 from ._wire import expect
 
@@ -23,7 +23,10 @@ class ReceiptError(Exception):
     """Says why an answer must not be believed.
 
     Its code is "missing" if there was no receipt, "invalid" if a receipt is not for this exchange, or "truncated" if a stream
-    stopped before its last event. It is no error of httpx2, which libraries would answer by sending the prompt again.
+    stopped before its last event. It is "out-of-date" if replicas did not confirm the answer's key within an hour of this
+    machine's time: either a clock is wrong, or the key is stolen.
+
+    It is no error of httpx2, which libraries would answer by sending the prompt again.
     """
 
     def __init__(self, code: str, message: str):
@@ -92,10 +95,12 @@ class Exchange:
         sent: float,
         streamed: bool,
         header_receipt: str,
+        leases: str,
     ):
         self._known = known  # the accord as it was when the request was sent, unless that could go to any site
         self._console, self._request, self._streamed, self._header_receipt = console, request, streamed, header_receipt
-        self._sent = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(sent))
+        self._sent, self._leases = sent, leases
+        self._leased = b""  # the key whose leases have been checked; a stream may outlast them
         self._first = ""  # a stream's first receipt
         self._size = 0
         self._partial = bytearray()  # an unstreamed body, or what follows a stream's last blank line
@@ -141,7 +146,7 @@ class Exchange:
             return None
         request, response = (base64.b64encode(body).decode() for body in (self._request, self._verified))
         receipt = self._receipt.text
-        return {"request": request, "response": response, "receipt": receipt, "path": self._path, "sent": self._sent}
+        return {"request": request, "response": response, "receipt": receipt, "path": self._path, "sent": as_text(self._sent)}
 
     def _add(self, blocks: list[bytearray]) -> None:
         """Takes some events and comments. The last receipt among them covers all that is before it, so it alone is checked."""
@@ -161,22 +166,30 @@ class Exchange:
         receipt = Receipt(text)
         self._hash.add(more)
         self._console = self._console.site(lambda site: self._hash.is_covered(site, receipt))
-        accord = self._console.verify(receipt.signature)
+        accord, key = self._console.verify(receipt.signature)
         if receipt.vouchers or receipt.finish != OPEN or not self._receipt or receipt.lane != self._receipt.lane:
             self._check_vouchers(receipt)
-        tap = receipt.signature.signer
-        if not accord.lists_tap(tap) and tap not in self._console.retired:
-            self._console.recheck(every=60)  # Its retirement may have begun by now.
-        retired = self._console.has_retired(tap)
-        if retired or (self._known or accord).key_was_replaced(receipt.signature):
-            on_record = self._console.is_on_record(receipt.signature)
-            expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
-        if retired:
-            self._console.recheck(every=5)  # It still records, so it may have been listed again.
         self._hash.check(accord, receipt)
         expect(self._path.endswith(receipt.endpoint), f"the receipt is for a request to {receipt.endpoint}")
+        if key != self._leased:
+            self._check_leases(accord, receipt.signature.signer, key)
+        # A client that knows better need not wait for the leases to end. But the true tap may have answered as it was being cut off.
+        if self._console.has_left() or (self._known or accord).key_was_replaced(receipt.signature):
+            on_record = self._console.is_on_record(receipt.signature)
+            expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
         self._receipt = receipt
         self._verified += more
+
+    def _check_leases(self, accord: Accord, tap: str, key: bytes) -> None:
+        leases = read_leases(self._leases, tap, key)
+        valid = valid_leases(accord, leases, self._sent)
+        if len(valid) < 2 or why_out_of_date(valid, self._sent):
+            self._console.recheck()  # Replicas may have new keys.
+            valid = valid_leases(self._console.accord or accord, leases, self._sent)
+        expect(len(valid) >= 2, "no two replicas confirm that its key is in force")
+        if why := why_out_of_date(valid, self._sent):
+            raise receipt_error("out-of-date", f"the receipt is invalid: {why}")
+        self._leased = key
 
     def _check_vouchers(self, receipt: Receipt) -> None:
         """In the middle of a stream, a receipt may rest on the vouchers of the first."""

@@ -15,7 +15,7 @@ ACCORD = Accord(bytes.fromhex(VECTORS["accord"]["first"]))
 
 def check(accord, exchange, text, response=None):
     receipt = Receipt(text)
-    expect(accord.is_release(receipt.signature), "the release lacks a valid signature")
+    expect(accord.key_of(receipt.signature), "the release lacks a valid signature")
     sent = Sent(exchange["request"].encode())
     sent.add((response or exchange["response"]).encode())
     sent.check(accord, receipt)

@@ -36,7 +36,7 @@ type job struct {
 
 type outcome struct {
 	Read     string // all that the application got to see
-	Failure  string // "missing", "invalid", "truncated", "earlier-accord", "expired-early", "unproven", "other", or empty
+	Failure  string // "missing", "invalid", "truncated", "earlier-accord", "expired-early", "unproven", "out-of-date", "other", or empty
 	Detail   string
 	Exchange *receipt.Exchange // as it was verified, or proved
 	Status   receipt.State
@@ -86,6 +86,8 @@ func checkInGo(t *testing.T, c receipt.Config, jobs ...job) []outcome {
 func failureOf(err error) string {
 	if errors.Is(err, receipt.ErrUnproven) {
 		return "unproven"
+	} else if errors.Is(err, receipt.ErrOutOfDate) && errors.Is(err, receipt.ErrInvalid) {
+		return "out-of-date"
 	}
 	for name, kind := range map[string]error{"missing": receipt.ErrMissing, "invalid": receipt.ErrInvalid, "truncated": io.ErrUnexpectedEOF, "earlier-accord": receipt.ErrEarlierAccord, "expired-early": receipt.ErrExpiredEarly} {
 		if errors.Is(err, kind) {

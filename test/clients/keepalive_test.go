@@ -13,7 +13,7 @@ func TestEveryPackageTakesKeepAlivesAndARefusalAfterThem(t *testing.T) {
 	for api := range paths {
 		j := ask(s.url, api, true, 0, "")
 		genuine := record(j)
-		waited := recording{contentType: genuine.contentType}.then(openai.KeepAlive, openai.KeepAlive)
+		waited := recording{contentType: genuine.contentType, leases: genuine.leases}.then(openai.KeepAlive, openai.KeepAlive)
 		smuggled := `data: {"error":{"code":"x"},"choices":[{"delta":{"content":"second"}}]}` + "\n\n"
 		var jobs []job
 		for _, r := range []recording{

@@ -102,7 +102,7 @@ func (r recording) spoilt() (all []recording) {
 			continue
 		}
 		with := func(blocks ...string) {
-			all = append(all, recording{r.contentType, r.receipt, slices.Concat(r.blocks[:i], blocks, r.blocks[i+1:])})
+			all = append(all, recording{r.contentType, r.receipt, r.leases, slices.Concat(r.blocks[:i], blocks, r.blocks[i+1:])})
 		}
 		changes := longtest.Pick(3, 30)
 		for n := range changes {

@@ -1,9 +1,7 @@
 package clients
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,12 +13,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
-	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // withoutNetwork is a transport that writes each response itself.
@@ -62,10 +59,10 @@ func onceAndThen(calls *atomic.Int64, first, later http.HandlerFunc) http.Handle
 	}
 }
 
-// askLaterInGo returns what a client makes of the tap's answer, ten minutes after its start.
-func askLaterInGo(t *testing.T, s *scriptedTap, underRoster bool, console http.HandlerFunc) (err error) {
-	e, settings := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange, s.config
-	roster := rosterOf(s.config)
+// askLaterInGo returns what a client makes of the tap's answer at each time of laterBy.
+func askLaterInGo(t *testing.T, s *scriptedTap, underRoster bool, console http.HandlerFunc) (got []outcome) {
+	j, settings := ask(s.url, "chat", true, 0, ""), s.config
+	answer, roster := record(j), rosterOf(s.config)
 	if underRoster {
 		settings = receipt.Config{Console: "http://register", AccordID: roster.ID().String()}
 	}
@@ -77,85 +74,75 @@ func askLaterInGo(t *testing.T, s *scriptedTap, underRoster bool, console http.H
 		}
 	})}
 	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		answer.leases = openaitest.Leases(s.Cluster, "tap-0", began, began, began).Header()
 		client := http.Client{Transport: &receipt.Transport{
-			Verifier: must(receipt.NewVerifier(t.Context(), settings)),
-			Base: withoutNetwork(func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set(openai.ReceiptHeader, e.Receipt)
-				w.Write(e.Response)
-			}),
+			Verifier: must(receipt.NewVerifier(t.Context(), settings)), Base: withoutNetwork(answer.ServeHTTP),
 		}}
-		send := func() error {
-			began := time.Now()
-			response := must(client.Post(s.url+paths["chat"], "application/json", bytes.NewReader(e.Request)))
-			defer response.Body.Close()
-			if waited := time.Since(began); waited > 2*time.Second {
-				t.Errorf("the answer waited for %v", waited)
+		for _, ahead := range laterBy {
+			time.Sleep(time.Until(began.Add(ahead)))
+			response := must(client.Post(j.URL, "application/json", strings.NewReader(j.Body)))
+			read, err := io.ReadAll(response.Body)
+			response.Body.Close()
+			got = append(got, outcome{Read: string(read)})
+			if err != nil {
+				got[len(got)-1].Failure = failureOf(err)
 			}
-			_, err := io.ReadAll(response.Body)
-			return err
 		}
-		check(t, send())
-		time.Sleep(10 * time.Minute)
-		err = send()
-		time.Sleep(time.Minute) // for a fetch to give up
 	})
-	return err
+	return got
 }
 
-func TestARunningClientStopsTakingAReplacedKeyAndNeedsNoConsole(t *testing.T) {
+// laterBy is when a client asks, counted from the last leases that the thief has.
+var laterBy = []time.Duration{0, 50 * time.Minute, time.Hour, 25 * time.Hour}
+
+func TestAConsoleCannotHideThatAKeyWasReplaced(t *testing.T) {
 	t.Parallel()
 	s, before := newThief(t)
 	for name, c := range map[string]struct {
-		later                http.HandlerFunc
-		underRoster, refused bool
+		later       http.HandlerFunc
+		underRoster bool
 	}{
-		"the key is replaced":             {showing(s.Accord), false, true},
-		"a site's key is replaced":        {showing(s.Accord), true, true},
-		"the console is silent":           {neverAnswering, false, false},
-		"a site's console gives an error": {http.NotFound, true, false},
+		"the console shows the amendment": {showing(s.Accord), false},
+		"a site's console shows it":       {showing(s.Accord), true},
+		"the console hides it":            {showing(before), false},
+		"the console is silent":           {neverAnswering, false},
+		"a site's console gives an error": {http.NotFound, true},
 	} {
-		t.Run(name+"/Go", func(t *testing.T) {
-			err := askLaterInGo(t, s, c.underRoster, onceAndThen(new(atomic.Int64), showing(before), c.later))
-			if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "replaced") {
-				t.Errorf("got %v", err)
+		// The console is first asked again for an answer that fails, so it is on no true answer's path.
+		want := func(t *testing.T, got []outcome, calls int64) {
+			for i, o := range got {
+				if passes := laterBy[i] < time.Hour; passes && o.Failure != "" || !passes && (o.Failure != "out-of-date" || o.Read != "") {
+					t.Errorf("after %v, the answer gave %+v", laterBy[i], o)
+				}
 			}
+			if calls > 3 {
+				t.Errorf("the console was asked %d times", calls)
+			}
+		}
+		t.Run(name+"/Go", func(t *testing.T) {
+			var calls atomic.Int64
+			want(t, askLaterInGo(t, s, c.underRoster, onceAndThen(&calls, showing(before), c.later)), calls.Load())
 		})
 		for language, run := range map[string]checker{
 			"JavaScript": checkInJavaScript, "Python": checkInPython("sync"), "asynchronous Python": checkInPython("async"),
 		} {
 			t.Run(name+"/"+language, func(t *testing.T) {
+				t.Parallel()
 				var calls atomic.Int64
-				settings, now := s.config, ask(s.url, "chat", true, 0, "")
+				settings, answer := s.config, record(ask(s.url, "chat", true, 0, ""))
 				settings.Console = serve(t, onceAndThen(&calls, showing(before), c.later))
 				if c.underRoster {
 					settings = serveRosters(t, rosterOf(settings))
 				}
-				later := now
-				later.ClockAhead = 600
-				got := run(t, settings, now, later, later)
-				for i, o := range got {
-					refused := c.refused && i > 0
-					if o.Milliseconds >= 1900 && refused {
-						continue // It rightly stopped waiting for the console.
-					}
-					if (o.Failure != "") != refused || refused && !strings.Contains(o.Detail, "replaced") {
-						t.Errorf("answer %d gave %+v", i, o)
-					}
+				var jobs []job
+				for _, ahead := range laterBy {
+					j := ask(serve(t, answer.ServeHTTP), "chat", true, 0, "")
+					j.ClockAhead = int(ahead.Seconds())
+					jobs = append(jobs, j)
 				}
-				if !c.refused && calls.Load() > 2 {
-					t.Errorf("the console was asked %d times", calls.Load())
-				}
+				want(t, run(t, settings, jobs...), calls.Load())
 			})
 		}
 	}
-}
-
-func TestAConsoleCannotHideThatAKeyWasReplaced(t *testing.T) {
-	t.Parallel()
-	s, before := newThief(t)
-	var broken error
-	if askLaterInGo(t, s, false, showing(before)) == nil {
-		broken = errors.New("the receipt passes")
-	}
-	knownbug.Shows(t, broken, "passes")
 }

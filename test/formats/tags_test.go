@@ -8,8 +8,8 @@ import (
 	vaults "github.com/tapseal/tapseal/internal/operator/retention"
 )
 
-// describeTags gives the first exchange's receipt a tag and vouchers, and masks a record. The other vectors have
-// neither, like what earlier releases saved.
+// describeTags gives the first exchange's receipt a tag and vouchers, leases its key, and masks a record. The other vectors have
+// none of these, like what earlier releases saved.
 func (e *epoch) describeTags() {
 	r := e.receipts[0]
 	r.Release.Tag = (&wire.LaneClaim{Nonce: fixed("claim")}).Tag()
@@ -21,6 +21,14 @@ func (e *epoch) describeTags() {
 	}
 	must(0, evidence.VerifySigners(&r, e.accord))
 	e.vectors["tagged"] = object{"exchange": 0, "receipt": string(r.Append(nil))}
+
+	var leases wire.Leases
+	tap, _ := e.accord.LastListed("tap-0")
+	for i, replica := range []string{"replica-0", "replica-1", "replica-2"} {
+		leases = append(leases, wire.Lease{Tap: tap.Name, TapKey: tap.Key, Date: 1_800_000_000 + 60*uint64(i)})
+		e.sign(&leases[i], replica)
+	}
+	e.vectors["leases"] = object{"tap": tap.Name, "key": tap.Key, "date": leases[0].Date, "header": leases.Header()}
 
 	retention := wire.Key(fixed("retention"))
 	plain := wire.Record{Kind: wire.ExchangeRecord, Finish: wire.Stop, First: 1, Frame: 2, Number: 3, Digest: fixed("x")}

@@ -33,6 +33,7 @@ const (
 	Replica_Verdicts_FullMethodName     = "/tapseal.replica.Replica/Verdicts"
 	Replica_Lost_FullMethodName         = "/tapseal.replica.Replica/Lost"
 	Replica_Vouch_FullMethodName        = "/tapseal.replica.Replica/Vouch"
+	Replica_Lease_FullMethodName        = "/tapseal.replica.Replica/Lease"
 	Replica_LastFrames_FullMethodName   = "/tapseal.replica.Replica/LastFrames"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
@@ -96,6 +97,8 @@ type ReplicaClient interface {
 	Lost(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LostOpenings, error)
 	// Vouch takes the caller's wire.LaneClaim, and returns a wire.Voucher if this replica has saved that claim.
 	Vouch(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Data, error)
+	// Lease returns a wire.Lease of the calling tap's key, if that is in force.
+	Lease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Data, error)
 	// LastFrames returns the last frame with output of each of the caller's latest lanes. It too needs no quorum.
 	LastFrames(ctx context.Context, in *LastFramesRequest, opts ...grpc.CallOption) (*LastFramesReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
@@ -292,6 +295,16 @@ func (c *replicaClient) Vouch(ctx context.Context, in *Data, opts ...grpc.CallOp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Data)
 	err := c.cc.Invoke(ctx, Replica_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Lease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Data, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Data)
+	err := c.cc.Invoke(ctx, Replica_Lease_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -548,6 +561,8 @@ type ReplicaServer interface {
 	Lost(context.Context, *Empty) (*LostOpenings, error)
 	// Vouch takes the caller's wire.LaneClaim, and returns a wire.Voucher if this replica has saved that claim.
 	Vouch(context.Context, *Data) (*Data, error)
+	// Lease returns a wire.Lease of the calling tap's key, if that is in force.
+	Lease(context.Context, *Empty) (*Data, error)
 	// LastFrames returns the last frame with output of each of the caller's latest lanes. It too needs no quorum.
 	LastFrames(context.Context, *LastFramesRequest) (*LastFramesReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
@@ -642,6 +657,9 @@ func (UnimplementedReplicaServer) Lost(context.Context, *Empty) (*LostOpenings, 
 }
 func (UnimplementedReplicaServer) Vouch(context.Context, *Data) (*Data, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedReplicaServer) Lease(context.Context, *Empty) (*Data, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lease not implemented")
 }
 func (UnimplementedReplicaServer) LastFrames(context.Context, *LastFramesRequest) (*LastFramesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method LastFrames not implemented")
@@ -962,6 +980,24 @@ func _Replica_Vouch_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).Vouch(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Lease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Lease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Lease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Lease(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1352,6 +1388,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Replica_Vouch_Handler,
+		},
+		{
+			MethodName: "Lease",
+			Handler:    _Replica_Lease_Handler,
 		},
 		{
 			MethodName: "LastFrames",

@@ -44,6 +44,21 @@ func (s State) KeyWithdrawn(n wire.Node) bool {
 	return s.HasSaved((&evidence.Withdrawal{Tap: n.Name, TapKey: n.Key}).Key())
 }
 
+// CheckLeasable returns an error unless a tap's key is in force, so that it may have a [wire.Lease].
+func (s State) CheckLeasable(tap wire.Node) error {
+	listed, _ := s.Accord.LastListed(tap.Name)
+	retirement, retires := s.Accord.Retirement(tap.Name)
+	switch {
+	case s.KeyWithdrawn(tap):
+		return ErrWithdrawn
+	case listed.Key != tap.Key:
+		return errors.New("an amendment has replaced this key")
+	case retires && !retirement.Admitted(wire.Progress{Sealed: s.LastSealed()}):
+		return errors.New("an amendment has retired this tap")
+	}
+	return nil
+}
+
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
 func (s State) MustEnd(id wire.LaneID) bool {
 	tap, _ := s.Accord.LatestNode(id.Tap)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
@@ -54,7 +55,20 @@ type Tap struct {
 
 // Bind has the named tap give a call's receipts. Call it from the backend's Start.
 func Bind(c *nodetest.Cluster, tap string, call *api.Call) *Tap {
+	if call.WantsLeases {
+		call.Leases = Leases(c, tap, time.Now(), time.Now(), time.Now()).Header()
+	}
 	return &Tap{c, tap, call, call.Bind(c.Accord)}
+}
+
+// Leases returns leases of the key with which the named tap signs. Each replica in turn gives one, with the next date.
+func Leases(c *nodetest.Cluster, tap string, dates ...time.Time) (leases wire.Leases) {
+	for i, replica := range c.Accord.At(0).LatestNames(wire.Replica)[:len(dates)] {
+		lease := wire.Lease{Tap: tap, TapKey: c.Secrets[tap].Public(), Date: uint64(dates[i].Unix())}
+		c.Sign(&lease, replica)
+		leases = append(leases, lease)
+	}
+	return leases
 }
 
 // Encode encodes the next piece, and returns what [api.Call.Send] needs.

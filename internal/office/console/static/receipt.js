@@ -18,6 +18,8 @@ const outcomes = {
     : `The receipt covers your request and answer. The office has signed that they are part of epoch ${epoch}. This accord's release schedule allows no fuller proof.`],
   committed: ["warn", "Valid, with no proof yet", () =>
     "The receipt covers your request and answer, and the office says that they are recorded. Check again once their epoch is published, to get a proof."],
+  awaited: ["warn", "Valid, with no proof yet", () =>
+    "The receipt covers your request and answer. The replicas have restarted without its record, and wait for its tap to send that again. Check again later."],
   expired: ["unknown", "Valid, but too old to look up", () =>
     "The receipt covers your request and answer. The replicas have since deleted the records of that time, so nobody can say whether it was among them. If you got the answer only just now, the receipt is forged: tell the office."],
   "expired-early": ["bad", "Too new to have expired", () =>
