@@ -47,5 +47,5 @@ A proxy that passes only the headers which it knows must be told of this one. Th
 | Test | Change |
 |---|---|
 | `TestAConsoleCannotHideThatAKeyWasReplaced` | It was expected to fail, in Go alone, after ten minutes. It now passes in all three languages, under five consoles, at an hour. |
-| `TestARunningClientStopsTakingAReplacedKeyAndNeedsNoConsole` | Merged into that. It skipped any forged answer that took 1.9 s. Now every answer is checked. |
-| Cases of retired taps in `TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced`, and `TestATapThatIsListedAgainNoLongerNeedsTheConsole` | They tested the console's list, which no package reads now. `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole` retires a tap of a whole cluster instead. |
+| The test of the fetch every ten minutes | Merged into that. It skipped any forged answer that took 1.9 s. Now every answer is checked. |
+| Cases of retired taps in `TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced`, and the test of a tap that is listed again | They tested the console's list, which no package reads now. `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole` retires a tap of a whole cluster instead. |
