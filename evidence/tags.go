@@ -12,7 +12,7 @@ import (
 // This file catches a lazy checker, which votes for a match without replaying. While the operator is honest, such a
 // checker always agrees with the others, so the reasons in its votes never give it away.
 //
-// A replay also gives a trace: a hash of the engine's state that is in no opening. From the trace, a checker can compute
+// A replay also gives a trace: a hash of the answer's text and the engine's state, which are in no opening. From the trace, a checker can compute
 // a tag for each of the three checkers. Its vote shows its own tag, and only the hashes of the other two. So each vote
 // can be used to check the other two tags, but not to copy them, even by a checker that votes last.
 
@@ -37,7 +37,7 @@ func (t Tag) hash() Tag {
 // A Trace is the secret from which tags are made. The salt keeps the office from using a tag to test a guess at the text.
 type Trace struct {
 	Salt  wire.Salt // the exchange's salt for metadata, which not even its client learns
-	State wire.Hash // what link.Replayer returned
+	State wire.Hash // what the replay gave
 }
 
 // Tags returns the tags for the named checker's vote on a challenge.

@@ -12,7 +12,7 @@ import (
 // codePadded decodes the opening, and then any number of zeros.
 func codePadded(j *link.JointOpening) func(*canon.Coder) {
 	return func(c *canon.Coder) {
-		j.Code(c)
+		j.CodePosted(c)
 		for padding := uint8(0); c.More(); {
 			c.U8(&padding)
 			c.Require(padding == 0, "trailing bytes")

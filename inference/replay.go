@@ -26,18 +26,18 @@ type Replayer interface {
 	// A streamed answer should come in the smallest pieces that the engine can make, ideally a token each. The
 	// pieces' Exchange and Profile fields are ignored.
 	//
-	// trace is a second hash of the engine's state. It must be impossible to compute from the pieces, so that
-	// whoever knows it must have run the model. It covers the tokens that metadata covers, or all of them if
-	// that is empty. It must not depend on how the output was divided into pieces, since a checker whose trace
-	// differs from the others' is taken not to have replayed.
+	// trace is a second hash of the engine's state. It should be impossible to compute from the pieces, so that
+	// whoever knows it must have run the model. It covers the tokens that metadata covers. If that is none, and
+	// the exchange is [link.Exchange.Legacy], it covers them all. It must not depend on how the output was divided
+	// into pieces, since a checker whose trace differs from the others' is taken not to have replayed.
 	//
 	// An error never counts against the operator, except for [ErrImpossible]. So a replayer that is in any
 	// doubt, say because its engine fails or is overloaded, must return an error and not other output.
 	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace wire.Hash, err error)
 }
 
-// HiddenBits marks a profile whose vectors and scores lack their lowest bits. Those are in the trace, as are a count's ids.
-// Other profiles keep their traces, since votes from before and after an upgrade are compared.
+// HiddenBits is in some profiles of data format 5, and in no later one. The vectors and scores of their known answers and
+// [link.Exchange.Legacy] exchanges lack their lowest bits. Those bits are in the trace, as are a count's ids.
 const HiddenBits wire.Feature = "hidden_bits"
 
 // ErrImpossible means that no honest engine could have written the metadata, or have answered the request at
@@ -87,8 +87,8 @@ func (j *Job) Code(c *canon.Coder) {
 	}
 }
 
-// Run replays the job, and returns the hashes that an honest answer has at each of its extents, with the
-// replayer's trace. The answer matches at an extent if these are the hashes that the tap committed.
+// Run replays the job, and returns the hashes that an honest answer has at each of its extents, with the trace
+// for the vote's tags. The answer matches at an extent if these are the hashes that the tap committed.
 //
 // Run takes the operator's word that an answer was cut short, since an operator may always abort one. It
 // replays such an answer up to the cut. Everything else is computed, so a false claim shows as a difference
@@ -133,13 +133,25 @@ func (j *Job) Run(ctx context.Context, a *wire.Accord, r Replayer) (hashes []lin
 			e.Text, e.Metadata = max(e.Text, uint32(len(honest.Text))), max(e.Metadata, uint32(len(honest.Metadata)))
 		}
 	}
+	if !j.Exchange.Legacy {
+		trace = traceWithText(trace, honest.Prefix(claimed))
+	}
 	return link.HashPrefixes(a, &j.Exchange, &honest, extents), trace, nil
+}
+
+// traceWithText adds the replayed answer to a replayer's trace. No opening has the answer's text, and the hash that
+// stands in for it is under another domain. So only a replay gives the result, even if the engine has said nothing but
+// the text.
+func traceWithText(state wire.Hash, answer link.Piece) wire.Hash {
+	answer.Exchange = 0
+	return sha256.Sum256(append(canon.Append([]byte(wire.TagPrefix+"replay-trace\n"), answer.Code), state[:]...))
 }
 
 // HashKnownAnswer has r answer the request of a known answer, and returns the hash that belongs in its Answer
 // field. The hash covers the text, the ending, the metadata and the trace.
 func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *wire.KnownAnswer) (wire.Hash, error) {
-	x := &link.Exchange{Request: link.Request{
+	// A profile's digest covers these hashes, so they are computed as in every earlier release.
+	x := &link.Exchange{Legacy: true, Request: link.Request{
 		Model: model, MaxTokens: k.MaxTokens, Temperature: k.Temperature, TopP: 1, Seed: new(uint64(k.Seed)), Stream: true, Prompt: []byte(k.Prompt),
 	}}
 	if k.Salted {

@@ -129,7 +129,7 @@ func TestABlobOpensForOneKeyAndOneEpoch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := DecryptOpening(c.Accord, key, 1, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
+	if got, err := DecryptOpening(c.Accord, key, 1, blob); err != nil || !slices.Equal(canon.Encode(got.CodePosted), canon.Encode(o.Posted(c.Accord).CodePosted)) {
 		t.Errorf("the opening did not come back: %v", err)
 	}
 	if _, err := DecryptOpening(c.Accord, key, 2, blob); !errors.Is(err, ErrBadBlob) {

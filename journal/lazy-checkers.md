@@ -53,7 +53,7 @@ Tags for complete answers alone would have been simpler. But a sample by byte op
 ## What it does not catch
 
 - A checker is named only on challenges on which all three vote. One that votes too late for that is reported as absent. Two votes whose tags differ [wait for the third](bugs/lazy-vote-beside-an-absent-checker.md).
-- It can skip openings with under 8 bytes of metadata. Under a profile with no metadata for each token, that is every prefix and every cut answer.
+- It could skip openings with under 8 bytes of metadata, until [the trace covered the text](openings-without-text.md).
 - The operator, or another checker, can give it the traces.
 - A coordinator that lies can leave the finding out, as it can a dissent. The bundle's votes still show it.
 

@@ -1,5 +1,7 @@
 # Traces for embeddings, scores and counts
 
+This design now applies only to legacy exchanges and known answers. [Openings without text](openings-without-text.md) replaced it, and removed most of what is left below.
+
 **The problem.** A [trace](lazy-checkers.md) proves a replay only if it needs something that the opening lacks. If the opening determines the engine's response,
 a checker can put a copy in its engine's place for that one request, and every trace comes out the same. So the engine must say more, or the opening less.
 

@@ -21,10 +21,16 @@ import (
 // holds the byte. So different samples need different amounts of the answer, and each has a [Prefix]
 // that says how much. For example, take an answer that came in three pieces of ten bytes. A sample in
 // its first piece needs a prefix of 10 bytes, and a sample by request needs all 30 and the finish reason.
+//
+// A vault's opening has the answer's text. The one that a tap posts has only the text's hashes, so a checker can learn
+// the text only by replaying it. An opening of a [Exchange.Legacy] exchange always has its text.
 type JointOpening struct {
 	Exchange Exchange
 	Answer   Piece    // up to the end of the longest prefix
 	Prefixes []Prefix // in order of extent, and then of index
+
+	// TextHashes has the text hash of each prefix if they stand in for Answer.Text, and is otherwise nil.
+	TextHashes []wire.Hash
 }
 
 // A Prefix is the part of a joint opening that is specific to one committed digest. It serves the
@@ -94,14 +100,19 @@ func (p *Piece) Prefix(e Extent) Piece {
 func HashPrefixes(a *wire.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
 	t, hashes := NewTranscript(a, x), make([]Hashes, len(extents))
 	for i, e := range extents {
-		if done := t.Extent(); !done.Finished {
-			next := answer.Prefix(e)
-			next.Text, next.Metadata = next.Text[done.Text:], next.Metadata[done.Metadata:]
-			t.Add(&next)
-		}
+		t.addUpTo(answer, e)
 		hashes[i] = t.Hashes()
 	}
 	return hashes
+}
+
+// addUpTo adds what the transcript lacks of an answer, as far as an extent reaches.
+func (t *Transcript) addUpTo(answer *Piece, e Extent) {
+	if done := t.extent; !done.Finished {
+		next := answer.Prefix(e)
+		next.Text, next.Metadata = next.Text[min(int(done.Text), len(next.Text)):], next.Metadata[min(int(done.Metadata), len(next.Metadata)):]
+		t.Add(&next)
+	}
 }
 
 // Join combines openings of one exchange, keyed by their samples' indexes. There must be at least one,
@@ -120,7 +131,7 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 // maxPrefixes is more than a vault puts in one opening, since all but one of an exchange's prefixes have a leaf.
 const maxPrefixes = 1 << 17
 
-// Code describes the opening's canonical encoding.
+// Code describes the encoding in which a vault hands the opening to a tap.
 func (j *JointOpening) Code(c *canon.Coder) {
 	j.Exchange.Code(c)
 	j.Answer.Code(c)
@@ -132,6 +143,36 @@ func (j *JointOpening) Code(c *canon.Coder) {
 			c.U32(&l.Size)
 		})
 	})
+}
+
+// CodePosted describes the encoding of an opening that a tap posts.
+func (j *JointOpening) CodePosted(c *canon.Coder) {
+	j.Code(c)
+	if j.Exchange.Legacy {
+		return
+	}
+	c.Require(len(j.Answer.Text) == 0, "a posted opening has text")
+	if c.Reading() {
+		j.TextHashes = make([]wire.Hash, len(j.Prefixes))
+	}
+	for i := range j.TextHashes {
+		j.TextHashes[i].Code(c)
+	}
+}
+
+// Posted returns the opening as a tap posts it, with hashes in place of the text. The result shares its memory.
+func (j *JointOpening) Posted(a *wire.Accord) *JointOpening {
+	if j.Exchange.Legacy || j.TextHashes != nil {
+		return j
+	}
+	posted := &JointOpening{Exchange: j.Exchange, Answer: j.Answer, Prefixes: j.Prefixes}
+	posted.Answer.Text = nil
+	t := Transcript{text: newTextHash(a, &j.Exchange), meta: startHash()} // The request need not be hashed again.
+	for _, p := range j.Prefixes {
+		t.addUpTo(&j.Answer, p.Extent)
+		posted.TextHashes = append(posted.TextHashes, t.Hashes().Text)
+	}
+	return posted
 }
 
 // Extents returns the extent of each prefix.
@@ -150,8 +191,7 @@ func (j *JointOpening) Extents() []Extent {
 // One bad prefix makes the whole opening invalid. So does any answer beyond the longest prefix, because
 // that would be room for bytes that nobody checks.
 func (j *JointOpening) Verify(a *wire.Accord, samples []wire.Sample, proofs []wire.Proof) ([]Hashes, bool) {
-	whole := j.Answer.Extent()
-	if j.Answer.checkWhole() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
+	if !j.wellFormed() {
 		return nil, false
 	}
 	for i, p := range j.Prefixes {
@@ -161,15 +201,33 @@ func (j *JointOpening) Verify(a *wire.Accord, samples []wire.Sample, proofs []wi
 			return nil, false
 		}
 	}
-	hashes := HashPrefixes(a, &j.Exchange, &j.Answer, j.Extents())
+	t, hashes := NewTranscript(a, &j.Exchange), make([]Hashes, len(j.Prefixes))
 	for i, p := range j.Prefixes {
+		t.addUpTo(&j.Answer, p.Extent)
+		hashes[i] = t.Hashes()
+		if j.TextHashes != nil {
+			hashes[i].Text, t.extent.Text = j.TextHashes[i], p.Text
+		}
 		record := &proofs[p.Index].Record
 		digest, ok := Committed(samples[p.Index], record, p.Leaves)
-		if !ok || digest != hashes[i].Digest(record.Nonce) {
+		if !ok || digest != t.digest(hashes[i].Text, record.Nonce) {
 			return nil, false
 		}
 	}
 	return hashes, true
+}
+
+// wellFormed reports whether the answer could be one from its start, and ends where the last prefix does.
+func (j *JointOpening) wellFormed() bool {
+	if len(j.Prefixes) == 0 {
+		return false
+	}
+	last, whole := j.Prefixes[len(j.Prefixes)-1].Extent, j.Answer.Extent()
+	if j.TextHashes == nil || j.Answer.Finish == wire.Worked {
+		return last == whole && j.Answer.checkWhole() == nil
+	}
+	whole.Text = last.Text
+	return last == whole && (last.Text > 0 || j.Answer.Finish.Complete())
 }
 
 // KEM is the key encapsulation with which openings are encrypted.
@@ -191,16 +249,17 @@ func paddedOpening(size int) int {
 	return (size + step - 1) / step * step
 }
 
-// Encrypt encodes the opening, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch. The
-// result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
+// Encrypt encodes the opening as it is posted, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch.
+// The result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
 func (j *JointOpening) Encrypt(a *wire.Accord, epoch uint64) ([]byte, error) {
 	key, err := KEM.NewPublicKey(a.TermsAt(epoch).OpeningKey[:])
 	if err != nil {
 		return nil, err
 	}
+	j = j.Posted(a)
 	// Growing the buffer as it filled would copy a large prompt several times.
 	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
-	data, most := canon.Append(room, j.Code), a.LatestRules().Policy.MaxOpening()-sealOverhead
+	data, most := canon.Append(room, j.CodePosted), a.LatestRules().Policy.MaxOpening()-sealOverhead
 	if len(data) > most {
 		return nil, errors.New("the opening has too many prefixes for one blob")
 	}

@@ -28,8 +28,19 @@ func exampleOpening() *Opening {
 }
 
 func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
+	t.Run("current", func(t *testing.T) { onlyTheCommittedExchangeOpens(t, false) })
+	t.Run("legacy", func(t *testing.T) { onlyTheCommittedExchangeOpens(t, true) })
+}
+
+func onlyTheCommittedExchangeOpens(t *testing.T, legacy bool) {
 	a := exampleAccord(t)
 	x, pieces := example()
+	x.Legacy = legacy
+	exampleOpening := func() *Opening {
+		o := exampleOpening()
+		o.Exchange.Legacy = legacy
+		return o
+	}
 	transcript, resumed := NewTranscript(a, &x), new(Transcript)
 	transcript.Add(&pieces[0])
 	if err := canon.Decode(canon.Encode(transcript.Code), resumed.Code); err != nil {
@@ -38,7 +49,7 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	resumed.Add(&pieces[1])
 
 	nonce := wire.Nonce{8}
-	digest := resumed.Hashes().Digest(nonce)
+	digest := resumed.Digest(nonce)
 	leaves := []wire.Leaf{{Digest: wire.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
 	frame := &wire.Record{
 		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: wire.FrameTree(nonce, leaves).Root(), Totals: wire.Totals{Bytes: 132},
@@ -51,6 +62,7 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
 		"text":          func(o *Opening) { o.Answer.Text[0]++ },
 		"date":          func(o *Opening) { o.Exchange.Date++ },
+		"format":        func(o *Opening) { o.Exchange.Legacy = !legacy },
 		"top_p":         func(o *Opening) { o.Exchange.TopP = 0.5 },
 		"penalty":       func(o *Opening) { o.Exchange.PresencePenalty = 1 },
 		"metadata":      func(o *Opening) { o.Answer.Metadata[1]++ },

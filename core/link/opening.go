@@ -16,17 +16,17 @@ type Opening struct {
 	Leaves   []wire.Leaf // all the leaves of the record's frame, for a sample by byte; otherwise empty
 }
 
-// Hashes returns the hashes of the text and the metadata that the opening claims.
-func (o *Opening) Hashes(a *wire.Accord) Hashes {
+// Transcript returns the transcript of the request and the answer that the opening claims.
+func (o *Opening) Transcript(a *wire.Accord) *Transcript {
 	t := NewTranscript(a, &o.Exchange)
 	t.Add(&o.Answer)
-	return t.Hashes()
+	return t
 }
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
 func (o *Opening) Opens(a *wire.Accord, sample wire.Sample, r *wire.Record) bool {
 	digest, ok := Committed(sample, r, o.Leaves)
-	return ok && o.Answer.checkWhole() == nil && digest == o.Hashes(a).Digest(r.Nonce)
+	return ok && o.Answer.checkWhole() == nil && digest == o.Transcript(a).Digest(r.Nonce)
 }
 
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.

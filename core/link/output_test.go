@@ -207,7 +207,7 @@ func FuzzPiecesAgreeWithTheNaiveTwin(f *testing.F) {
 		if !bytes.Equal(whole.Text, want.encode()) || !slices.Equal(decoded, want) {
 			t.Fatalf("%v became %q, and then %v", want, whole.Text, decoded)
 		}
-		if transcript.Hashes() != (&Opening{Exchange: *x, Answer: whole}).Hashes(a) {
+		if transcript.Hashes() != (&Opening{Exchange: *x, Answer: whole}).Transcript(a).Hashes() {
 			t.Fatal("the hashes depend on where the pieces end")
 		}
 	})

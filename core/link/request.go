@@ -12,7 +12,7 @@
 //     transcript's digest (transcript.go).
 //  4. If the inspectors draw the exchange as a sample, the operator shows the checkers what was behind
 //     the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
-//     together, as an encrypted [JointOpening] (joint.go).
+//     together, as a [JointOpening] (joint.go). A tap checks that, takes out the answer's text, and encrypts the rest.
 //  5. Each checker has an [inference.Replayer] compute the answer again, and compares the hashes.
 //
 // Idle work crosses the link in the same way, as an exchange that the tap itself begins (seed.go).
@@ -117,7 +117,7 @@ func (d Date) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC
 // gave it. The salts go into the exchange's hashes, so that a hash cannot confirm a guess of the text.
 type Exchange struct {
 	Number   uint64    // unique in the tap's lane, and increasing on each connection
-	TextSalt wire.Salt // for the hash of the text; the client learns it from its receipt
+	TextSalt wire.Salt // for both hashes; the client learns it from its receipt
 	MetaSalt wire.Salt // for the hash of the metadata; the client never learns it
 	// Date is the day on which the tap admitted the request. Some chat templates tell the model today's date,
 	// and an engine must give them this one, or its answer could not be replayed tomorrow.
@@ -152,23 +152,17 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.U64(&x.Number)
 	c.Fixed(x.TextSalt[:])
 	c.Fixed(x.MetaSalt[:])
-	date := x.markedDate()
+	const notLegacy = 1 << 31
+	date := uint32(x.Date)
+	if !x.Legacy {
+		date |= notLegacy
+	}
 	c.U32(&date)
 	if c.Reading() {
 		x.Date, x.Legacy = Date(date&^notLegacy), date&notLegacy == 0
 	}
 	x.codeSettings(c)
 	c.Bytes(&x.Prompt)
-}
-
-// notLegacy is set in an exchange's encoded date, unless the exchange is Legacy.
-const notLegacy = 1 << 31
-
-func (x *Exchange) markedDate() uint32 {
-	if x.Legacy {
-		return uint32(x.Date)
-	}
-	return uint32(x.Date) | notLegacy
 }
 
 // Nonce returns a random value from the tap, which an engine must work into all the arithmetic that earns credit, if

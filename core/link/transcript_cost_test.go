@@ -16,7 +16,7 @@ var token = &link.Piece{Text: []byte("word"), Metadata: []byte{1}}
 // A transcript makes a hash.Hash for each step, and relies on the compiler to keep that on the stack.
 func TestHashingAPieceAllocatesNothing(t *testing.T) {
 	transcript := link.NewTranscript(new(wire.Accord), new(link.Exchange))
-	if n := testing.AllocsPerRun(100, func() { transcript.Add(token); transcript.Hashes() }); n > 0 {
+	if n := testing.AllocsPerRun(100, func() { transcript.Add(token); transcript.Digest(wire.Nonce{}) }); n > 0 {
 		t.Errorf("%v allocations for each piece", n)
 	}
 }
@@ -25,7 +25,7 @@ func BenchmarkHashingAPiece(b *testing.B) {
 	transcript := link.NewTranscript(new(wire.Accord), new(link.Exchange))
 	for b.Loop() {
 		transcript.Add(token)
-		d := transcript.Hashes().Digest(wire.Nonce{})
+		d := transcript.Digest(wire.Nonce{})
 		wire.NodeHash(d, d) // a tree has one interior node for each leaf
 	}
 }

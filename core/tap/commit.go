@@ -185,10 +185,9 @@ func (m *commit) hash(nonce, endNonce wire.Nonce, extra uint32) (size uint32) {
 		for i, slot := range slots {
 			p, transcript := &m.frame.Pieces[slot.Piece], &m.exchanges[slot.Piece].transcript
 			transcript.Add(p)
-			hashes := transcript.Hashes()
-			leaves[i] = hashes.Digest(nonce)
+			leaves[i] = transcript.Digest(nonce)
 			if p.Finish != wire.Open {
-				m.pieces[slot.Piece].ending = hashes.Digest(endNonce)
+				m.pieces[slot.Piece].ending = transcript.Digest(endNonce)
 			}
 		}
 		if len(leaves) > len(slots) {
@@ -255,7 +254,7 @@ func (c *conn) disconnect() *commit {
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
-		r := c.end(x, wire.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
+		r := c.end(x, wire.Disconnected, nonce, x.transcript.Digest(nonce))
 		records = append(records, r)
 		s.countEndedTime(x)
 	}

@@ -82,12 +82,12 @@ type heldRecord struct {
 
 // A repeatable has what a repeat needs of each piece of a frame.
 type repeatable struct {
-	hashes []link.Hashes
-	slots  []link.Slot
+	transcripts []link.Transcript
+	slots       []link.Slot
 }
 
 func (f *repeatable) add(x *exchange, size uint32) {
-	f.hashes = append(f.hashes, x.transcript.Hashes())
+	f.transcripts = append(f.transcripts, x.transcript)
 	f.slots = append(f.slots, link.Slot{Piece: uint32(len(f.slots)), Size: size})
 }
 
@@ -315,7 +315,7 @@ func (h *heldRecord) repeat(size uint32) wire.Record {
 	link.Arrange(r.Nonce, slots)
 	link.Resize(slots, size)
 	for i, slot := range slots {
-		leaves[i] = wire.Leaf{Digest: h.frame.hashes[slot.Piece].Digest(r.Nonce), Size: slot.Size}
+		leaves[i] = wire.Leaf{Digest: h.frame.transcripts[slot.Piece].Digest(r.Nonce), Size: slot.Size}
 	}
 	r.Number, r.Digest = uint64(len(leaves)), wire.FrameTree(r.Nonce, leaves).Root()
 	return r

@@ -223,7 +223,7 @@ func (m *Model) Check() error {
 		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
 			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, hidden_bits, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
+			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
 			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, MaxInput, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)

@@ -38,7 +38,7 @@ func Blind(nonce Nonce, metadata Hash) Hash {
 	return sha256.Sum256(b[:])
 }
 
-// Digest returns the hash that a tap commits for an exchange, given the hash of its text and the result of
+// Digest returns the hash that a tap of data format 5 or earlier committed for an exchange, given the hash of its text and the result of
 // [Blind]. The text is the request and the answer. The digest is an RFC 6962 leaf hash, so that it goes
 // into a frame's tree as it is.
 func Digest(text, blinded Hash) Hash {

@@ -119,7 +119,7 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 				for j := range pieces {
 					p := &pieces[j]
 					p.transcript.Add(&p.Piece)
-					leaves = append(leaves, wire.Leaf{Digest: p.transcript.Hashes().Digest(wire.Nonce{}), Size: uint32(len(p.Text))})
+					leaves = append(leaves, wire.Leaf{Digest: p.transcript.Digest(wire.Nonce{}), Size: uint32(len(p.Text))})
 					if p.Finish != wire.Open {
 						last++
 					}

@@ -42,7 +42,7 @@ func commit(text string) (r signedRecord) {
 	rand.Read(r.Nonce[:]) // The tap must draw this after the frame has come.
 	t := link.NewTranscript(new(wire.Accord), new(link.Exchange))
 	t.Add(&f.Pieces[0])
-	leaf := wire.Leaf{Digest: t.Hashes().Digest(r.Nonce), Size: f.Pieces[0].Size()}
+	leaf := wire.Leaf{Digest: t.Digest(r.Nonce), Size: f.Pieces[0].Size()}
 	r.Kind, r.Digest = wire.FrameRecord, wire.FrameTree(r.Nonce, []wire.Leaf{leaf}).Root()
 	return r
 }

@@ -13,15 +13,15 @@ import (
 )
 
 // This file has the rules by which a checker judges. Its input is a blob that the operator posted, which
-// should be an opening: one sampled exchange, encrypted to the checkers. The function judge first
-// verifies that the opening is what the tap committed. It then has a replayer run the model again, and
-// compares the hashes.
+// should be an opening: one sampled exchange, less the answer's text, encrypted to the checkers. The function judge
+// first verifies that the opening is what the tap committed. It then has a replayer run the model again, and compares
+// the hashes.
 
 // A result is the outcome of a replay.
 type result struct {
 	impossible bool          // no run of the model could have the job's metadata
 	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
-	trace      wire.Hash     // as inference.Replayer returned it
+	trace      wire.Hash     // as [inference.Job.Run] returned it
 }
 
 // A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
@@ -132,25 +132,29 @@ func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byt
 	return rs, nil
 }
 
-// minTracedMetadata is the least metadata that an answer needs for its votes to get tags. It is at least one token's.
-const minTracedMetadata = 2 * wire.MaxMetadataPerToken
-
 // agreedTrace returns a replay's trace if every honest checker is sure to get the same one, and otherwise nil. A checker
 // whose trace differed from the others' would be called lazy.
 //
-// The trace ends where the committed metadata does, however an engine divides its output. So it is the same for all who
-// reproduce the whole opening, with one exception: an answer that was cut after very little metadata, or none. That marks
-// no end, and an engine with other weights could match it by chance. Embeddings are always replayed to their end, so there
-// the numbers of a prefix stand in for the metadata.
+// The trace ends where the committed text and metadata do, however an engine divides its output. So it is the same for
+// all who reproduce the whole opening.
 func agreedTrace(a *wire.Accord, opening *link.JointOpening, claimed []link.Hashes, replayed result) *evidence.Trace {
+	if !slices.Equal(replayed.hashes, claimed) || opening.Exchange.Legacy && !hasLegacyTrace(a, opening) {
+		return nil
+	}
+	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
+}
+
+// minTracedMetadata is the least metadata that a legacy answer needs for its votes to get tags. It is at least one token's.
+const minTracedMetadata = 2 * wire.MaxMetadataPerToken
+
+// hasLegacyTrace reports whether votes on a legacy exchange have tags. Its trace has no agreed end if the answer was cut
+// after very little metadata. Embeddings are always replayed to their end, so there the numbers stand in for the metadata.
+func hasLegacyTrace(a *wire.Accord, opening *link.JointOpening) bool {
 	committed := len(opening.Answer.Metadata)
 	if link.Embeds(opening.Exchange.Prompt) && hidesBits(a, opening.Answer.Profile) {
 		committed += len(opening.Answer.Text)
 	}
-	if !slices.Equal(replayed.hashes, claimed) || committed < minTracedMetadata {
-		return nil
-	}
-	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
+	return committed >= minTracedMetadata
 }
 
 // hidesBits reports whether a profile has [inference.HiddenBits].

@@ -55,7 +55,7 @@ var byRequest = wire.Sample{Epoch: 1, By: wire.ByRequest}
 
 // committed returns the record that a tap would have made of o.
 func (b bench) committed(o *link.Opening) *wire.Record {
-	return &wire.Record{Kind: wire.ExchangeRecord, Digest: o.Hashes(b.Accord).Digest(wire.Nonce{})}
+	return &wire.Record{Kind: wire.ExchangeRecord, Digest: o.Transcript(b.Accord).Digest(wire.Nonce{})}
 }
 
 // alone returns the opening of one sample as a vault would post it.
@@ -347,7 +347,7 @@ func FuzzJob(f *testing.F) {
 }
 
 // A checker whose trace differed from the others' would be called lazy, so there is one only where they must agree.
-func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
+func TestOnlyAWholeMatchHasATrace(t *testing.T) {
 	b := newBench(t)
 	traceOf := func(o *link.Opening, want evidence.Reason) *evidence.Trace {
 		rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
@@ -369,20 +369,28 @@ func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 	for _, p := range model.Generate(model.Named("nano"), &o.Exchange, 4, nil)[:2*minTracedMetadata] {
 		o.Answer.Extend(&p)
 		o.Answer.Profile = nano.Digest()
-		if n := len(o.Answer.Metadata); (traceOf(o, evidence.Replayed) != nil) != (n >= minTracedMetadata) {
-			t.Errorf("an answer that was cut after %d bytes of metadata is traced wrongly", n)
+		for _, o.Exchange.Legacy = range []bool{false, true} {
+			n := len(o.Answer.Metadata)
+			if (traceOf(o, evidence.Replayed) != nil) != (!o.Exchange.Legacy || n >= minTracedMetadata) {
+				t.Errorf("an answer that was cut after %d bytes of metadata is traced wrongly; legacy: %t", n, o.Exchange.Legacy)
+			}
 		}
 	}
 }
 
 // A sample by byte opens only the first pieces of a large answer, and the metadata is in the last.
-// Under an earlier profile, a vote from before an upgrade has no tags, and must not be called lazy.
+// A legacy one had no tags before the upgrade, unless its profile hid bits, and must get none now.
 func TestAPrefixOfEmbeddingsHasATrace(t *testing.T) {
 	hiding := nano
 	hiding.Accepts = append(slices.Clip(nano.Accepts), inference.HiddenBits)
-	for m, traced := range map[*wire.Model]bool{&hiding: true, &nano: false} {
+	for _, c := range []struct {
+		m              *wire.Model
+		legacy, traced bool
+	}{{&nano, false, true}, {&hiding, false, true}, {&hiding, true, true}, {&nano, true, false}} {
+		m, traced := c.m, c.traced
 		b := bench{nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*m} }), t}
 		o := served(model.Named("nano"))
+		o.Exchange.Legacy = c.legacy
 		o.Exchange.Prompt, o.Exchange.Stream = (&link.Task{Kind: link.Embed}).Prompt([]byte(`{"inputs":["river","stone"]}`)), false
 		text := model.Answer(model.Named("nano"), &o.Exchange, 4).Text
 		o.Answer = link.Piece{Profile: m.Digest(), Text: text[:len(text)/2]}
@@ -395,3 +403,58 @@ func TestAPrefixOfEmbeddingsHasATrace(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpeningShowsACheckerNoneOfTheAnswersText(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	got, err := inference.DecryptOpening(b.Accord, b.Secrets["checker-0"].Opening, 1, b.blob(byRequest, o))
+	if err != nil || bytes.Contains(canon.Encode(got.CodePosted), o.Answer.Text[:16]) {
+		t.Errorf("the text is in the opening, or: %v", err)
+	}
+}
+
+// Whoever has stolen a tap's key can post anything for a true commitment. It must never be taken for a mismatch.
+func TestNoChangeToAPostedOpeningGivesAMismatch(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	o.Exchange.MaxTokens = 5
+	o.Answer = *model.Answer(model.Named("nano"), &o.Exchange, 4)
+	o.Answer.Profile = nano.Digest()
+	drawn, honest := drawOf(byRequest, b.committed(o)), canon.Encode(alone(byRequest, o).Posted(b.Accord).CodePosted)
+	matches := 0
+	for bit := range 8 * len(honest) {
+		changed, j := slices.Clone(honest), new(link.JointOpening)
+		changed[bit/8] ^= 1 << (bit % 8)
+		if canon.Decode(changed, j.CodePosted) != nil {
+			continue
+		}
+		if _, sound := j.Verify(b.Accord, drawn.Samples, drawn.Proofs); sound {
+			matches++
+			j.Exchange.Number, j.Answer.Exchange = o.Exchange.Number, o.Answer.Exchange
+			if !bytes.Equal(canon.Encode(j.CodePosted), honest) {
+				t.Errorf("no digest binds bit %d of byte %d", bit%8, bit/8)
+			}
+		}
+	}
+	if matches != 128 {
+		t.Errorf("%d changes were sound, and not just those to the exchange's two numbers", matches)
+	}
+}
+
+// Checkers that voted before the upgrade are compared with those that vote after it.
+func TestALegacyOpeningGetsTheVoteAndTheTraceThatItHad(t *testing.T) {
+	b := newBench(t)
+	for name, lie := range lies {
+		o := served(model.Named("nano"))
+		lie.edit(o)
+		o.Exchange.Legacy = true
+		rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
+		got := rs.on(byRequest)
+		if err != nil || got.reason != lie.want {
+			t.Errorf("%s: the vote is %q, with the error %v", name, got.reason, err)
+		} else if name == "none" && got.trace.State.String() != legacyTrace {
+			t.Errorf("the trace is %v", got.trace.State)
+		}
+	}
+}
+
+// legacyTrace is what the release of data format 5 gave for served.
+const legacyTrace = "98d5015be57663fc2d3c0599705ea390450c39f2ec11636a5792df2f8d0f7a7b"

@@ -361,11 +361,14 @@ func (s *state) add(metadata []byte, t *token) []byte {
 
 // traceFor starts the trace of an answer that was committed with the given metadata. The trace covers only as many
 // tokens as that metadata does. If the answer was cut short, its replay can run a few tokens further, and how many may
-// differ from one checker to the next.
-func (s *state) traceFor(metadata []byte) {
+// differ from one checker to the next. A legacy exchange without metadata, such as a known answer, is traced to its end.
+func (s *state) traceFor(x *link.Exchange, metadata []byte) {
 	s.trace = sha256.New()
 	s.trace.Write([]byte("tapseal/v2/engine-trace\n\x01"))
-	s.traceTokens = cmp.Or(len(metadata)/max(s.perToken, 1), math.MaxInt)
+	s.traceTokens = len(metadata) / max(s.perToken, 1)
+	if x.Legacy && s.traceTokens == 0 {
+		s.traceTokens = math.MaxInt
+	}
 }
 
 func (s *state) traceSum() wire.Hash { return wire.Hash(s.trace.Sum(nil)) }

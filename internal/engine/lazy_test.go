@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -18,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // tracedTask is what a replay of a task gives.
@@ -42,8 +40,20 @@ func traceTask(t *testing.T, s *Server, m *wire.Model, kind link.TaskKind, rest 
 
 const riverInput = `{"query":"a","inputs":["river"]}`
 
-// replayGiving replays an exchange on an engine that gives those numbers for its input, and always the same for others.
+// replayGiving replays a legacy exchange on an engine that gives those numbers for its input.
 func replayGiving(t *testing.T, numbers []float32, accepts ...wire.Feature) tracedTask {
+	s, kind := giving(t, numbers)
+	m := describe(t, oddRouter(t, false))
+	m.Accepts = accepts
+	r, err := traceTask(t, s, m, kind, riverInput)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// giving returns an engine that gives those numbers for riverInput, and always the same for others. One number is a score.
+func giving(t *testing.T, numbers []float32) (*Server, link.TaskKind) {
 	kind, result := link.Embed, fmt.Sprintf(`{"embedding":"%s"}`, link.FloatsNote(numbers).Text)
 	if len(numbers) == 1 {
 		kind, result = link.Rerank, fmt.Sprintf(`{"relevance_score":%v}`, numbers[0])
@@ -58,18 +68,12 @@ func replayGiving(t *testing.T, numbers []float32, accepts ...wire.Feature) trac
 		fmt.Fprintf(w, `{"data":[%s],"usage":{"total_tokens":1}}`, results)
 	})
 	server := httptest.NewServer(mux)
-	defer server.Close()
-	m := describe(t, oddRouter(t, false))
-	m.Accepts = accepts
-	r, err := traceTask(t, mustServer(t, server.URL, Options{}), m, kind, riverInput)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return r
+	t.Cleanup(server.Close)
+	return mustServer(t, server.URL, Options{}), kind
 }
 
 // A lazy checker copies the exchange's numbers from the opening, and computes only the others.
-func TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed(t *testing.T) {
+func TestTheTraceOfALegacyEmbeddingNeedsItsInputToBeReplayed(t *testing.T) {
 	for _, numbers := range [][]float32{{0.1, -0.2, 0.3}, {0.1}, {-7.3}} {
 		honest := replayGiving(t, numbers, inference.HiddenBits)
 		lazy := replayGiving(t, honest.floats(), inference.HiddenBits)
@@ -99,13 +103,70 @@ func TestAnEarlierProfileAndNearCertaintyKeepEveryBit(t *testing.T) {
 	}
 }
 
-func TestTheTraceOfHalfPrecisionNumbersNeedsAReplay(t *testing.T) {
-	honest := replayGiving(t, []float32{0.75}, inference.HiddenBits)
-	var err error
-	if replayGiving(t, honest.floats(), inference.HiddenBits).trace == honest.trace {
-		err = errors.New("the trace needs no replay")
+// openedNumbers answers an exchange with some numbers, and returns its opening as the checkers get it.
+func openedNumbers(t *testing.T, m *wire.Model, numbers []float32) (posted *link.JointOpening, served tracedTask) {
+	s, kind := giving(t, numbers)
+	x := link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: (&link.Task{Kind: kind}).Prompt([]byte(riverInput))}}
+	if _, err := s.Replayer(m).Replay(t.Context(), &x, nil, func(p *link.Piece) bool { served.Extend(p); return true }); err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Shows(t, err, "needs no replay")
+	return link.Join(map[uint32]*link.Opening{0: {Exchange: x, Answer: served.Piece}}).Posted(new(wire.Accord)), served
+}
+
+// A lazy checker has an engine for the two other inputs. For the exchange's own it takes any numbers that the opening has.
+func TestTheTraceOfHalfPrecisionNumbersNeedsAReplay(t *testing.T) {
+	m := describe(t, oddRouter(t, false))
+	for _, m.Accepts = range [][]wire.Feature{nil, {inference.HiddenBits}} {
+		for _, numbers := range [][]float32{{0.75}, {0.5, -0.25, 0.75}} {
+			opening, _ := openedNumbers(t, m, numbers)
+			traceGiving := func(numbers []float32) wire.Hash {
+				s, _ := giving(t, numbers)
+				_, trace, err := inference.NewJob(opening).Run(t.Context(), new(wire.Accord), s.Replayer(m))
+				if err != nil {
+					t.Fatal(err)
+				}
+				return trace
+			}
+			copied := slices.Repeat([]float32{0.125}, len(numbers))
+			copy(copied, tracedTask{Piece: opening.Answer}.floats())
+			if honest := traceGiving(numbers); honest != traceGiving(slices.Clone(numbers)) || honest == traceGiving(copied) {
+				t.Errorf("under %v, the trace of %v needs no replay, or is not agreed", m.Accepts, numbers)
+			}
+		}
+	}
+}
+
+func TestNumbersKeepEveryBitEvenUnderAProfileThatHidSome(t *testing.T) {
+	m := describe(t, oddRouter(t, false))
+	m.Accepts = []wire.Feature{inference.HiddenBits}
+	for _, numbers := range [][]float32{{0.1, -0.2, 0.3}, {0.1}} {
+		if _, served := openedNumbers(t, m, numbers); !slices.Equal(served.floats(), numbers) {
+			t.Errorf("%v became %v", numbers, served.floats())
+		}
+	}
+}
+
+// An engine may send further tokens before a replay is stopped, and one that is cut after any may have no metadata.
+func TestTheTraceOfACutAnswerDoesNotDependOnHowFarItsReplayRan(t *testing.T) {
+	t.Parallel()
+	s := startLlama(t, enginetest.Config{})
+	m := describe(t, s)
+	x := &link.Exchange{Request: link.Request{MaxTokens: 8, TopP: 1, IgnoreEOS: true, Stream: true, Prompt: link.UserPrompt("What is a hill?")}}
+	traceAfter := func(metadata, pieces int) wire.Hash {
+		trace, err := s.Replayer(m).Replay(t.Context(), x, make([]byte, metadata), func(*link.Piece) bool { pieces--; return pieces > 0 })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return trace
+	}
+	for _, metadata := range []int{0, int(m.MetadataPerToken)} {
+		if traceAfter(metadata, 1) != traceAfter(metadata, 4) {
+			t.Errorf("with %d bytes of metadata, honest checkers could differ", metadata)
+		}
+	}
+	if traceAfter(0, 1) == traceAfter(int(m.MetadataPerToken), 1) {
+		t.Error("the trace leaves out the first token")
+	}
 }
 
 // The router passes on the request for a count, and no other.
@@ -162,6 +223,7 @@ func counting(t *testing.T, response string) *Server {
 
 func TestTheTraceOfALegacyCountNeedsItsTokens(t *testing.T) {
 	m := describe(t, oddRouter(t, true))
+	m.Accepts = append(m.Accepts, inference.HiddenBits)
 	count := func(response string) (tracedTask, error) {
 		return traceTask(t, counting(t, response), m, link.Count, "{"+probeChat)
 	}
@@ -183,8 +245,12 @@ func TestTwoLlamaServersAgreeOnTheTracesOfNumbers(t *testing.T) {
 	config := enginetest.Config{Flags: []string{"--embeddings", "--pooling", "last"}}
 	one, other := startLlama(t, config), startLlama(t, config)
 	m := describe(t, one)
-	if !slices.Contains(m.Accepts, inference.HiddenBits) || m.Check() != nil {
-		t.Errorf("it accepts %v: %v", m.Accepts, m.Check())
+	if slices.Contains(m.Accepts, inference.HiddenBits) {
+		t.Errorf("a new profile accepts %v", m.Accepts)
+	}
+	m.Accepts = append(m.Accepts, inference.HiddenBits)
+	if err := m.Check(); err != nil {
+		t.Errorf("a profile of data format 5 is refused: %v", err)
 	}
 	agreed := func(kind link.TaskKind, rest string) tracedTask {
 		first, err := traceTask(t, one, m, kind, rest)

@@ -40,7 +40,7 @@ type inputResult struct {
 // fetchNumbers is generate for such a task.
 func (t *target) fetchNumbers(ctx context.Context, d dialect, task *inference.Task, h http.Header, a *answer) error {
 	a.task, a.finish, a.usage = task, wire.Stop, new(wire.Usage)
-	a.hidesBits = slices.Contains(t.model.Accepts, inference.HiddenBits)
+	a.hidesBits = a.x.Legacy && slices.Contains(t.model.Accepts, inference.HiddenBits)
 	d.hasMaxInput = declaredMaxInput(t.model) != ""
 	if task.Kind == link.Count {
 		body, err := t.prepareCount(ctx, &d, a)

@@ -484,7 +484,7 @@ func (t *target) replay(
 	ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool,
 ) (wire.Hash, error) {
 	a := newAnswer(x, t.model, t.digest, emit)
-	a.state.traceFor(metadata)
+	a.state.traceFor(x, metadata)
 	if err := t.generate(ctx, x, t.ownHeader(), a); err != nil {
 		return wire.Hash{}, err
 	}
@@ -497,7 +497,7 @@ func (t *target) replay(
 	traceOf := t.traceOfNumbers
 	if a.task.Kind == link.Count {
 		// A count asks nothing more of the engine, since a router may pass on nothing else. One without metadata is a known answer.
-		if !x.Legacy || len(metadata) == 0 || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
+		if !a.hidesBits || len(metadata) == 0 {
 			return a.state.traceSum(), nil
 		}
 		traceOf = t.traceOfCount

@@ -54,9 +54,6 @@ func (s *Server) addTextTasks(ctx context.Context, m *wire.Model) error {
 			return fmt.Errorf("trying %s on the engine at %s: %w", probe.features, s, Explain(err))
 		}
 	}
-	if slices.Contains(m.Accepts, wire.CountTokens) {
-		m.Accepts = append(m.Accepts, inference.HiddenBits)
-	}
 	return nil
 }
 
@@ -151,9 +148,6 @@ func (s *Server) addVectorAnswer(ctx context.Context, m *wire.Model, start strin
 	}
 	for note := range (&link.Decoder{WithNotes: true}).Events(alone.Text) {
 		size = len(note.Floats())
-	}
-	if !slices.Contains(m.Accepts, inference.HiddenBits) {
-		m.Accepts = append(m.Accepts, inference.HiddenBits)
 	}
 	return size, s.addTaskAnswer(ctx, m, prompt(inputs...))
 }

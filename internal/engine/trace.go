@@ -13,11 +13,10 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/inference"
 )
 
-// This file gives a trace to the answers of numbers.go. A trace shows a replay only if it hashes something that the engine
-// said of the exchange itself, and that is in no opening. See journal/traces-of-numbers.md.
+// This file gives a trace to the answers of numbers.go. The numbers themselves are in no opening, and package inference
+// adds them to the trace. All but traceOfNumbers is only for inference.HiddenBits. See journal/traces-of-numbers.md.
 
 const (
 	hiddenInVector, hiddenInScore = 1, 8 // bits of each number
@@ -44,15 +43,15 @@ func (s *state) hide(vector []float32) {
 	}
 }
 
-// traceOfNumbers returns the trace for embeddings or scores. Hidden bits can sometimes be guessed, so it also
+// traceOfNumbers returns the trace for embeddings or scores. A few numbers can be guessed from their hash, so it
 // hashes the numbers for two more inputs, which follow from the exchange's salt.
 func (t *target) traceOfNumbers(ctx context.Context, replayed *answer) (trace wire.Hash, _ error) {
 	salt := sha256.Sum256(append([]byte("tapseal/v2/engine-trace\n\x02"), replayed.x.MetaSalt[:]...))
 	rest := fmt.Appendf(nil, `{"query":"%x","inputs":["%x","%x"]}`, salt[:4], salt[4:10], salt[10:16])
 	task := link.Task{Kind: replayed.task.Kind}
-	more := &link.Exchange{Request: link.Request{MaxTokens: taskRoom, Prompt: task.Prompt(rest)}}
+	more := &link.Exchange{Legacy: replayed.x.Legacy, Request: link.Request{MaxTokens: taskRoom, Prompt: task.Prompt(rest)}}
 	a := newAnswer(more, t.model, t.digest, func(p *link.Piece) bool { trace = sha256.Sum256(p.Text); return true })
-	if err := t.generate(ctx, more, t.ownHeader(), a); err != nil || !slices.Contains(t.model.Accepts, inference.HiddenBits) {
+	if err := t.generate(ctx, more, t.ownHeader(), a); err != nil || !replayed.hidesBits {
 		return trace, err
 	}
 	replayed.state.trace.Write(trace[:])

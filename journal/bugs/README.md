@@ -495,7 +495,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Full replicas stopped the service until the third checker returned](full-replicas-wait-for-third-checker.md)
 - [After an outage of the replicas, a vault waited a whole deadline at one bad tap](grown-timeout.md)
 - [A lazy checker passed on a real engine's embeddings and scores](guessable-trace-of-vectors.md)
-- [A checker could vote on embeddings, scores and counts without replaying them](numbers-need-no-replay.md)
+- [A checker could skip replays of numbers, and of answers with little metadata](numbers-need-no-replay.md)
+- [Clients got other embeddings and scores than the engine's](hidden-bits-change-numbers.md)
 - [Counts of tokens got no verdict behind a router](counts-behind-a-router.md)
 - [An upgrade got an honest checker named as lazy](upgrade-changes-a-trace.md)
 - [A tap whose disk hung did not post its spare openings](hung-disk-withholds-spares.md)

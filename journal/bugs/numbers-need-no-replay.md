@@ -1,13 +1,16 @@
-# A checker could vote on embeddings, scores and counts without replaying them
+# A checker could skip replays of numbers, and of answers with little metadata
 
 **Found by** a reading of the limits.
 
-**How it showed.** A checker that copied the numbers from the opening, and computed only two short inputs, had the right tags. For a count it needed no engine at all.
+**How it showed.** A checker that copied the numbers from the opening, and computed only two short inputs, had the right tags. An answer that was cut after under 8 bytes of metadata had no tags at all.
 
-**Cause.** All that the adapter kept of the engine's response was in the opening. Also, a prefix of a large answer of embeddings has no metadata, so its votes had no tags.
+**Cause.** All that the adapter kept of the engine's response was in the opening.
 
-**Fix.** [The trace hashes what the answer leaves out](../traces-of-numbers.md): a count's token ids, and each number's lowest bits. A prefix of embeddings has tags. All three need a profile with `hidden_bits`.
+**A first fix** [kept each number's lowest bits out of the answer](../traces-of-numbers.md), and put them in the trace. That did nothing at half precision, or under an earlier profile, and it [changed the numbers](hidden-bits-change-numbers.md).
 
-**Cost.** A vector's numbers differ from the engine's by up to 2^-23 of their size, and a score by 2^-15. An earlier profile must be made again to gain this. Replaying a count on llama.cpp takes two more requests, to `/apply-template` and `/tokenize`.
+**Fix.** [An opening has no text](../openings-without-text.md), and the trace covers the replayed text. Every whole match has tags.
 
-**Test.** `TestTheTraceOfAnEmbeddingNeedsItsInputToBeReplayed`, `TestTheTraceOfALegacyCountNeedsItsTokens`, `TestTwoLlamaServersAgreeOnTheTracesOfNumbers` and `TestAPrefixOfEmbeddingsHasATrace`.
+**What remains.** A count, or one or two scores, can be guessed against their hash. That is among the limits.
+
+**Test.** `TestTheTraceOfHalfPrecisionNumbersNeedsAReplay`, `TestAnOpeningShowsACheckerNoneOfTheAnswersText`, `TestOnlyAWholeMatchHasATrace` and `TestAPrefixOfEmbeddingsHasATrace`.
+The first was an expected failure, in which the lazy checker copied the numbers from the answer. It now copies whatever the opening has, and tries vectors and both kinds of profile too.

@@ -197,7 +197,7 @@ func TestRefittedAndForgedOpeningsReplayButOpenNothing(t *testing.T) {
 		for n := range answers {
 			x := exchange(n, 64)
 			truth := &link.Opening{Exchange: *x, Answer: *serve(t, e, x)}
-			record := &wire.Record{Digest: truth.Hashes(a).Digest(wire.Nonce{})}
+			record := &wire.Record{Digest: truth.Transcript(a).Digest(wire.Nonce{})}
 			posted := reveal(t.Context(), vault.Challenge{}, truth)
 			_, replays := replay(t, &posted.Exchange, &posted.Answer)
 			if replays {

@@ -81,7 +81,7 @@ func searchOpenings(ctx context.Context, checker *node.Self, epoch uint64) (chal
 		if err != nil {
 			return 0, 0, err
 		}
-		if bytes.Contains(canon.Encode(o.Code), []byte(cheat.Secret)) {
+		if bytes.Contains(canon.Encode(o.CodePosted), []byte(cheat.Secret)) {
 			leaks++
 		}
 	}

@@ -23,7 +23,7 @@ func computeExample(t *testing.T) object {
 	profile.TokenWork, profile.PromptWork = 1000, 500
 	profile.KnownAnswers = append(profile.KnownAnswers, wire.KnownAnswer{MaxTokens: 1, Temperature: 1, Seed: 1, Salted: true})
 	a, c := must(wire.NewAccord(terms)), terms.Policy.Compute
-	e := &epoch{accord: a, vectors: object{}}
+	e := &epoch{accord: a, legacy: true, vectors: object{}}
 	records := e.serve()
 	for i := range records {
 		r := &records[i]
@@ -35,7 +35,9 @@ func computeExample(t *testing.T) object {
 		}
 	}
 
-	seed := &link.Opening{Exchange: link.Exchange{TextSalt: fixed("seed"), MetaSalt: fixed("seed's second salt"), Request: link.SeedRequest(c.Idle)}}
+	seed := &link.Opening{Exchange: link.Exchange{
+		TextSalt: fixed("seed"), MetaSalt: fixed("seed's second salt"), Legacy: e.legacy, Request: link.SeedRequest(c.Idle),
+	}}
 	work := must(inference.IdleWorkOf(&seed.Exchange))
 	var results link.IdleResults
 	for _, unit := range []int{0, 1, 3, 4, 5, 6, 7, 8} {
@@ -43,12 +45,12 @@ func computeExample(t *testing.T) object {
 	}
 	seed.Answer = *inference.IdleAnswer(results, 0)
 	frameNonce, endNonce := wire.Nonce{3}, wire.Nonce{4}
-	leaves := []wire.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
+	leaves := []wire.Leaf{{Digest: seed.Transcript(a).Digest(frameNonce)}}
 	records = append(records,
 		wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: wire.FrameTree(frameNonce, leaves).Root()},
 		wire.Record{
 			Kind: wire.ExchangeRecord, Finish: wire.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
-			Credit: c.Credit(8, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),
+			Credit: c.Credit(8, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Transcript(a).Digest(endNonce),
 		})
 	var totals wire.Totals
 	for i := range records {

@@ -157,7 +157,7 @@ func (e *epoch) answer() (frames [2][]link.Piece) {
 	for i, example := range exampleExchanges {
 		request, _, err := openaiclient.ParseRequest([]byte(example.body), exampleTokens)
 		x := link.Exchange{
-			Number: uint64(i + 1), Request: must(request, err), Date: exampleDate,
+			Number: uint64(i + 1), Request: must(request, err), Date: exampleDate, Legacy: e.legacy,
 			TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i)),
 		}
 		e.served = append(e.served, link.Opening{Exchange: x, Answer: link.Piece{Exchange: x.Number}})
@@ -198,7 +198,7 @@ func (e *epoch) commit(records []wire.Record, f *link.Frame) ([]wire.Record, obj
 	var leaves []wire.Leaf
 	var described []object
 	for _, s := range slots {
-		digest := e.served[f.Pieces[s.Piece].Exchange-1].Hashes(e.accord).Digest(nonce)
+		digest := e.served[f.Pieces[s.Piece].Exchange-1].Transcript(e.accord).Digest(nonce)
 		leaves = append(leaves, wire.Leaf{Digest: digest, Size: s.Size})
 		described = append(described, object{"piece": s.Piece, "digest": digest, "size": s.Size})
 	}
@@ -208,14 +208,13 @@ func (e *epoch) commit(records []wire.Record, f *link.Frame) ([]wire.Record, obj
 	for _, p := range f.Pieces {
 		n := p.Exchange - 1
 		o := e.served[n]
-		hashes := o.Hashes(e.accord)
 		if p.Finish != wire.Open {
 			r := wire.Record{Kind: wire.ExchangeRecord, Finish: p.Finish, Conn: 1, First: 1, Frame: f.Number, Number: p.Exchange, Size: wire.Padded(o.Answer.Size())}
 			if exampleExchanges[n].steps[0] == nil {
 				r.First = 2
 			}
 			r.Nonce = fixedNonce(fmt.Sprint("endings ", f.Number))
-			r.Digest = hashes.Digest(r.Nonce)
+			r.Digest = o.Transcript(e.accord).Digest(r.Nonce)
 			e.opened = append(e.opened, recordOpening{uint64(len(records)), o})
 			records = append(records, r)
 		}
@@ -232,7 +231,7 @@ func (e *epoch) describe(i int) object {
 	for event := range new(link.Decoder).Events(o.Answer.Text) {
 		events = append(events, object{"kind": kindNames[event.Kind], "text": string(event.Text)})
 	}
-	u, hashes := o.Answer.Usage, o.Hashes(e.accord)
+	u, hashes := o.Answer.Usage, o.Transcript(e.accord).Hashes()
 	return object{
 		"response": e.responses[i], "closing": closing(o),
 		"path": e.receipts[i].Endpoint, "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt),

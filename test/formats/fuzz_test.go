@@ -96,6 +96,9 @@ func FuzzLink(f *testing.F) {
 		f.Add(canon.Encode(o.Code))
 		f.Add(canon.Encode(inference.NewJob(o).Code))
 	}
+	for _, o := range currentExample().openings {
+		f.Add(canon.Encode(o.CodePosted))
+	}
 	for _, o := range e.served {
 		f.Add(canon.Encode(o.Answer.Code))
 		f.Add(canon.Encode((&link.Frame{Number: 1, Pieces: []link.Piece{o.Answer}}).Code))
@@ -109,7 +112,12 @@ func FuzzLink(f *testing.F) {
 			}
 		}
 		if transcript := new(link.Transcript); canon.Decode(data, transcript.Code) == nil {
-			transcript.Hashes()
+			transcript.Digest(wire.Nonce{})
+			sameBytes(t, data, canon.Encode(transcript.Code))
+		}
+		if o := new(link.JointOpening); canon.Decode(data, o.CodePosted) == nil {
+			sameBytes(t, data, canon.Encode(o.CodePosted))
+			o.Verify(e.accord, samples, proofs)
 		}
 		if o := new(link.JointOpening); canon.Decode(data, o.Code) == nil {
 			sameBytes(t, data, canon.Encode(o.Code))

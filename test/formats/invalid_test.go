@@ -97,11 +97,23 @@ func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 	}
 	complete := func(j *link.JointOpening, _ link.Prefix) bool { return j.Answer.Finish.Complete() }
 	byByte := func(_ *link.JointOpening, p link.Prefix) bool { return len(p.Leaves) > 0 }
-	for _, v := range []struct {
+	type forgery struct {
 		why, fails string
 		suits      func(*link.JointOpening, link.Prefix) bool
 		forge      func(*link.JointOpening, *link.Prefix)
-	}{
+	}
+	ofText := []forgery{{"the ending passed off as text, which hashes the same", "text", complete, endingAsText}}
+	if !e.legacy {
+		ofText = []forgery{
+			{"another request", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Exchange.MaxTokens-- }},
+			{"another text hash", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.TextHashes[0][0]++ }},
+			{"another length of text", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Prefixes[len(j.Prefixes)-1].Text++ }},
+			{"another finish reason", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) {
+				j.Answer.Finish = wire.Stop + wire.Length - j.Answer.Finish
+			}},
+		}
+	}
+	for _, v := range append([]forgery{
 		{"another date", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Exchange.Date++ }},
 		{"another profile", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Answer.Profile[0]++ }},
 		{"another token count", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Answer.Usage.Prompt++ }},
@@ -111,8 +123,7 @@ func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 		{"a byte moved from one leaf to another", "leaves", byByte, func(_ *link.JointOpening, p *link.Prefix) {
 			p.Leaves[0].Size, p.Leaves[1].Size = p.Leaves[0].Size+1, p.Leaves[1].Size-1
 		}},
-		{"the ending passed off as text, which hashes the same", "text", complete, endingAsText},
-	} {
+	}, ofText...) {
 		j, p := e.copyOpening(t, v.suits)
 		if _, ok := j.Verify(e.accord, samples, proofs); !ok {
 			t.Fatal("the genuine opening is unsound")
@@ -121,7 +132,7 @@ func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 		if _, ok := j.Verify(e.accord, samples, proofs); ok {
 			t.Errorf("an opening with %s is sound", v.why)
 		}
-		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "sample": p.Index, "opening": wire.Hex(canon.Encode(j.Code))})
+		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "sample": p.Index, "opening": wire.Hex(canon.Encode(j.CodePosted))})
 	}
 	return vectors
 }
@@ -130,7 +141,7 @@ func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 func (e *epoch) copyOpening(t *testing.T, suits func(*link.JointOpening, link.Prefix) bool) (*link.JointOpening, *link.Prefix) {
 	for _, genuine := range e.openings {
 		j := new(link.JointOpening)
-		must(0, canon.Decode(canon.Encode(genuine.Code), j.Code))
+		must(0, canon.Decode(canon.Encode(genuine.CodePosted), j.CodePosted))
 		if i := slices.IndexFunc(j.Prefixes, func(p link.Prefix) bool { return suits(j, p) }); i >= 0 {
 			return j, &j.Prefixes[i]
 		}

@@ -79,6 +79,7 @@ func fixedAccord() *wire.Accord {
 // An epoch is the worked example: one lane, with the two frames of exchanges_test.go.
 type epoch struct {
 	accord    *wire.Accord
+	legacy    bool // its exchanges are those of data format 5
 	bundle    evidence.Bundle
 	records   []wire.Record
 	receipts  []wire.Receipt
@@ -96,7 +97,7 @@ func (e *epoch) sign(s wire.Statement, name string) {
 // workedExample builds the worked example, and its vectors, step by step.
 func workedExample() *epoch {
 	a := fixedAccord()
-	e := &epoch{accord: a, vectors: object{"accord_toml": "version = 3\n" + string(must(toml.Marshal(*a.Latest()))), "accord_id": a.ID()}}
+	e := &epoch{accord: a, legacy: true, vectors: object{"accord_toml": "version = 3\n" + string(must(toml.Marshal(*a.Latest()))), "accord_id": a.ID()}}
 	e.vectors["profile"] = a.Latest().Models[0].Digest()
 	records := e.serve()
 	e.records = records
@@ -237,9 +238,9 @@ func (e *epoch) open() {
 			}
 		}
 		if len(samples) > 0 {
-			joint := link.Join(openings)
+			joint := link.Join(openings).Posted(e.accord)
 			e.openings = append(e.openings, joint)
-			vectors = append(vectors, object{"exchange": i, "samples": samples, "opening": hex.EncodeToString(canon.Encode(joint.Code))})
+			vectors = append(vectors, object{"exchange": i, "samples": samples, "opening": hex.EncodeToString(canon.Encode(joint.CodePosted))})
 		}
 	}
 	e.vectors["openings"] = vectors
@@ -377,6 +378,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 	e.vectors["invalid_receipts"], e.vectors["invalid_openings"] = e.invalidReceipts(t), e.invalidOpenings(t)
 	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
 
+	e.vectors["current"] = currentVectors(t)
 	e.vectors["compute"] = computeExample(t)
 	e.vectors["accord"], e.vectors["inclusion"] = accordVectors(t), inclusionVectors(t)
 

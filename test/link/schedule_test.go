@@ -260,7 +260,7 @@ func (x exchange) grind(a *wire.Accord, secret byte, inRoot bool) link.Piece {
 		transcript.Add(&p)
 		predicted := wire.Blind(wire.Nonce{}, transcript.Hashes().Metadata)
 		if inRoot {
-			leaf := wire.Leaf{Digest: transcript.Hashes().Digest(wire.Nonce{}), Size: wire.Padded(p.Size())}
+			leaf := wire.Leaf{Digest: transcript.Digest(wire.Nonce{}), Size: wire.Padded(p.Size())}
 			predicted = wire.FrameTree(wire.Nonce{}, []wire.Leaf{leaf}).Root()
 		}
 		if predicted[0] == secret {

@@ -32,7 +32,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 	}
 	// Each of these opens the first leaf. An exchange is known by the size of its piece.
 	opens := func(h *history, exchange byte, text int, sizes ...uint32) {
-		o := verify.Opening{Salt: verify.Hash{exchange}, Text: make([]byte, text), Sizes: sizes}
+		o := verify.Opening{Salt: verify.Hash{exchange}, Length: text, Sizes: sizes}
 		h.sawLeaves("the opening", verify.Challenge{Lane: lane, Index: 4, Record: verify.Record{Size: 32}}, o)
 	}
 	leaves := func(h *history, sizes ...uint32) { opens(h, 10, 10, sizes...) }
@@ -51,7 +51,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"a frame that ends no answer is enlarged": {"P6", func(h *history) {
 			h.released(verify.Receipt{Release: verify.Release{Lane: lane, Index: 4, Pieces: 2}}, pieceSize{5, true, 5})
 			enlarged := verify.Record{Size: 96, Frame: 1 << 63}
-			o := verify.Opening{Salt: verify.Hash{10}, Text: make([]byte, 10), Sizes: []uint32{10, 86}}
+			o := verify.Opening{Salt: verify.Hash{10}, Length: 10, Sizes: []uint32{10, 86}}
 			h.sawLeaves("the opening", verify.Challenge{Lane: lane, Index: 4, Record: enlarged}, o)
 		}},
 		"two receipts differ": {"P1", func(h *history) {
@@ -152,7 +152,8 @@ func TestAClientNeverGetsMoreThanIsOpened(t *testing.T) {
 		request, text string
 		byByte, want  bool
 	}{{"request", "abc", false, true}, {"request", "a", true, true}, {"request", "a", false, false}, {"request", "ax", true, false}, {"another", "ab", false, false}} {
-		if got.isIn(verify.Opening{Request: []byte(test.request), Text: []byte(test.text)}, test.byByte) != test.want {
+		hasText := func(text []byte) bool { return string(text) == test.text }
+		if got.isIn(verify.Opening{Request: []byte(test.request), Length: len(test.text), HasText: hasText}, test.byByte) != test.want {
 			t.Errorf("%+v", test)
 		}
 	}
@@ -295,7 +296,7 @@ func TestAnOpeningEndsAsTheReceiptSays(t *testing.T) {
 		ending       verify.Ending
 		byByte, want bool
 	}{{stop, false, true}, {verify.Ending{}, true, true}, {verify.Ending{}, false, false}, {other, false, false}, {other, true, false}} {
-		if got.isIn(verify.Opening{Ending: test.ending}, test.byByte) != test.want {
+		if got.isIn(verify.Opening{Ending: test.ending, HasText: func(text []byte) bool { return len(text) == 0 }}, test.byByte) != test.want {
 			t.Errorf("%+v", test)
 		}
 	}

@@ -3,7 +3,6 @@
 package promises
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -207,12 +206,12 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 			r.count("openings compared with a call to "+got.path, 1)
 			// Of a resumed call's exchanges, only one need have all of its text.
 			partial := got.mayHaveMoved() && !o.Ending.Complete()
-			if partial && !c.ByByte && len(o.Text) < len(got.text) {
+			if partial && !c.ByByte && o.Length < len(got.text) {
 				r.count("openings of an exchange whose call was resumed", 1)
 			}
 			if !got.isIn(o, c.ByByte || partial) {
-				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client of %s got %d: %.200q and %.200q",
-					name, len(o.Text), got.path, len(got.text), o.Text, got.text)
+				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client of %s got %d: %.200q",
+					name, o.Length, got.path, len(got.text), got.text)
 			}
 		}
 	}
@@ -220,10 +219,13 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 
 // isIn reports whether an opening agrees with what a client sent and got. A client may have got
 // less than is recorded, but never more. A sample by byte is opened only as far as its frame.
+//
+// An opening has only the hash of its text, so one that goes further than the client got is compared by its length.
 func (a answer) isIn(o verify.Opening, byByte bool) bool {
 	sameEnding := a.ending == o.Ending || a.ending == verify.Ending{} || byByte && o.Ending == verify.Ending{}
 	return sameEnding && a.request == sha256.Sum256(o.Request) &&
-		(bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
+		(o.Length > len(a.text) && !a.ending.Complete() ||
+			(o.Length == len(a.text) || byByte && o.Length < len(a.text)) && o.HasText(a.text[:o.Length]))
 }
 
 // lostOpenings deletes every replica's openings while two checkers are dead, and restarts the taps too.

@@ -91,8 +91,8 @@ func (h *history) sawLeaves(name string, c verify.Challenge, o verify.Opening) {
 			continue
 		}
 		h.count("opened leaves tied to a client's receipt", 1)
-		if got.text != len(o.Text) || got.last != (o.Ending.Finish != 0) {
-			h.violate("P6", "%s reaches byte %d, and its client's receipt byte %d", name, len(o.Text), got.text)
+		if got.text != o.Length || got.last != (o.Ending.Finish != 0) {
+			h.violate("P6", "%s reaches byte %d, and its client's receipt byte %d", name, o.Length, got.text)
 		}
 	}
 	if !eachHasALeaf(f.leaves, sizes, padded, f.opened) {

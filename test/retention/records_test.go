@@ -206,7 +206,7 @@ func challenge(ctx context.Context, reader *node.Self, sample wire.Sample, r *wi
 	if err != nil {
 		return err
 	}
-	if committed, ok := link.Committed(sample, r, o.Leaves); !ok || replayed[0].Digest(r.Nonce) != committed {
+	if !o.Opens(reader.Accord(), sample, r) || replayed[0] != o.Transcript(reader.Accord()).Hashes() {
 		return errors.New("a replay differs from what was committed")
 	}
 	return nil

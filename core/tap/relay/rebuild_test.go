@@ -39,12 +39,12 @@ func newExample(a *wire.Accord) example {
 	e := example{accord: a, whole: &link.Opening{Exchange: x, Answer: answer}}
 	e.first = &link.Opening{Exchange: x, Answer: answer.Prefix(link.Extent{Text: 3, Metadata: 1})}
 	nonce := wire.Nonce{6}
-	e.first.Leaves = []wire.Leaf{{Digest: e.first.Hashes(a).Digest(nonce), Size: 3}, {Digest: wire.Hash{9}, Size: 29}}
+	e.first.Leaves = []wire.Leaf{{Digest: e.first.Transcript(a).Digest(nonce), Size: 3}, {Digest: wire.Hash{9}, Size: 29}}
 	frame := wire.Proof{Index: 0, Record: wire.Record{
 		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Totals: wire.Totals{Bytes: 32},
 		Digest: wire.FrameTree(nonce, e.first.Leaves).Root(),
 	}}
-	ended := wire.Proof{Index: 2, Record: wire.Record{Kind: wire.ExchangeRecord, Nonce: nonce, Digest: e.whole.Hashes(a).Digest(nonce)}}
+	ended := wire.Proof{Index: 2, Record: wire.Record{Kind: wire.ExchangeRecord, Nonce: nonce, Digest: e.whole.Transcript(a).Digest(nonce)}}
 	e.draw = newDraw(&quorum.Challenges{
 		Accord: a,
 		Draw:   &wire.Draw{Epoch: 1},

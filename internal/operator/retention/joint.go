@@ -31,7 +31,7 @@ func (op *Opener) Locate(ctx context.Context, self *node.Self, sample wire.Sampl
 // A Source opens further samples of an exchange from one opening of it, without reading or hashing the request again.
 type Source struct {
 	opening *link.Opening
-	hashes  *link.Hashes // of the whole opening; computed when they are first needed
+	hashed  *link.Transcript // of the whole opening; computed when it is first needed
 }
 
 // NewSource returns a source for the samples of o's exchange that reach no further into the answer than o does.
@@ -43,10 +43,10 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample wire.Sample, record *wire.Record) (*link.Opening, error) {
 	r := op.reader(ctx, self, sample, record)
 	if sample.By != wire.ByByte {
-		if source.hashes == nil {
-			source.hashes = new(source.opening.Hashes(self.Accord()))
+		if source.hashed == nil {
+			source.hashed = source.opening.Transcript(self.Accord())
 		}
-		if source.hashes.Digest(record.Nonce) != record.Digest {
+		if source.hashed.Digest(record.Nonce) != record.Digest {
 			return nil, errNotRecorded
 		}
 		return &link.Opening{Exchange: source.opening.Exchange, Answer: source.opening.Answer}, nil

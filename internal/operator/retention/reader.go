@@ -406,7 +406,7 @@ func (r *reader) leaves(frames []columns, sample wire.Sample, record *wire.Recor
 			return nil, position{}, err
 		}
 		t.Add(&p.pieces)
-		leaves[leafOf[p.pieces.Exchange]].Digest = t.Hashes().Digest(record.Nonce)
+		leaves[leafOf[p.pieces.Exchange]].Digest = t.Digest(record.Nonce)
 		if p.pieces.Exchange == sampled.exchange {
 			sampled.extent = t.Extent()
 		}

@@ -34,8 +34,10 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	if len(joint.Prefixes) < 2 || largest.MaxOpening() > ledger.LargestOpening {
 		t.Error("the limits on an opening do not agree")
 	}
-	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Latest().Policy.MaxOpening() {
-		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
+	for _, joint.Exchange.Legacy = range []bool{false, true} {
+		if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Latest().Policy.MaxOpening() {
+			t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
+		}
 	}
 }
 

@@ -178,7 +178,7 @@ func (s *soak) countMatches(last uint64) map[string]int {
 			} else if o != nil {
 				s.compareWithClient(o)
 				key := requestKey(&o.Exchange.Request)
-				if s.opened[key] && (matched[key] == nil || matched[key].Answer.Extent().Within(o.Answer.Extent())) {
+				if s.opened[key] && (matched[key] == nil || reach(matched[key]).Within(reach(o))) {
 					matched[key] = o
 				}
 			}
@@ -194,21 +194,29 @@ func (s *soak) countMatches(last uint64) map[string]int {
 	return counts
 }
 
-// compareWithClient checks that what was replayed is what the client got. Either may stop before the other.
+// reach returns how much of its answer an opening is about.
+func reach(o *link.JointOpening) link.Extent { return o.Prefixes[len(o.Prefixes)-1].Extent }
+
+// compareWithClient checks that what was replayed is what the client got, for each prefix that it got whole.
 func (s *soak) compareWithClient(o *link.JointOpening) {
-	got := s.received[o.Exchange.TextSalt]
-	if !bytes.HasPrefix(got, o.Answer.Text) && !bytes.HasPrefix(o.Answer.Text, got) {
-		s.t.Errorf("a client got %q, but the checkers were shown\n%s", got, describe(o))
+	got := link.JointOpening{Exchange: o.Exchange, Answer: o.Answer, Prefixes: o.Prefixes}
+	got.Answer.Text = s.received[o.Exchange.TextSalt]
+	for i, hash := range got.Posted(s.checker.Accord()).TextHashes {
+		if int(o.Prefixes[i].Text) <= len(got.Answer.Text) && hash != o.TextHashes[i] {
+			s.t.Errorf("a client got %q, but the checkers were shown another hash for\n%s", got.Answer.Text, describe(o))
+		}
 	}
 }
 
 // labels says what was asked for, and what the opening shows to have really happened.
 func (s *soak) labels(o *link.JointOpening) []string {
 	labels := append([]string{"all", fmt.Sprint("ending: ", o.Answer.Finish)}, s.sent[requestKey(&o.Exchange.Request)]...)
+	text := s.received[o.Exchange.TextSalt]
+	text = text[:min(len(text), int(reach(o).Text))]
 	for label, applies := range map[string]bool{
 		"streamed":                     o.Exchange.Stream,
-		"answer calls a tool":          callsTool(o.Answer.Text),
-		"answer is not ASCII":          bytes.ContainsFunc(o.Answer.Text, func(r rune) bool { return r >= utf8.RuneSelf && r != utf8.RuneError }),
+		"answer calls a tool":          callsTool(text),
+		"answer is not ASCII":          bytes.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf && r != utf8.RuneError }),
 		"answer fills the context":     int(o.Answer.Usage.Prompt+o.Answer.Usage.Completion) >= *contextSize,
 		"prompt over half the context": int(o.Answer.Usage.Prompt) > *contextSize/2,
 	} {
@@ -224,10 +232,10 @@ func describe(o *link.JointOpening) string {
 		return "(the opening was not collected)"
 	}
 	x := &o.Exchange
-	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, top_k %d, min_p %g, penalties %g, %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata: %q",
+	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, top_k %d, min_p %g, penalties %g, %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata and %d of text",
 		x.MaxTokens, x.Temperature, x.TopP, x.TopK, x.MinP, x.FrequencyPenalty, x.PresencePenalty, x.RepetitionPenalty,
 		inference.SamplingSeed(x), x.IgnoreEOS, x.Stream, x.Prompt,
-		o.Answer.Finish, o.Answer.Usage, len(o.Answer.Metadata), o.Answer.Text)
+		o.Answer.Finish, o.Answer.Usage, len(o.Answer.Metadata), reach(o).Text)
 }
 
 func table(counts map[string]int) string {

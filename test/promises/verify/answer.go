@@ -172,5 +172,5 @@ func Pad(size uint32) uint32 {
 	return (size + 255) / 256 * 256
 }
 
-// digest returns what a tap commits, given the text hash and the blinded metadata hash.
+// digest returns what a tap committed for a legacy exchange, given the text hash and the blinded metadata hash.
 func digest(text, blinded Hash) Hash { return sum([]byte{0}, text[:], blinded[:]) }

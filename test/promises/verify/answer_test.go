@@ -128,9 +128,8 @@ func TestTheDocumentIsEnoughToBuildAFramesTree(t *testing.T) {
 
 func TestEachInvalidVectorFailsTheCheckThatItNames(t *testing.T) {
 	v, a := load(t)
-	b, err := a.Bundle(unhex(v.Bundle))
-	if err != nil || len(v.InvalidReceipts) == 0 || len(v.InvalidOpenings) == 0 || len(v.InvalidTexts) == 0 {
-		t.Fatalf("vectors are missing, or: %v", err)
+	if len(v.InvalidReceipts) == 0 || len(v.InvalidTexts) == 0 {
+		t.Fatal("vectors are missing")
 	}
 	want := func(bad invalidVector, err error) {
 		if err == nil || !strings.Contains(err.Error(), bad.Fails) {
@@ -142,16 +141,22 @@ func TestEachInvalidVectorFailsTheCheckThatItNames(t *testing.T) {
 		_, err := a.Receipt(bad.Receipt, x.Path, []byte(x.Request), []byte(x.Response))
 		want(bad, err)
 	}
-	for _, bad := range v.InvalidOpenings {
-		_, err := a.opens(b, bad.Sample, unhex(bad.Opening))
-		want(bad, err)
+	for _, v := range []*vectors{&v, v.Current} {
+		b, err := a.Bundle(unhex(v.Bundle))
+		if err != nil || len(v.InvalidOpenings) == 0 {
+			t.Fatalf("vectors are missing, or: %v", err)
+		}
+		for _, bad := range v.InvalidOpenings {
+			_, err := a.opens(b, bad.Sample, unhex(bad.Opening))
+			want(bad, err)
+		}
 	}
 	for _, bad := range v.InvalidTexts {
 		if wellFormed(unhex(bad.Text)) {
 			t.Errorf("accepted a text with %s", bad.Why)
 		}
 	}
-	_, err = ParseAccord([]byte(strings.Replace(v.AccordTOML, "version = 3", "version = 1", 1)))
+	_, err := ParseAccord([]byte(strings.Replace(v.AccordTOML, "version = 3", "version = 1", 1)))
 	want(invalidVector{Why: "an accord of version 1", Fails: "format version 1"}, err)
 }
 

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -21,8 +20,9 @@ func (a *Accord) sign(kind, signer string, body ...[]byte) []byte {
 	return append(signed, ed25519.Sign(key(signer), append(a.domain(kind), signed...))...)
 }
 
-func TestEveryByteOfAnOpeningCounts(t *testing.T) {
-	v, a := load(t)
+func TestEveryByteOfAnOpeningCounts(t *testing.T) { inBothFormats(t, everyByteOfAnOpeningCounts) }
+
+func everyByteOfAnOpeningCounts(t *testing.T, v vectors, a *Accord) {
 	b, err := a.Bundle(unhex(v.Bundle))
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +38,8 @@ func TestEveryByteOfAnOpeningCounts(t *testing.T) {
 				}
 				continue
 			}
-			if err != nil || !bytes.HasPrefix(unhex(v.Exchanges[opening.Exchange].Text), o.Text) || len(o.Text) == 0 || !o.Declared || o.Mislabelled {
+			text := unhex(v.Exchanges[opening.Exchange].Text)
+			if err != nil || !o.HasText(text[:o.Length]) || o.Length == 0 || o.HasText(text[1:o.Length]) || !o.Declared || o.Mislabelled {
 				t.Fatalf("%+v, %v", o, err)
 			}
 			opened++

@@ -12,13 +12,17 @@ const worked = 20
 
 // An Opening is an exchange, as a tap showed it to the checkers.
 type Opening struct {
-	Salt          Hash
-	Request, Text []byte   // the request in canonical form, and the answer as far as the challenge reaches
-	Ending        Ending   // zero unless the challenge reaches it
-	Declared      bool     // whether it names a profile that the terms of its epoch, or an earlier one, give the model
-	Sizes         []uint32 // of the frame's leaves, for a sample by byte
-	Leaf          int      // which of those is the exchange's
-	Results       []byte   // of idle work, if the exchange is a seed
+	Salt     Hash
+	Request  []byte   // in canonical form
+	Length   int      // of the answer's text, as far as the challenge reaches
+	Ending   Ending   // zero unless the challenge reaches it
+	Declared bool     // whether it names a profile that the terms of its epoch, or an earlier one, give the model
+	Sizes    []uint32 // of the frame's leaves, for a sample by byte
+	Leaf     int      // which of those is the exchange's
+	Results  []byte   // of idle work, if the exchange is a seed
+
+	// HasText reports whether that much of the answer is the given text. An opening has only a hash of it.
+	HasText func([]byte) bool
 
 	Number uint64 // the exchange's, which a tap sets to 0 before it posts the opening
 
@@ -45,7 +49,9 @@ func (a *Accord) Opening(b *Bundle, index int, secret, blob []byte) (Opening, er
 // opens is [Accord.Opening], for an opening that is not encrypted. Each error starts with the part that is unsound.
 func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	r := &reader{data: data}
-	number, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.take(4)
+	number, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.u32()
+	legacy := date < 1<<31
+	date &^= 1 << 31
 	start := r.at
 	model, _ := r.request()
 	o.Salt, o.Request = salt1, r.since(start)
@@ -65,12 +71,24 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 		r.require(len(text) == 0 && profile == Hash{} && 0 < n && n <= 1024*16 && n%16 == 0 && slices.Max(metadata[n-16:]) > 0, "results: they are malformed")
 		r.require(model == "(idle)", "results: they are not those of a seed")
 		o.Results = metadata
-	} else {
-		r.require(ending.Size(len(text)) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
+	}
+	prefixes := r.prefixes(len(metadata), ending)
+	if r.err != nil {
+		return o, r.err
+	}
+	length := prefixes[len(prefixes)-1].text
+	r.require(ending.Finish == worked || ending.Size(length) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
+	r.require(length == len(text) || !legacy && ending.Finish != worked, "prefixes: the last is not the whole piece")
+	r.require(legacy || len(text) == 0, "text: only a legacy opening has any")
+	textHash := func(text []byte, e Ending) Hash {
+		if legacy {
+			return a.textHash(salt1, o.Request, text, e)
+		}
+		return sum(a.domain("answer"), salt1[:], text, e.end())
 	}
 
 	wanted, covered := b.Challenges[index], false
-	for _, p := range r.prefixes(len(text), len(metadata), ending) {
+	for _, p := range prefixes {
 		r.require(p.index < len(b.Challenges), "prefixes: one names no challenge")
 		if r.err != nil {
 			break
@@ -88,11 +106,20 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 		} else if !c.Record.hasSize(p.ending.Size(p.text)) {
 			o.Mislabelled = true
 		}
-		metadataHash := sum(a.domain("metadata"), salt2, date, profile[:], metadata[:p.metadata])
-		blinded := sum([]byte("blind\n"), c.Record.Nonce[:], metadataHash[:])
-		r.require(digest(a.textHash(salt1, o.Request, text[:p.text], p.ending), blinded) == committed, "digest: it is not the one that was committed")
+		var ofText, got Hash
+		if legacy {
+			metadataHash := sum(a.domain("metadata"), salt2, u32(date), profile[:], metadata[:p.metadata])
+			ofText = textHash(text[:p.text], p.ending)
+			got = digest(ofText, sum([]byte("blind\n"), c.Record.Nonce[:], metadataHash[:]))
+		} else {
+			ofText = r.hash()
+			got = sum([]byte{0}, a.domain("exchange"), salt1[:], salt2, u32(date), o.Request, profile[:], metadata[:p.metadata],
+				p.ending.end(), ofText[:], u32(uint32(p.text)), u32(uint32(p.metadata)), c.Record.Nonce[:])
+		}
+		r.require(got == committed, "digest: it is not the one that was committed")
 		if same && !covered {
-			o.Text, o.Ending, o.Sizes, o.Leaf, covered = text[:p.text], p.ending, p.sizes, p.sampledLeaf(wanted), true
+			o.Length, o.Ending, o.Sizes, o.Leaf, covered = p.text, p.ending, p.sizes, p.sampledLeaf(wanted), true
+			o.HasText = func(text []byte) bool { return textHash(text, p.ending) == ofText }
 		}
 	}
 	r.require(covered, "prefixes: none covers the challenge")
@@ -119,11 +146,11 @@ type prefix struct {
 	sizes                 []uint32
 }
 
-// prefixes reads the prefixes of a piece that has so many bytes of text and metadata, and checks their order.
-func (r *reader) prefixes(text, metadata int, ending Ending) (list []prefix) {
+// prefixes reads the prefixes of a piece that has so many bytes of metadata, and checks their order.
+func (r *reader) prefixes(metadata int, ending Ending) (list []prefix) {
 	var last prefix
 	order := func(p prefix) []int { return []int{p.text, int(p.ending.Finish), p.index} }
-	whole := func(p prefix) bool { return p.text == text && p.metadata == metadata && p.ending == ending }
+	whole := func(p prefix) bool { return p.metadata == metadata && p.ending == ending }
 	r.each(func() {
 		p := prefix{index: int(r.u32()), text: int(r.u32()), metadata: int(r.u32())}
 		if r.bool() {
@@ -132,6 +159,7 @@ func (r *reader) prefixes(text, metadata int, ending Ending) (list []prefix) {
 		}
 		r.each(func() { p.digests, p.sizes = append(p.digests, r.hash()), append(p.sizes, r.u32()) })
 		r.require(list == nil || slices.Compare(order(last), order(p)) < 0 && last.metadata <= p.metadata, "prefixes: they are out of order")
+		r.require(last.ending.Finish == 0 || p.text == last.text, "prefixes: one has ended, and another is longer")
 		list, last = append(list, p), p
 	})
 	r.require(0 < len(list) && len(list) <= 131_072 && whole(last), "prefixes: the last is not the whole piece")

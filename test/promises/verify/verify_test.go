@@ -33,6 +33,7 @@ type vectors struct {
 	answerVectors
 	Samples  []sample
 	Schedule scheduleVector
+	Current  *vectors // with exchanges that are not legacy
 
 	Order struct {
 		AccordTOML string `json:"accord_toml"`
@@ -61,6 +62,13 @@ func load(t testing.TB) (v vectors, a *Accord) {
 		t.Fatalf("the accord of the vectors has another identity, or: %v", err)
 	}
 	return v, a
+}
+
+// inBothFormats runs a test on the vectors of legacy exchanges, and on the current ones.
+func inBothFormats(t *testing.T, test func(*testing.T, vectors, *Accord)) {
+	v, a := load(t)
+	t.Run("legacy", func(t *testing.T) { test(t, v, a) })
+	t.Run("current", func(t *testing.T) { test(t, *v.Current, a) })
 }
 
 func unhex(s string) []byte {

@@ -115,7 +115,7 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	position := l.totals.Bytes
 	leaves, lastBytes := make([]wire.Leaf, len(slots)), make([]uint64, len(slots))
 	for i, s := range slots {
-		leaves[i] = wire.Leaf{Digest: l.open[pieces[s.Piece].Exchange].Hashes().Digest(frame.Nonce), Size: s.Size}
+		leaves[i] = wire.Leaf{Digest: l.open[pieces[s.Piece].Exchange].Digest(frame.Nonce), Size: s.Size}
 		position += uint64(s.Size)
 		lastBytes[s.Piece] = position - 1 // for one piece, this is in the padding
 	}
@@ -131,7 +131,7 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 		x := l.open[p.Exchange]
 		r := wire.Record{
 			Kind: wire.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange,
-			Size: wire.Padded(uint32(x.size)), Nonce: frame.Nonce, Digest: x.Hashes().Digest(frame.Nonce),
+			Size: wire.Padded(uint32(x.size)), Nonce: frame.Nonce, Digest: x.Digest(frame.Nonce),
 		}
 		delete(l.open, p.Exchange)
 		if r.Size > 0 {
