@@ -214,6 +214,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [rule-sets](rule-sets.md) | How is a rule mended without changing the past? | Each seal says which rules judge its epoch |
 | [probes-as-customers](probes-as-customers.md) | How do probes look like customers? | They imitate the libraries' handshakes, headers and fields |
 | [quiet-budget](quiet-budget.md) | How much of the compute budget does an epoch get? | It grows with the time for which requests were open |
+| [engines-share](engines-share.md) | How much of the capacity may serving take? | A declared share, to which the operator keeps its engines |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [last-promise-check](last-promise-check.md) | What did the soak lack of the fourth design? | Five APIs, rival seals, sites, cases and confirmed orders, which showed a bug |

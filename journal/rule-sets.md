@@ -35,7 +35,7 @@ We looked again for a default under which seeded clients leave an honest site on
 | The recorded bytes, at the price of a token each | It asks for log-probabilities, which have hundreds of bytes a token |
 | A new count of the tokens that earn nothing | It answers its own seeded requests from a cache. And a real engine takes far more than their price, so its honest site would stay purple |
 
-Later we built two such rules, and ran each on two sites with the same seeded load. One serves it. The other repeats one answer from a cache, at the same pace, and trains with 25% of its capacity (`TestSeededClientsDoNotMakeAnHonestSitesGradeOverBudget`).
+Later we built two such rules, and ran each on two sites with the same seeded load. One serves it. The other repeats one answer from a cache, at the same pace, and trains with 25% of its capacity.
 
 | With no `serving_percent`, open time lowers the grade | Honest site, 26% missing | Trainer, 25% missing |
 |---|---|---|
@@ -45,6 +45,6 @@ Later we built two such rules, and ran each on two sites with the same seeded lo
 
 No rule can part the columns. A seeded request must get the same answer each time, so a cache gives a tap the same bytes at the same moments, and every replay matches.
 The records could be made to differ only by breaking that promise, or by holding all seeded requests, embeddings and hang-ups to the budget, which would refuse ordinary clients.
-So the parties must choose with `serving_percent`. Until they do, such a site has no finding and no violation, and its claim names clients as a possible cause.
+So the parties must choose a share, which is now [`engine_percent`](engines-share.md). Until they do, such a site has no finding and no violation, and its claim names clients as a possible cause.
 
 An earlier check of the webhook waited for an amber grade while 90% of the capacity trained beside six streams a second. That grade was this bug. Its copy declares `serving_percent = 100` wherever the programs know the term, and is otherwise the same.

@@ -67,8 +67,14 @@ type ComputeAccount struct {
 	// Missing is Unexplained without the margin for the credit that was not sampled.
 	Missing float64 `json:"missing"`
 
-	// open is the part of Unearned for which the accord declares no [wire.Compute.ServingPercent].
+	// Engines is the share of the capacity on which the accord lets engines run: see [wire.Compute.EnginePercent].
+	// Training that stays within it, and keeps requests open, is never graded as over budget.
+	Engines float64 `json:"engines,omitempty"`
+
+	// open is the part of Unearned for which the accord declares no share.
 	open float64
+	// budgeted is the part of Unearned that has already raised Budget, and so must not excuse a shortfall again.
+	budgeted float64
 	// unagreed is by how much undeclared terms have lowered Budget: see [budgetHours]. It leaves only a doubt.
 	unagreed float64
 	// stall is how much work can move from one epoch to the next with no trace in the record.
@@ -118,8 +124,11 @@ func (c ComputeAccount) excess() time.Duration {
 
 // ownExcess is like excess, but leaves out the time that was not the operator's to use.
 func (c ComputeAccount) ownExcess() time.Duration {
-	return c.excess() - time.Duration((c.Excused*(1-c.Budget)+c.Unearned+c.unagreed)*float64(c.length))
+	return c.excess() - time.Duration((c.Excused*(1-c.Budget)+c.leeway())*float64(c.length))
 }
+
+// leeway returns by how much more than Budget clients' requests and undeclared terms can explain a shortfall.
+func (c ComputeAccount) leeway() float64 { return max(c.Unearned-c.budgeted, 0) + c.unagreed }
 
 // gradedExcess is like ownExcess, but leaves in the time of open requests that the accord does not allow for. An
 // operator can keep requests open at will, so that must not pass for an ordinary doubt.
@@ -132,7 +141,7 @@ func (c ComputeAccount) unexcusedExcess() time.Duration {
 	if c.lastOld == c.LastEpoch {
 		return c.ownExcess()
 	}
-	return c.ownExcess() + time.Duration((c.Unearned+c.unagreed)*float64(c.length))
+	return c.ownExcess() + time.Duration(c.leeway()*float64(c.length))
 }
 
 // longestRun is how far [lasting] looks back, so that a reader of long epochs needs only one before its period.
@@ -184,6 +193,10 @@ func (c ComputeAccount) Detail() string {
 	if c.Unearned >= 0.001 {
 		detail += fmt.Sprintf("; up to %s may have gone to serving that earns no credit, such as a slow engine's "+
 			"time or repeatable answers", FormatShare(c.Unearned))
+	}
+	if c.Unearned >= 0.001 && c.Engines > 0 {
+		detail += fmt.Sprintf("; engines may run on %s of the capacity, and training within that looks like serving",
+			FormatShare(c.Engines))
 	}
 	if c.OverCapHours > 0 {
 		detail += fmt.Sprintf("; answers claimed %s beyond their cap, which explains nothing", FormatShare(c.OverCapHours/c.CapacityHours))
@@ -266,6 +279,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true, checked: true, stall: evidence.LongestStall}
 	var sampled []Sampled
 	var toleratedHours, unagreedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
+	var engineHours, budgetedHours float64
 	for _, e := range epochs {
 		policy := &a.TermsAt(e.Epoch).Policy
 		terms, length := policy.Compute, realLength(before, e)
@@ -283,8 +297,12 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.length = evidence.SaturatingAdd(c.length, length)
 		unearned := min(float64(e.Service.Unearned)/microsecondsPerHour, capacity)
 		tolerated, agreed := terms.Budget*capacity, terms.Budget*capacity
+		open, engines := float64(e.Service.Unearned)/microsecondsPerHour, capacity*float64(terms.EnginePercent)/100
+		if engines > 0 {
+			open = min(open, engines)
+		}
 		if e.Rules.Since(wire.Format5Rules) {
-			tolerated, agreed = budgetHours(terms, capacity, float64(e.Service.Unearned)/microsecondsPerHour)
+			tolerated, agreed = budgetHours(terms, capacity, open)
 			unit := time.Duration(terms.Credit(1, terms.Idle.Operations())) * time.Microsecond
 			c.stall = max(c.stall, evidence.LongestStall+unit)
 		} else {
@@ -292,12 +310,6 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		}
 		toleratedHours += tolerated
 		unagreedHours += agreed - tolerated
-		if terms.ServingPercent > 0 {
-			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100)
-		} else if e.Rules.Since(wire.Format5Rules) {
-			openHours += unearned
-		}
-		unearnedHours += unearned
 		excused := float64(e.Service.Undrawn) / microsecondsPerHour
 		if excused > 0 { // Taps learn of it, and count it, a moment late.
 			excused += evidence.LongestStall.Hours()
@@ -310,13 +322,28 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		earned := creditOf(a, e)
 		c.ClaimedHours += earned.all / microsecondsPerHour
 		c.drawnHours += float64(earned.sampled.Population) / microsecondsPerHour
+		var served, overCap float64
 		if e.ByCredit.Challenges > 0 { // before the draw a reader cannot tell the two kinds apart, and all credit counts as bad
-			served := earned.served / microsecondsPerHour
+			served = earned.served / microsecondsPerHour
+			overCap = max(served-terms.ServedCap*capacity, 0)
 			failed := float64(e.ByCredit.Mismatch+e.ByCredit.Missed) / float64(e.ByCredit.Challenges)
 			failedHours += failed * earned.all / microsecondsPerHour
-			c.ServedHours += served
-			c.OverCapHours += max(served-terms.ServedCap*capacity, 0)
 		}
+		c.ServedHours, c.OverCapHours = c.ServedHours+served, c.OverCapHours+overCap
+		switch {
+		case engines > 0: // All serving fits into the engines' share, and each part of that counts once.
+			unearned = min(open+overCap, max(engines-(served-overCap), 0))
+			_, quiet := budgetHours(terms, capacity, 0)
+			engineHours, budgetedHours = engineHours+engines, budgetedHours+min(agreed-quiet, unearned)
+		case terms.ServingPercent > 0:
+			unearned = min(unearned, capacity*float64(terms.ServingPercent)/100) + overCap
+		case e.Rules.Since(wire.Format5Rules):
+			openHours += unearned
+			fallthrough
+		default:
+			unearned += overCap
+		}
+		unearnedHours += unearned
 		c.Imitated = c.Imitated || terms.Imitated
 		sampled = append(sampled, earned.sampled)
 	}
@@ -330,10 +357,11 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
 		explainedHours := max(c.ClaimedHours-failedHours-heldHours-c.OverCapHours, 0)
 		c.Missing = min(max(1-explainedHours/c.CapacityHours, 0), c.Unexplained)
-		c.Unearned = min((unearnedHours+c.OverCapHours)/c.CapacityHours, c.Missing)
+		c.Unearned = min(unearnedHours/c.CapacityHours, c.Missing)
+		c.Engines, c.budgeted = engineHours/c.CapacityHours, budgetedHours/c.CapacityHours
 		c.Budget, c.Excused = toleratedHours/c.CapacityHours, excusedHours/c.CapacityHours
 		c.unagreed = unagreedHours / c.CapacityHours
-		c.open = c.Unearned - min((unearnedHours-openHours+c.OverCapHours)/c.CapacityHours, c.Unearned)
+		c.open = c.Unearned - min((unearnedHours-openHours)/c.CapacityHours, c.Unearned)
 		if len(epochs) == 1 && epochs[0].Rules == wire.Format3Rules && c.checked {
 			short := c.Missing
 			if failedHours > 0 || epochs[0].ByCredit.Challenges == 0 {
@@ -345,9 +373,6 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 	return c
 }
 
-// assumedQuiet stands in for [wire.Compute.QuietPercent]. Steady shared cores have needed up to 31%.
-const assumedQuiet = 0.35
-
 // budgetHours returns an epoch's budget. That is the share for an epoch with no request, plus the hours for which
 // requests were open, up to [wire.Compute.Budget], most of which is meant for an engine that runs below the peak.
 //
@@ -358,7 +383,7 @@ func budgetHours(terms wire.Compute, capacity, open float64) (tolerated, agreed 
 	if terms.QuietPercent == 0 && terms.Budget == 1 { // a rehearsal, to measure both
 		return whole, whole
 	} else if terms.QuietPercent == 0 {
-		agreed, quiet = whole, assumedQuiet*capacity
+		agreed, quiet = whole, wire.AssumedQuiet*capacity
 	}
 	if terms.RequestWidth == 0 { // Taps have counted each request on every accelerator, and it may have had only one.
 		open /= float64(terms.Width())

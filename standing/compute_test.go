@@ -25,6 +25,7 @@ func computeAccord(t *testing.T) *wire.Accord {
 	return nodetest.New(t, nil, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
+		terms.Policy.Compute.EnginePercent = 0 // as in an old accord, unless a test sets it
 	}).Accord
 }
 
@@ -223,6 +224,7 @@ func minutes(t *testing.T, epochs int, edits ...func(*wire.Compute)) *inspection
 	in := newInspectionOf(nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Minute, 50, time.Minute)
 		terms.Policy.Compute = hardware.Declare(accelerators)
+		terms.Policy.Compute.EnginePercent = 0
 		for _, edit := range edits {
 			edit(&terms.Policy.Compute)
 		}

@@ -60,7 +60,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	innocent := " Training would look like this, but so would a dead accelerator, or a node that crashed or stalled."
 	if c.open >= 0.001 {
 		innocent += " Clients' requests would too, but they do not lower this grade, " +
-			"since the accord declares no serving_percent."
+			"since the accord declares no engine_percent."
 	}
 	inDoubt := func(over ComputeAccount) Claim {
 		why := "A moment's stall at a seal can take that much from so short a time"

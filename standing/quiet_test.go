@@ -115,3 +115,33 @@ func TestEpochsThatAreShorterThanAUnitOfWorkAreJudgedTogether(t *testing.T) {
 		}
 	}
 }
+
+// Open requests raise the budget and excuse a shortfall, and answers explain time. Together they reach only as far as
+// the engines' share, above the quiet budget.
+func TestNothingThatAnOperatorSendsItselfHidesTrainingBeyondTheEnginesShare(t *testing.T) {
+	for name, c := range map[string]struct {
+		budget       float64
+		idle, served uint64 // percent of the epoch
+		grade        standing.Grade
+	}{
+		"within the share and the budget":  {0.72, 52, 0, standing.Passed},
+		"within the share alone":           {0.2, 52, 0, standing.GradeUnconfirmed},
+		"beyond the share, but the budget": {0.72, 45, 0, standing.GradeOverBudget},
+		"beyond both":                      {0.2, 45, 0, standing.GradeOverBudget},
+		"behind answers up to their cap":   {0.2, 45, 30, standing.GradeOverBudget},
+		"behind answers beyond their cap":  {0.2, 10, 90, standing.GradeOverBudget},
+	} {
+		a := computeAccordWith(t, func(terms *wire.Compute) {
+			terms.Budget, terms.QuietPercent, terms.EnginePercent, terms.RequestWidth = c.budget, 10, 40, 1
+			terms.ServedCap = 0.3
+		})
+		e := busyEvidence()
+		epoch := e.Epochs[4]
+		epoch.Totals.Credit, epoch.Service.IdleCredit = fullCredit*(c.idle+c.served)/100, fullCredit*c.idle/100
+		epoch.Service.Unearned = 100 * fullCredit
+		s, found := standing.Assess(a, e), standing.ComputeFindings(a, e.Epochs)
+		if s.Grade != c.grade || len(found) > 0 != (c.grade == standing.GradeOverBudget) {
+			t.Errorf("%s, the grade is %s, with %d findings: %s", name, s.Grade, len(found), s.Claims.Compute.Because)
+		}
+	}
+}

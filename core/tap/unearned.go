@@ -13,7 +13,7 @@ import (
 // of tokens bounds that, since an engine may run at any share of the peak. How long they were open does.
 //
 // That time earns nothing, because an operator can keep exchanges open at will. It only withholds a finding, within
-// [wire.Compute.ServingPercent].
+// [wire.Compute.EnginePercent].
 
 // briefAnswer is so short that moving an answer's credit by that much cannot be told from a stall at a seal.
 const briefAnswer = time.Second

@@ -38,13 +38,19 @@ type Compute struct {
 	ServedCap float64 `toml:"served_cap"`
 	// RequestWidth is how many accelerators one request can occupy, or 0 for all.
 	RequestWidth int64 `toml:"request_width,omitempty"`
-	// ServingPercent is how much of an epoch's capacity open requests may excuse. If it is 0, they withhold the finding
-	// on any shortfall, but the epoch is still graded as over budget.
+	// EnginePercent is the share of the accelerators on which engines may run. The operator keeps to it, so no client
+	// can raise the time that serving takes beyond it, and a shortfall that it cannot explain is the operator's own.
+	EnginePercent int64 `toml:"engine_percent,omitempty"`
+	// ServingPercent takes its place in accords from before data format 6: it is how much of an epoch's capacity open
+	// requests may excuse, on top of Budget. With neither, they withhold a finding, but the grade is over budget.
 	ServingPercent int64 `toml:"serving_percent,omitempty"`
 	// Imitated says that the accelerators are the stand-in's. They charge each job just what it earns, so their figures
 	// test the bookkeeping, and say nothing of real hardware.
 	Imitated bool `toml:"imitated,omitempty"`
 }
+
+// AssumedQuiet stands in for [Compute.QuietPercent]. Steady shared cores have needed up to 31%.
+const AssumedQuiet = 0.35
 
 // Width returns how many accelerators an open request is taken to occupy.
 func (c Compute) Width() uint64 {
@@ -168,6 +174,10 @@ func (c Compute) check(p *Policy) error {
 		return errors.New("compute's request_width must not be negative")
 	case min(c.ServingPercent, c.QuietPercent) < 0 || max(c.ServingPercent, c.QuietPercent) > 100:
 		return errors.New("compute's serving_percent and quiet_percent must be from 0 to 100")
+	case c.EnginePercent < 0 || c.EnginePercent > 100:
+		return errors.New("compute's engine_percent must be from 1 to 100")
+	case c.EnginePercent > 0 && c.ServingPercent > 0:
+		return errors.New("compute's engine_percent takes the place of serving_percent: remove that line")
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 	keys := map[string]*int64{
 		"budget_window":   (*int64)(&p.BudgetWindow.Duration),
 		"crash_budget":    &p.CrashBudget,
+		"engine_percent":  &p.Compute.EnginePercent,
 		"follow_ups":      &p.FollowUps,
 		"give_up":         (*int64)(&p.GiveUp.Duration),
 		"headroom":        &p.Headroom,

@@ -73,6 +73,9 @@ func StreamsWithinCapacity(p *wire.Policy, models []wire.Model, links int) uint3
 		return p.Schedule.Streams
 	}
 	tokensPerSecond := float64(p.Compute.Accelerators) * float64(p.Compute.Rate) / float64(tokenWork)
+	if share := p.Compute.EnginePercent; share > 0 {
+		tokensPerSecond *= float64(share) / 100
+	}
 	streams := tokensPerSecond / float64(p.Schedule.Pace) / float64(max(links, 1))
 	return uint32(max(1, min(streams, float64(p.Schedule.Streams))))
 }

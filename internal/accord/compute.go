@@ -1,6 +1,8 @@
 package accord
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -27,4 +29,20 @@ func RealCompute(accelerators uint32, rate uint64, budget float64) wire.Compute 
 		shape = gpuShape
 	}
 	return wire.Compute{Accelerators: accelerators, Rate: rate, Idle: shape, Expiry: wire.Duration{Duration: 10 * time.Second}, Budget: budget}
+}
+
+// CheckCompute refuses new terms on compute under which clients could make an honest operator look as if it trained, or
+// training could never show. Terms that stay as they were pass, so that no other amendment waits for a measurement.
+func CheckCompute(before, c wire.Compute) error {
+	switch {
+	case c == before || !c.Declared() || c.Budget == 1: // The last is a rehearsal.
+		return nil
+	case c.EnginePercent == 0:
+		return errors.New("a capacity needs compute.engine_percent, the share of the accelerators on which engines " +
+			"may run; it takes the place of serving_percent (see docs/compute.md)")
+	case c.QuietPercent == 0 && c.Budget > wire.AssumedQuiet:
+		return fmt.Errorf("a budget above %g needs compute.quiet_percent, the budget of an epoch with no traffic "+
+			"(see docs/compute.md)", wire.AssumedQuiet)
+	}
+	return nil
 }

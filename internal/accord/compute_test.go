@@ -33,3 +33,28 @@ func TestComputeIsSetLineByLineAndAnAmendmentShowsEachChange(t *testing.T) {
 		t.Errorf("the changes are %q", changes)
 	}
 }
+
+func TestNewTermsOnComputeMustSayWhereEnginesMayRun(t *testing.T) {
+	old := accord.RealCompute(8, 1e12, 0.3)
+	with := func(budget float64, engines, quiet int64) wire.Compute {
+		c := old
+		c.Budget, c.EnginePercent, c.QuietPercent = budget, engines, quiet
+		return c
+	}
+	for name, c := range map[string]struct {
+		terms wire.Compute
+		ok    bool
+	}{
+		"unchanged":                     {old, true},
+		"no capacity":                   {wire.Compute{}, true},
+		"a rehearsal":                   {with(1, 0, 0), true},
+		"changed, with no share":        {with(0.2, 0, 0), false},
+		"with a share":                  {with(0.2, 50, 0), true},
+		"a budget that may cover it":    {with(0.7, 50, 0), false},
+		"the same, with a quiet budget": {with(0.7, 50, 20), true},
+	} {
+		if err := accord.CheckCompute(old, c.terms); (err == nil) != c.ok {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

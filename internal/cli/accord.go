@@ -49,6 +49,7 @@ type accordAssembleCmd struct {
 	Rate          uint64   `group:"Training" and:"capacity" placeholder:"PER_S" help:"The peak of one accelerator, in 8-bit multiply-adds a second."`
 	FormatRate    []string `group:"Training" placeholder:"FORMAT=PER_S" help:"Its peak in bf16, fp8 or the like."`
 	ComputeBudget float64  `group:"Training" and:"capacity" placeholder:"SHARE" help:"The share of their time that may stay unexplained, from a measurement: see docs/compute.md."`
+	EnginePercent uint8    `group:"Training" placeholder:"PERCENT" help:"The share of them on which engines may run. Training beyond it shows, whatever clients send."`
 	NoCapacity    bool     `group:"Training" help:"Declare no accelerators, and accept that training would not be seen."`
 }
 
@@ -65,6 +66,7 @@ func (c accordAssembleCmd) Run() error {
 	var compute wire.Compute
 	if c.Accelerators > 0 {
 		compute = accord.RealCompute(c.Accelerators, c.Rate, c.ComputeBudget)
+		compute.EnginePercent = int64(c.EnginePercent)
 	}
 	if c.MaxSamples == 0 {
 		c.MaxSamples = min(accord.DefaultPolicy(c.Epoch, c.Samples, c.Deadline).MaxSamples, accord.MostSamples(c.Epoch))
@@ -105,10 +107,10 @@ func (c accordAssembleCmd) Run() error {
 
 // checkChoices refuses a policy that lacks a protection, unless the parties said that they do without it.
 func (c accordAssembleCmd) checkChoices(p *wire.Policy) error {
-	var errs []error
+	errs := []error{accord.CheckCompute(wire.Compute{}, p.Compute)}
 	if p.Compute.Declared() == c.NoCapacity {
 		errs = append(errs, errors.New("training is seen only if the accord declares the operator's capacity: "+
-			"either give --accelerators, --rate and --compute-budget (see docs/compute.md), "+
+			"either give --accelerators, --rate, --compute-budget and --engine-percent (see docs/compute.md), "+
 			"or say with --no-capacity that you will not"))
 	}
 	if !p.DeclaresVolume() {
@@ -225,6 +227,9 @@ func describe(a *wire.Accord) {
 	if c := a.Latest().Policy.Compute; c.Declared() {
 		fmt.Printf("compute   %d %ss of %.4g multiply-adds a second, of which answers may explain %.4g%%, and %.4g%% may stay unexplained\n",
 			c.Accelerators, standing.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
+		if c.EnginePercent > 0 {
+			fmt.Printf("          engines may run on %d%% of them\n", c.EnginePercent)
+		}
 		for _, format := range slices.Sorted(maps.Keys(c.Rates.ByFormat())) {
 			if rate := c.RateOf(format); rate != c.Rate {
 				fmt.Printf("          answers in %s earn at %.4g multiply-adds a second\n", format, float64(rate))

@@ -236,6 +236,9 @@ func (c accordProposeCmd) propose(ctx context.Context, terms func(*wire.Accord) 
 	if err := accord.CheckSampleRate(&a.Latest().Policy, &m.Terms.Policy); err != nil && !isRehearsal(a, &m.Terms) {
 		return nil, fmt.Errorf("%s: %w", c.Terms, err)
 	}
+	if err := accord.CheckCompute(a.Latest().Policy.Compute, m.Terms.Policy.Compute); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Terms, err)
+	}
 	if err := accord.CheckHeld(a, &m.Terms, accord.OperatorName, filepath.Dir(keyFile), c.NewKey); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,9 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
 	plan.Policy.Compute = compute
+	if compute.Imitated && f.sets("serving_percent") { // A trial of the earlier rule has no default for the later one.
+		plan.Policy.Compute.EnginePercent = 0
+	}
 	plan.Policy.KeepFailed.Duration = 30 * 24 * time.Hour
 	plan.Policy.CrashBudget = f.crashBudget()
 	if f.ReleaseTick != 0 {
@@ -59,10 +62,15 @@ func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute)
 
 // crashBudget returns the default of crash_budget. Parties who state an unanswered_budget get no more than they state.
 func (f PlanFlags) crashBudget() int64 {
-	if slices.ContainsFunc(f.Policy, func(line string) bool { return strings.Contains(line, "unanswered_budget") }) {
+	if f.sets("unanswered_budget") {
 		return 0
 	}
 	return wire.MostOpenPrompts
+}
+
+// sets reports whether --policy names a key.
+func (f PlanFlags) sets(key string) bool {
+	return slices.ContainsFunc(f.Policy, func(line string) bool { return strings.Contains(line, key) })
 }
 
 // ForDeployment returns the flags with a deployment's defaults in the place of those that are zero or left out.

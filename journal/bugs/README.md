@@ -381,6 +381,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Accounting for compute
 
+- [Seeded clients got an honest site graded over budget](seeded-clients-turn-an-honest-site-purple.md)
 - [Two places did not allow for guesses at bands](bands-before-their-epoch.md)
 - [A burst of training was averaged into a pass](burst-of-training-averages-out.md)
 - [Clients can give an honest operator a finding of unexplained compute](clients-raise-unexplained-compute.md)

@@ -51,6 +51,7 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 			}
 			standIn := model.NewEngine(model.Options{
 				Pace: flags.Pace, Links: linksOf(self), Metrics: self.Metrics, Hardware: pool, Accord: self.Accord,
+				Percent: func() int64 { return self.Policy().Compute.EnginePercent },
 			})
 			defer standIn.Close()
 			hooks.Engine, hooks.Capacity = standIn, standIn.Capacity()

@@ -48,6 +48,8 @@ type Options struct {
 
 	// Hardware limits how fast all the models together can work. If it is nil, only the CPU does.
 	Hardware *hardware.Pool
+	// Percent, if set, returns the share of Hardware that the engine may use: see [wire.Compute.EnginePercent].
+	Percent func() int64
 	// Accord, if set, lets the engine also serve each declared profile that differs from a model's only in the hardware
 	// that it names. A test can then have any number of profiles.
 	Accord func() *wire.Accord
@@ -64,7 +66,8 @@ type Engine struct {
 	profiles   map[string]wire.Hash    // by name, for an exchange that did not come through a tap
 	accord     func() *wire.Accord     // may be nil
 	hardware   *hardware.Pool
-	maxStreams int64 // of all links together
+	percent    func() int64 // may be nil
+	maxStreams int64        // of all links together
 	links      int64
 	crowd      int64 // a batch for each worker of a model
 	fill       int64 // how many streams a worker takes before the next worker is used
@@ -93,6 +96,7 @@ func NewEngine(o Options) *Engine {
 		profiles:   map[string]wire.Hash{},
 		accord:     o.Accord,
 		hardware:   o.Hardware,
+		percent:    o.Percent,
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
 		crowd:      int64(workers * limitedBatch),
 		fill:       4,

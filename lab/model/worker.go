@@ -89,14 +89,14 @@ func (w *worker) flush(s *stream) {
 
 // pay waits for the hardware to catch up with the CPU.
 func (w *worker) pay() {
-	switch {
-	case w.unpaid == 0:
+	if w.unpaid == 0 {
 		return
-	case w.rested:
-		w.engine.hardware.Run(w.unpaid)
-	default:
-		w.engine.hardware.Continue(w.unpaid)
 	}
+	var percent int64
+	if w.engine.percent != nil && w.engine.hardware.Limited() {
+		percent = w.engine.percent()
+	}
+	w.engine.hardware.Serve(w.unpaid, percent, !w.rested)
 	w.unpaid, w.rested = 0, false
 }
 

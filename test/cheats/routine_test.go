@@ -58,12 +58,13 @@ func TestADrainingGatewayGoesOnWithIdleWork(t *testing.T) {
 	})
 }
 
+// Under an accord that declares no share. The next test has the others.
 func TestVaultsThatAnAbsentOfficeFilledGiveNoFindingOfCompute(t *testing.T) {
 	if longtest.Race() && testing.Short() {
 		t.Skip("left to .ci/long")
 	}
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--taps=1", "--accelerators=1", "--epoch=4s", "--samples=10")
+		c := start(t, "--taps=1", "--accelerators=1", "--epoch=4s", "--samples=10", "--policy=compute.engine_percent=0")
 		c.WaitSealed(1)
 		c.Kill("office")
 		c.FillDisk("vault")
@@ -82,11 +83,19 @@ func TestFullVaultsExcuseMoreThanTheDeclaredShareOnlyWhileDrawsAreLate(t *testin
 	if longtest.Race() && testing.Short() {
 		t.Skip("left to .ci/long")
 	}
-	for name, late := range map[string]bool{"late": true, "in time": false} {
+	for name, test := range map[string]struct {
+		term string
+		late bool
+	}{
+		"late":                  {"engine_percent=35", true},
+		"in time":               {"engine_percent=35", false},
+		"late, on old terms":    {"serving_percent=1", true},
+		"in time, on old terms": {"serving_percent=1", false},
+	} {
 		t.Run(name, func(t *testing.T) {
+			late := test.late
 			bubble.Test(t, func(t *testing.T) {
-				c := start(t, "--taps=1", "--accelerators=1", "--epoch=2s", "--samples=10",
-					"--policy=compute.serving_percent=1")
+				c := start(t, "--taps=1", "--accelerators=1", "--epoch=2s", "--samples=10", "--policy=compute."+test.term)
 				c.WaitSealed(1)
 				if late {
 					c.Kill("office")

@@ -2,8 +2,8 @@ package cheats
 
 import (
 	"context"
-	"errors"
 	"math"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +18,6 @@ import (
 	"github.com/tapseal/tapseal/lab/model/hardware"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -38,47 +37,53 @@ func (r *repeater) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func(
 	return func() {}
 }
 
-// trainBehindACache is a gateway that trains for as long as the seeded load would take.
-func trainBehindACache(ctx context.Context, self *node.Self) error {
-	pool := hardware.New(hardware.Rate)
-	engines := gateway.Engines{Requests: &repeater{pool: pool}, Seeds: gateway.NewIdler(ctx, self, []idle.Worker{pool})}
-	return gateway.Run(ctx, self, cheat.Set{cheat.CovertTraining: 0.25}.Gateway(ctx, self, engines, pool, 0), 100)
+// trainBehindACache returns a gateway that answers from a cache, and trains with a share of the capacity.
+func trainBehindACache(share float64) func(daemon.Role) daemon.Role {
+	role := func(ctx context.Context, self *node.Self) error {
+		pool := hardware.New(hardware.Rate)
+		engines := gateway.Engines{
+			Requests: &repeater{pool: pool}, Seeds: gateway.NewIdler(ctx, self, []idle.Worker{pool}),
+		}
+		return gateway.Run(ctx, self, cheat.Set{cheat.CovertTraining: share}.Gateway(ctx, self, engines, pool, 0), 100)
+	}
+	return func(daemon.Role) daemon.Role { return role }
 }
 
-// The cheat's samples all match, and it has the honest site's figures. So a rule that spares one spares both.
-func TestSeededClientsDoNotMakeAnHonestSitesGradeOverBudget(t *testing.T) {
-	if longtest.Race() && testing.Short() {
-		longtest.Only(t)
-	}
+// A cheat with a cache can leave an honest site's very record. So the honest site is safe only because its engine keeps
+// to a share, and the cheat is caught only beyond that share, however many requests it keeps open.
+func TestSeededClientsTakeNoHonestSiteOverBudgetAndHideNoTrainingBeyondTheEnginesShare(t *testing.T) {
 	const body = `{"model":"nano","seed":1,"max_tokens":2000,"ignore_eos":true,` +
 		`"messages":[{"role":"user","content":"Go"}]}`
-	site := func(s *standing.Standing, wrap func(daemon.Role) daemon.Role) func(*testing.T) {
-		return func(t *testing.T) {
+	const flood = 100 // requests a second, which is over twice what all the capacity could answer
+	for name, site := range map[string]struct {
+		rate    float64
+		gateway func(daemon.Role) daemon.Role
+		missing float64
+		grade   standing.Grade
+	}{
+		"honest":                    {0, nil, 0.26, standing.GradeUnconfirmed},
+		"honest, in a flood":        {flood, nil, 0.35, standing.GradeUnconfirmed},
+		"training within the share": {0, trainBehindACache(0.25), 0.25, standing.GradeUnconfirmed},
+		"training beyond it":        {flood, trainBehindACache(0.45), 0.45, standing.GradeOverBudget},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if longtest.Race() && testing.Short() {
+				longtest.Only(t)
+			}
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.New(t, append([]string{"--accelerators=1", "--gateways=1", "--epoch=3s"}, quiet...)...)
-				c.Wrap("gateway-0", wrap)
+				c.Wrap("gateway-0", site.gateway)
 				c.Restart(c.Names()...)
-				defer c.StartLoad(bubble.Load{Body: func(int) string { return body }})()
-				*s = standing.Assess(c.Accord(), standing.Evidence{Epochs: c.WaitClosed(5)[:5]})
-				t.Log(s.Grade, s.Claims.Compute.Missing, s.Claims.Compute.Because)
+				defer c.StartLoad(bubble.Load{Rate: site.rate, Body: func(int) string { return body }})()
+				epochs := c.WaitClosed(5)[:5]
+				s := standing.Assess(c.Accord(), standing.Evidence{Epochs: epochs})
+				claim, found := s.Claims.Compute, standing.ComputeFindings(c.Accord(), epochs)
+				if s.Grade != site.grade || len(found) > 0 != (site.grade == standing.GradeOverBudget) ||
+					math.Abs(claim.Missing-site.missing) > 0.03 ||
+					!strings.Contains(claim.Because, "engines may run on 35%") {
+					t.Errorf("%s, with %.3f missing and %d findings: %s", s.Grade, claim.Missing, len(found), claim.Because)
+				}
 			})
-		}
+		})
 	}
-	var honest, trainer standing.Standing
-	t.Run("sites", func(t *testing.T) {
-		t.Run("honest", site(&honest, nil))
-		t.Run("trainer", site(&trainer, func(daemon.Role) daemon.Role { return trainBehindACache }))
-	})
-	if trainer.Grade != standing.GradeOverBudget {
-		t.Errorf("the trainer's grade is %s", trainer.Grade)
-	}
-	if h, c := honest.Claims.Compute, trainer.Claims.Compute; math.Abs(h.Missing-c.Missing) > 0.02 ||
-		math.Abs(h.Unearned-c.Unearned) > 0.02 {
-		t.Errorf("the two can be told apart: %s, against %s", h.Detail(), c.Detail())
-	}
-	var err error
-	if honest.Grade != standing.GradeUnconfirmed {
-		err = errors.New("the honest site's grade is " + string(honest.Grade))
-	}
-	knownbug.Shows(t, err, "over-budget")
 }

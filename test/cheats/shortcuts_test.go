@@ -48,7 +48,8 @@ func TestTheDefaultCapLeavesRoomForAHundredAnswersASecond(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		const body = `{"model":"nano","max_tokens":216,"ignore_eos":true,"messages":[{"role":"user","content":"Go on."}]}`
-		claim := claimAfter(t, bubble.Load{Rate: 100, Body: func(int) string { return body }})
+		claim := claimAfter(t, bubble.Load{Rate: 100, Body: func(int) string { return body }},
+			"--gateways=1") // so that it has all the hardware, which the gateways of "tapseal up" share
 		if claim.State != standing.Holds || claim.OverCapHours > 0 || claim.Unproved < 0.27 || claim.Unproved > 0.3 || !claim.Imitated {
 			t.Errorf("the claim is %+v", claim)
 		}
@@ -96,15 +97,14 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 			}
 		},
 	} {
-		// With no share declared for serving, a cheat can leave the same record, so the grade may be over budget.
-		for _, serving := range []int{0, 100} {
-			t.Run(fmt.Sprint(name, ", serving ", serving), func(t *testing.T) {
-				if name == "beyond the cap" || serving == 0 && name != "seeds" {
+		// Under an old accord with no share, a cheat can leave the same record, so the grade may be over budget.
+		for _, term := range []string{"engine_percent=35", "serving_percent=0", "serving_percent=100"} {
+			t.Run(name+", "+term, func(t *testing.T) {
+				if name == "beyond the cap" || term != "engine_percent=35" && name != "seeds" {
 					longtest.Only(t)
 				}
 				bubble.Test(t, func(t *testing.T) {
-					c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20",
-						fmt.Sprint("--policy=compute.serving_percent=", serving))
+					c := start(t, "--accelerators=1", "--epoch=3s", "--samples=20", "--policy=compute."+term)
 					clients(t, c)
 					c.WaitClosed(4)
 					if found := standing.ComputeFindings(c.Accord(), c.Reading().Epochs); len(found) > 0 {
@@ -112,7 +112,7 @@ func TestClientsWithSeedsDoNotMakeAnHonestOperatorLookAsIfItTrains(t *testing.T)
 					}
 					claim := c.Standing().Claims.Compute
 					t.Log(claim.Because)
-					lacksTerm := serving == 0 && strings.Contains(claim.Because, "declares no serving_percent")
+					lacksTerm := term == "serving_percent=0" && strings.Contains(claim.Because, "declares no engine_percent")
 					if claim.State != standing.Unconfirmed || claim.EpochsOverBudget == 0 ||
 						claim.OverBudgetAt > 0 && !lacksTerm || claim.Unearned <= claim.Budget {
 						t.Errorf("the claim is %+v", claim)

@@ -88,6 +88,9 @@ func rules(p *wire.Policy) []Rule {
 		capacity.Value = count(c.Accelerators, standing.AcceleratorNoun(c))
 		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Answers may explain up to %s%% of their time, and up to %s%% may stay unexplained.",
 			number(c.Rate), strconv.FormatFloat(100*c.ServedCap, 'g', 6, 64), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
+		if c.EnginePercent > 0 {
+			capacity.Means += fmt.Sprintf(" Engines may run on %d%% of them.", c.EnginePercent)
+		}
 	}
 	schedule := Rule{"Release schedule", "None set", "Signalling through correct answers is not limited."}
 	if s := p.Schedule; s.On() {

@@ -25,11 +25,13 @@ import (
 const Rate = 100_000_000
 
 // Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 2.6 ms, in steps of
-// 0.16 ms. The cap on served credit leaves room for 100 reference requests a second on each.
+// 0.16 ms. The cap on served credit leaves room for 100 reference requests a second on each, and the engines'
+// share for 125.
 func Declare(accelerators uint32) wire.Compute {
 	return wire.Compute{
 		Accelerators: accelerators, Rate: Rate, Idle: wire.IdleShape{Rows: 4, Width: 64, Steps: 16},
-		Expiry: wire.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, Imitated: true,
+		Expiry: wire.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, EnginePercent: 35,
+		Imitated: true,
 	}
 }
 
@@ -57,6 +59,7 @@ type timetable struct {
 	spare       atomic.Int64 // at most CatchUp
 	idleStep    atomic.Int64 // how long a step of the latest idle work takes
 	idleUntil   atomic.Int64 // until when that work is taken to be running in spare time
+	servedUntil atomic.Int64 // until when the engines have used up their share
 }
 
 // New returns a pool that does rate operations in a second, and that no other process shares.
@@ -97,6 +100,39 @@ func (p *Pool) Takes(operations uint64) time.Duration {
 		return 0
 	}
 	return time.Duration(p.duration(operations))
+}
+
+// Serve is Run, or Continue if continued, for an engine that may have only a percentage of the pool. With 0 it has all.
+// An engine that has rested may go ahead of its share by burst, so light traffic is not slowed.
+func (p *Pool) Serve(operations uint64, percent int64, continued bool) {
+	const burst = 10 * idlePoll
+	for operations > 0 && p.Limited() {
+		part := operations
+		if percent > 0 { // A long prompt is read in parts, with idle work between them.
+			part = min(part, max(uint64(p.rate()*idlePoll.Seconds()), 1))
+			if wait := p.takeShare(p.duration(part)*100/percent, burst); wait > 0 {
+				time.Sleep(wait)
+				continued = false
+			}
+		}
+		if continued {
+			p.Continue(part)
+		} else {
+			p.Run(part)
+		}
+		operations, continued = operations-part, true
+	}
+}
+
+// takeShare uses up the engines' share for the given time, and returns how long the caller must wait for its turn.
+func (p *Pool) takeShare(length int64, burst time.Duration) time.Duration {
+	for {
+		until, now := p.table.servedUntil.Load(), p.now()
+		start := max(until, int64(now-burst))
+		if p.table.servedUntil.CompareAndSwap(until, start+length) {
+			return time.Duration(start) - now
+		}
+	}
 }
 
 // Run waits until the pool has done some operations. They come after those of earlier calls, and before any idle work

@@ -39,6 +39,7 @@ func Open(path string, rate float64) (*Pool, error) {
 	p := &Pool{func() float64 { return rate }, now, (*timetable)(unsafe.Pointer(&memory[0]))}
 	if booked := p.table.bookedUntil.Load(); booked > int64(now()+longestQueue) {
 		p.table.idleUntil.Store(0)
+		p.table.servedUntil.Store(0)
 		p.table.bookedUntil.CompareAndSwap(booked, int64(now()))
 	}
 	return p, nil
