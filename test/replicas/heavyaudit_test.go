@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,8 +24,10 @@ func TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved(t *testing.T) {
 	longUnderRace(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.New(t, "--vaults=3", "--epoch=2s", "--samples=200", "--deadline=1m", "--policy=probe=1000h")
+		var votes atomic.Int64
 		slow := replica.Options{Forget: func(f wire.Fact) bool {
 			if _, isVote := f.(*evidence.Vote); isVote {
+				votes.Add(1)
 				time.Sleep(5 * time.Millisecond)
 			}
 			return false
@@ -35,15 +38,20 @@ func TestReplicasAnswerWhileVotesComeFasterThanTheyCanBeSaved(t *testing.T) {
 		c.Restart(c.Names()...)
 		c.WaitReady(c.Names()...)
 		stop := c.StartLoad(bubble.Load{Rate: 2})
+		bubble.Eventually(t, "the first vote", func() bool { return votes.Load() > 0 })
 		var slowest time.Duration
-		for client, end := c.Ledger(), time.Now().Add(12*time.Second); time.Now().Before(end); time.Sleep(time.Second / 2) {
+		for client, end := c.Ledger(), time.Now().Add(24*time.Second); time.Now().Before(end); time.Sleep(time.Second / 2) {
 			began := time.Now()
 			if _, err := client.Status(t.Context()); err != nil {
 				t.Fatal(err)
 			}
 			slowest = max(slowest, time.Since(began))
 		}
+		saved := votes.Load()
 		stop()
+		if busy := time.Duration(saved) * 5 * time.Millisecond / 4; busy < 16*time.Second {
+			t.Errorf("votes kept each replica busy for only %v, so there was no overload", busy)
+		}
 		if slowest > 3*time.Second {
 			t.Errorf("an answer took %v", slowest)
 		}
