@@ -28,8 +28,6 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 	switch f := f.(type) {
 	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure, *Filing:
 		check(f)
-	case *wire.Order: // It names an old epoch, and acts on a new one.
-		check(f)
 	case *Certificate: // A date may be in any epoch, and brings its finding with it.
 		if f.Decides(Time) && !f.IsTimesheet() && f.HasReplacedKey(a, epoch) {
 			parts = append(parts, sha256.Sum256(canon.Encode(f.Endorsement().Body))) // The signers may differ.

@@ -20,6 +20,10 @@ import (
 //
 // A replica endorses no seal that leaves out an order which came before the epoch was due, so a lying proposer cannot
 // shield the operator. Later orders are optional, so the office cannot hold up a seal.
+//
+// An order names an old epoch, so it verifies under an office's replaced key, which may be stolen. The first seal after the amendment
+// is therefore the last that may take that key's orders. It must take them all, even those that came late, so that none is lost.
+// That holds up nothing for long, since the key can make no more calls. The same goes for the last seal before an office retires.
 
 // WaitingOrders returns the saved orders that the next seal could include, oldest epoch first.
 func (s State) WaitingOrders() (waiting []wire.Order) {
@@ -31,9 +35,38 @@ func (s State) WaitingOrders() (waiting []wire.Order) {
 	return waiting
 }
 
-// mayOpen reports whether an order's reserve is still held, and no seal has opened it.
+// mayOpen reports whether an order's reserve is still held, and no seal has opened it, and its key still counts.
 func (s State) mayOpen(o *wire.Order) bool {
-	return o.Draw.Epoch > s.unheld(s.LastSealed()) && !openedReserves.below(o.Draw.Epoch).named(o.Link).exists(s)
+	return o.Draw.Epoch > s.unheld(s.LastSealed()) && !openedReserves.below(o.Draw.Epoch).named(o.Link).exists(s) && !s.keyHasEnded(o)
+}
+
+// keyHasEnded reports whether an order is signed with a key that the seal of the open epoch may not take.
+func (s State) keyHasEnded(o *wire.Order) bool {
+	if !s.keyIsEnding(o) {
+		return false // as is usual, and then no seal need be read
+	}
+	a, last := s.certifiedAccord(), s.Seal(s.LastSealed())
+	for last != nil && a.Version() != last.Version && a.Previous() != nil {
+		a = a.Previous()
+	}
+	return a.SignedWithEndedKey(o, s.LastSealed()+1)
+}
+
+// keyIsEnding reports whether an order is signed with a key that no seal after the open epoch's may take.
+func (s State) keyIsEnding(o *wire.Order) bool {
+	return s.certifiedAccord().SignedWithEndedKey(o, s.LastSealed()+2)
+}
+
+// lacksOrder reports whether an order would be news. One whose key is ending must not keep the office from ordering its reserve.
+func (s State) lacksOrder(o *wire.Order) bool {
+	held := keyOf(o).get(s)
+	return s.mayOpen(o) && (held == nil || s.keyIsEnding(held) && !s.keyIsEnding(o))
+}
+
+// isWaiting reports whether some saved order for the same reserve is among [State.WaitingOrders].
+func (s State) isWaiting(o *wire.Order) bool {
+	held := keyOf(o).get(s)
+	return held != nil && s.mayOpen(held)
 }
 
 func (s State) unheld(epoch uint64) uint64 { return s.certifiedAccord().Unheld(epoch) }
@@ -63,7 +96,9 @@ func (s State) admitOrder(o *wire.Order) error {
 		return fmt.Errorf("epoch %d is no longer held", epoch)
 	case epoch <= s.unheld(open) && s.mayOpen(o) && s.mayMissSeal(o):
 		return fmt.Errorf("the last seal that could reopen epoch %d is already due", epoch)
-	case !s.Lacks(o):
+	case s.keyIsEnding(o):
+		return errors.New("an amendment has replaced this office's key, or retires it after this epoch: order with another")
+	case !s.Lacks(o), s.isWaiting(o):
 	case len(s.WaitingOrders()) >= quota:
 		return fmt.Errorf("the quota of %d reserves for epoch %d is used up: order again after its seal", quota, open)
 	}
@@ -72,7 +107,7 @@ func (s State) admitOrder(o *wire.Order) error {
 
 // mayMissSeal reports whether an order comes, or came, so late that this replica may endorse a seal without it.
 func (s State) mayMissSeal(o *wire.Order) bool {
-	if s.HasSaved(o.Key()) {
+	if s.isWaiting(o) {
 		return !s.cameInTime(o)
 	}
 	return s.isSealing(TickEvery)
@@ -86,6 +121,9 @@ func (s State) isSealing(within time.Duration) bool {
 // noteOrder returns the note of the first seal that must take a new order. That is fixed at once, since ledger time can
 // jump, and a seal can be brought forward, after the office has been told.
 func (s State) noteOrder(o *wire.Order) kv.Txn {
+	if s.isWaiting(o) {
+		return kv.Txn{}
+	}
 	epoch := s.LastSealed() + 1
 	if s.isSealing(0) {
 		epoch++
@@ -140,15 +178,11 @@ func (s State) ordersFit(seal *wire.Seal, more ...wire.Order) bool {
 	return room >= 0 && len(all) <= evidence.FollowUpQuota(s.policy(seal.Epoch))
 }
 
-// includeOrders gives the next seal each waiting order that fits. A replaced key can still sign for the epochs that are
-// held, so its orders get only the room that others leave.
+// includeOrders gives the next seal each waiting order that fits.
 func (s State) includeOrders(seal *wire.Seal) {
-	waiting := s.WaitingOrders()
-	for _, inForce := range []bool{true, false} {
-		for _, o := range waiting {
-			if s.InForce(&o) == inForce && s.ordersFit(seal, o) {
-				seal.Orders = append(seal.Orders, o)
-			}
+	for _, o := range s.WaitingOrders() {
+		if s.ordersFit(seal, o) {
+			seal.Orders = append(seal.Orders, o)
 		}
 	}
 	slices.SortFunc(seal.Orders, func(a, b wire.Order) int { return strings.Compare(a.Key(), b.Key()) })
@@ -163,14 +197,15 @@ func (s State) checkOrders(seal *wire.Seal) error {
 	if err := evidence.CheckOrders(s.certifiedAccord(), seal, s.Seal); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(seal.Orders, func(o wire.Order) bool { return s.keyHasEnded(&o) }) {
+		return errors.New("the seal has an order that is signed with a replaced key")
+	}
 	if !s.ordersFit(seal) || slices.ContainsFunc(seal.Orders, func(o wire.Order) bool { return !s.mayOpen(&o) }) {
 		return errors.New("the seal opens a reserve again, or has no room for its orders")
 	}
-	inForce := *seal
-	inForce.Orders = slices.DeleteFunc(slices.Clone(seal.Orders), func(o wire.Order) bool { return !s.InForce(&o) })
 	for _, o := range waiting {
 		included := slices.ContainsFunc(seal.Orders, func(p wire.Order) bool { return p.Key() == o.Key() })
-		if !included && s.cameInTime(&o) && (s.ordersFit(seal, o) || s.InForce(&o) && s.ordersFit(&inForce, o)) {
+		if !included && (s.cameInTime(&o) || s.keyIsEnding(&o)) && s.ordersFit(seal, o) {
 			return fmt.Errorf("the seal leaves out the order for %s in epoch %d", o.Link, o.Draw.Epoch)
 		}
 	}

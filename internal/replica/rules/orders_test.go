@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -233,33 +232,6 @@ func TestNoOrdersMakeASealTooLarge(t *testing.T) {
 }
 
 // Its thief and a lying replica could otherwise fill each seal's quota, until the hold of a suspect epoch had ended.
-func TestAReplacedKeysOrdersDoNotCrowdOutTheOffices(t *testing.T) {
-	w := holdingWorld(t)
-	stolen := []*wire.Order{orderFor(w, 3, "tap-0"), orderFor(w, 3, "tap-1")}
-	public, key, _ := ed25519.GenerateKey(nil)
-	from := enact(w, func(terms *wire.Terms) {
-		office := slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })
-		terms.Nodes[office].Key = wire.Key(public)
-	})
-	w.Keys["office-0"] = key
-	for w.State().LastSealed()+1 < from {
-		settleNext(w)
-	}
-	if len(evidence.RestsOnReplacedKeys(w.Accord, from, stolen[0])) == 0 {
-		t.Error("one replica can pass on an order with the replaced key")
-	}
-	genuine := orderFor(w, 4, "tap-0")
-	must(t, w.Offer(genuine, "office-0", nil))
-	wantRefusal(t, checkSealWith(w, stolen...), "leaves out the order")
-
-	for _, o := range stolen { // as if the office had sent them before the amendment
-		w.Save(o, "")
-	}
-	if seal := settleNext(w); len(seal.Orders) != 2 || seal.Orders[1].Key() != genuine.Key() {
-		t.Errorf("the seal has %d orders, or not the new key's", len(seal.Orders))
-	}
-}
-
 // When a seal is due is not fixed, and a replica may learn only later what the time was.
 func TestAConfirmedOrderStaysBindingWhateverTheClockThenSays(t *testing.T) {
 	for name, test := range map[string]func(w *rulestest.World, o *wire.Order){
