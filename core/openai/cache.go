@@ -2,9 +2,8 @@ package openai
 
 import "crypto/sha256"
 
-// cacheHint reads a string, and returns it as one of the [link.CacheHints].
-func (r *Reader) cacheHint() []byte {
-	text := r.Text()
+// cacheHint returns a string as one of the [link.CacheHints].
+func cacheHint(text Quoted) []byte {
 	if len(text) == 0 {
 		return nil
 	}

@@ -80,10 +80,10 @@ func (e *Error) AppendJSON(b []byte) []byte {
 	case e.Status >= 500:
 		kind = "server_error"
 	}
-	return e.appendAs(append(b, '{'), kind)
+	return append(e.appendAs(append(b, '{'), kind), '}')
 }
 
-// appendAs appends the member named error, with the given type, and closes the object around it.
+// appendAs appends the member named error, with the given type.
 func (e *Error) appendAs(b []byte, kind string) []byte {
 	b = AppendString(append(b, `"error":{"message":`...), e.Message)
 	b = AppendString(append(b, `,"type":`...), kind)
@@ -94,5 +94,5 @@ func (e *Error) appendAs(b []byte, kind string) []byte {
 		b = AppendString(b, e.Param)
 	}
 	b = AppendString(append(b, `,"code":`...), e.Code)
-	return append(b, "}}"...)
+	return append(b, '}')
 }

@@ -84,7 +84,7 @@ func (e *messagesEncoder) Part(b []byte, p link.Piece) []byte {
 	before := len(b)
 	if !e.begun {
 		b, e.begun = e.appendHead(append(openEvent(b, "message_start"), `,"message":`...)), true
-		b = append(b, `],"stop_reason":null,"stop_sequence":null`...)
+		b = append(b, `],`+noStopDetails+`"stop_reason":null,"stop_sequence":null`...)
 		b = append(appendMessagesUsage(b, wire.Usage{Prompt: p.Usage.Prompt}, 0), "}"+endOfEvent...)
 	}
 	for event := range e.events.Events(p.Text) {
@@ -135,9 +135,9 @@ func (e *messagesEncoder) appendBlock(b []byte, run link.Event, arguments []byte
 		return append(AppendString(append(b, `{"type":"thinking",`+signature+`,"thinking":`...), run.Text), '}')
 	case link.ToolCall:
 		b, e.hasCalls = fmt.Appendf(b, `{"type":"tool_use","id":"toolu_%s%04x","name":`, e.id[:], e.blocks), true
-		return append(appendInput(append(AppendString(b, run.Text), `,"input":`...), arguments), '}')
+		return append(appendInput(append(AppendString(b, run.Text), `,"caller":{"type":"direct"},"input":`...), arguments), '}')
 	}
-	return append(AppendString(append(b, `{"type":"text","text":`...), run.Text), '}')
+	return append(AppendString(append(b, `{"type":"text","citations":[],"text":`...), run.Text), '}')
 }
 
 // appendInput appends a call's arguments as an object that a request may send back. A model can write anything else,
@@ -165,8 +165,13 @@ func (e *messagesEncoder) closeBlock(b []byte) []byte {
 	return append(blockEvent(b, "content_block_stop", e.blocks-1), endOfEvent...)
 }
 
+// noStopDetails has the members that the API's schema requires beside the reason for stopping. They are for Anthropic's
+// own tools and filters.
+const noStopDetails = `"container":null,"stop_details":null,`
+
 // appendStop appends the members that say why an answer ended.
 func (e *messagesEncoder) appendStop(b []byte, finish wire.FinishReason) []byte {
+	b = append(b, noStopDetails...)
 	reason := "end_turn"
 	if finish == wire.Length {
 		reason = "max_tokens"
@@ -180,11 +185,9 @@ func (e *messagesEncoder) appendStop(b []byte, finish wire.FinishReason) []byte 
 
 // appendMessagesUsage appends the token counts. In this API, input_tokens leaves out the cached ones.
 func appendMessagesUsage(b []byte, u wire.Usage, cached uint32) []byte {
-	b = fmt.Appendf(b, `,"usage":{"input_tokens":%d`, u.Prompt-cached)
-	if cached > 0 {
-		b = fmt.Appendf(b, `,"cache_read_input_tokens":%d`, cached)
-	}
-	return fmt.Appendf(b, `,"output_tokens":%d,"output_tokens_details":{"thinking_tokens":%d}}`, u.Completion, u.Reasoning)
+	return fmt.Appendf(b, `,"usage":{"input_tokens":%d,"cache_read_input_tokens":%d,"cache_creation_input_tokens":0,`+
+		`"cache_creation":null,"output_tokens":%d,"output_tokens_details":{"thinking_tokens":%d},"server_tool_use":null,`+
+		`"service_tier":"standard","inference_geo":null}`, u.Prompt-cached, cached, u.Completion, u.Reasoning)
 }
 
 func blockEvent(b []byte, kind string, index int) []byte {
@@ -199,5 +202,5 @@ var messagesErrorTypes = map[int]string{
 // AppendForMessages appends the error as Anthropic's API has it. Its code and param are kept, as extras.
 func (e *Error) AppendForMessages(b []byte) []byte {
 	kind := cmp.Or(messagesErrorTypes[e.Status], "invalid_request_error")
-	return e.appendAs(append(b, `{"type":"error",`...), kind)
+	return append(e.appendAs(append(b, `{"type":"error",`...), kind), `,"request_id":null}`...)
 }

@@ -172,27 +172,30 @@ func TestAMessagesStreamHasItsEventsInOrder(t *testing.T) {
 	}
 	id := IDOf(wire.Salt{})
 	got := strings.ReplaceAll(strings.Join(steps, "\n"), string(id[:]), "ID")
-	const want = `start[message:[content:[] id:msg_ID model: role:assistant stop_reason:<nil> stop_sequence:<nil> ` +
-		`type:message usage:[input_tokens:7 output_tokens:0 output_tokens_details:[thinking_tokens:0]]]]
+	usage := func(output int) string {
+		return fmt.Sprintf(`usage:[cache_creation:<nil> cache_creation_input_tokens:0 cache_read_input_tokens:0 inference_geo:<nil> `+
+			`input_tokens:7 output_tokens:%d output_tokens_details:[thinking_tokens:0] server_tool_use:<nil> service_tier:standard]`, output)
+	}
+	want := `start[message:[container:<nil> content:[] id:msg_ID model: role:assistant stop_details:<nil> stop_reason:<nil> ` +
+		`stop_sequence:<nil> type:message ` + usage(0) + `]]
 start[content_block:[signature:none thinking: type:thinking] index:0]
 delta[delta:[thinking:h type:thinking_delta] index:0]
 ping[]
 delta[delta:[thinking:m type:thinking_delta] index:0]
 delta[delta:[signature:none type:signature_delta] index:0]
 stop[index:0]
-start[content_block:[text: type:text] index:1]
+start[content_block:[citations:[] text: type:text] index:1]
 delta[delta:[text:so type:text_delta] index:1]
 stop[index:1]
-start[content_block:[id:toolu_ID0003 input:[] name:f type:tool_use] index:2]
+start[content_block:[caller:[type:direct] id:toolu_ID0003 input:[] name:f type:tool_use] index:2]
 delta[delta:[partial_json: type:input_json_delta] index:2]
 delta[delta:[partial_json:{ type:input_json_delta] index:2]
 delta[delta:[partial_json:} type:input_json_delta] index:2]
 stop[index:2]
-start[content_block:[id:toolu_ID0004 input:[] name:g type:tool_use] index:3]
+start[content_block:[caller:[type:direct] id:toolu_ID0004 input:[] name:g type:tool_use] index:3]
 delta[delta:[partial_json: type:input_json_delta] index:3]
 stop[index:3]
-delta[delta:[stop_reason:tool_use stop_sequence:<nil>] ` +
-		`usage:[input_tokens:7 output_tokens:5 output_tokens_details:[thinking_tokens:0]]]
+delta[delta:[container:<nil> stop_details:<nil> stop_reason:tool_use stop_sequence:<nil>] ` + usage(5) + `]
 stop[]`
 	if got != want {
 		t.Errorf("got\n%s", got)

@@ -21,17 +21,19 @@ const (
 
 // A Request is what a dialect has read from a client.
 type Request struct {
-	link.Request                            // Prompt is set last, from prompt
-	prompt          promptBuilder           // may share the memory of the request's body
-	IncludeUsage    bool                    // the client wants token counts at the end of a stream
-	ContinuousUsage bool                    // it also wants the counts so far in every chunk
-	noStore         bool                    // the client knows that the response will not be stored
-	firstUse        map[wire.Feature]string // see Reader.uses
-	aliases         map[string]Alias        // by the name that the model calls
-	instructions    Quoted                  // this and metadata are for a response to repeat
-	metadata        string
-	policyTokens    int // the accord's limit on an answer
-	choseLimit      bool
+	link.Request                             // Prompt is set last, from prompt
+	prompt           promptBuilder           // may share the memory of the request's body
+	IncludeUsage     bool                    // the client wants token counts at the end of a stream
+	ContinuousUsage  bool                    // it also wants the counts so far in every chunk
+	noStore          bool                    // the client knows that the response will not be stored
+	firstUse         map[wire.Feature]string // see Reader.uses
+	aliases          map[string]Alias        // by the name that the model calls
+	instructions     Quoted                  // this and the next three are for a response to repeat
+	metadata         string
+	cacheKey         Quoted
+	safetyIdentifier Quoted
+	policyTokens     int // the accord's limit on an answer
+	choseLimit       bool
 	taskFields
 }
 
@@ -85,11 +87,18 @@ func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 	case "enable_thinking":
 		q.prompt.think(r, r.bool())
 	case "prompt_cache_key":
-		q.Cache.Key = r.cacheHint()
+		q.cacheKey = r.Text()
+		q.Cache.Key = cacheHint(q.cacheKey)
 	case "cache_salt":
-		q.Cache.Salt = r.cacheHint()
-	case "user", "safety_identifier":
+		q.Cache.Salt = cacheHint(r.Text())
+	case "user":
 		q.addUser(r.value())
+	case "safety_identifier":
+		value := r.value()
+		if value.Kind() == '"' {
+			q.safetyIdentifier = Quoted(value[1 : len(value)-1])
+		}
+		q.addUser(value)
 	case "seed":
 		if seed := r.Int(math.MinInt64, math.MaxInt64); seed != -1 { // which engines read as none
 			q.Seed = new(uint64(seed))

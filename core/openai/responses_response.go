@@ -218,14 +218,15 @@ func (e *ResponsesEncoder) textEvent(b []byte, stage, field string, text []byte)
 	})
 }
 
-// appendResponse appends the response object.
+// appendResponse appends the response object. It has no time of completion, which would follow from neither the request nor
+// the answer.
 func (e *ResponsesEncoder) appendResponse(b []byte) []byte {
 	details := "null"
 	if e.status() == "incomplete" {
 		details = `{"reason":"max_output_tokens"}`
 	}
-	b = fmt.Appendf(b, `{"id":"resp_%s","object":"response","created_at":%d,"status":"%s","error":null,"incomplete_details":%s,"model":`,
-		e.Id, e.CreatedAt, e.status(), details)
+	b = fmt.Appendf(b, `{"id":"resp_%s","object":"response","created_at":%d,"completed_at":null,"status":"%s","error":null,`+
+		`"incomplete_details":%s,"model":`, e.Id, e.CreatedAt, e.status(), details)
 	b = append(AppendString(b, e.Model), e.Settings.Small...)
 	b = appendList(append(b, `,"output":`...), e.items, item.append)
 	if e.last == nil {

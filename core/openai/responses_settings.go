@@ -19,12 +19,19 @@ type Settings struct{ Small, Bulky []byte }
 
 const noBulk = `,"instructions":null,"tools":[]`
 
+// fixedSettings are those for which a link takes only one value, or none.
+const fixedSettings = `,"store":false,"access_programs":null,"background":false,"previous_response_id":null,` +
+	`"truncation":"disabled","max_tool_calls":null,"top_logprobs":0,"service_tier":"default"`
+
 // settingsOf returns the settings as the model gets them. So its tools are all plain functions.
 func settingsOf(q *Request) (s Settings) {
 	p := &q.prompt
-	b := fmt.Appendf(make([]byte, 0, 256),
-		`,"store":false,"access_programs":null,"temperature":%g,"top_p":%g,"max_output_tokens":%d,"parallel_tool_calls":%t`,
-		q.Temperature, q.TopP, q.MaxTokens, !p.serialCalls)
+	b := fmt.Appendf(append(make([]byte, 0, 640), fixedSettings...),
+		`,"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"max_output_tokens":%d,"parallel_tool_calls":%t`,
+		q.Temperature, q.TopP, q.FrequencyPenalty, q.PresencePenalty, q.MaxTokens, !p.serialCalls)
+	b = appendLabel(append(b, `,"reasoning":{"summary":null,"effort":`...), Quoted(p.reasoningEffort()))
+	b = appendLabel(append(b, `},"safety_identifier":`...), q.safetyIdentifier)
+	b = appendLabel(append(b, `,"prompt_cache_key":`...), q.cacheKey)
 	if p.forcedTool != nil {
 		b = append(p.forcedTool.append(append(b, `,"tool_choice":{"type":"function","name":`...)), '}')
 	} else {
@@ -50,6 +57,17 @@ func settingsOf(q *Request) (s Settings) {
 		return d.appendFlat(b, "function", "parameters")
 	})
 	return s
+}
+
+// maxLabel is more bytes than OpenAI's limit of 64 characters leaves room for.
+const maxLabel = 512
+
+// appendLabel appends a short string, or null in place of one that is empty or too long to repeat.
+func appendLabel(b []byte, label Quoted) []byte {
+	if len(label) == 0 || len(label) > maxLabel {
+		return append(b, "null"...)
+	}
+	return label.append(b)
 }
 
 // appendFlat is like append, but in the form of this API, which puts a definition's members beside its type.

@@ -166,8 +166,9 @@ func (r *responsesReader) readHeader(response []byte) *wireResponse {
 	h := &r.Header
 	r.model, h.Id, h.CreatedAt, h.Model = w.Model, strings.TrimPrefix(w.ID, "resp_"), w.CreatedAt, w.Model
 	h.Settings.Bulky = join("instructions", "tools")
-	h.Settings.Small = join("store", "access_programs", "temperature", "top_p", "max_output_tokens",
-		"parallel_tool_calls", "tool_choice", "metadata", "text")
+	h.Settings.Small = join("store", "access_programs", "background", "previous_response_id", "truncation", "max_tool_calls",
+		"top_logprobs", "service_tier", "temperature", "top_p", "frequency_penalty", "presence_penalty", "max_output_tokens",
+		"parallel_tool_calls", "reasoning", "safety_identifier", "prompt_cache_key", "tool_choice", "metadata", "text")
 	return &w
 }
 

@@ -178,5 +178,6 @@ func (r *Response) showEnd(response *value) error {
 	return errors.Join(r.showID(response, "resp_", "created_at"), r.showUsage(response.get("usage"), "input_tokens", "output_tokens"),
 		only(response, "id", "object", "created_at", "status", "incomplete_details", "model", "store", "text", "output", "usage",
 			"temperature", "top_p", "max_output_tokens", "parallel_tool_calls", "tool_choice", "metadata",
-			"instructions", "tools"))
+			"instructions", "tools", "background", "truncation", "top_logprobs", "service_tier", "frequency_penalty", "presence_penalty",
+			"reasoning", "safety_identifier", "prompt_cache_key"))
 }
