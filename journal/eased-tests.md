@@ -61,6 +61,6 @@ It also found that [pinned certificates](bugs/false-certificate-frames-the-opera
 | Test | Change | Second reading |
 |---|---|---|
 | `lost-sources` | It deleted a call's text before its audit, since its history lagged. It asks the replicas for the epoch | As strict |
-| `full-replicas` | Taps now refuse prompts that would not fit, so the same filler is placed after the openings | None |
+| `full-replicas` | Taps now refuse prompts that would not fit, so the same filler is placed after the openings | **Easier:** no write of an opening meets the disk's edge. `filling-replicas` has that fault. It places the filler between the answers and their draw, so that no ration of prompts or answers can spare the disks |
 | `lost-majority` | It wanted the alarm of exactly one office, and wants every office's | None |
 | What users send the office | The fixed query `partial` is allowed | None |

@@ -187,6 +187,12 @@ func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
 	wantPlayed(t, "--seed=11", "--replicas=3", mostScenarios, "--cleartext")
 }
 
+func TestReplicasRecoverWhenOpeningsMeetTheEdgeOfTheirDisks(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=filling-replicas")
+}
+
 func TestEveryChallengeEndsWhenOpeningsAreLost(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)

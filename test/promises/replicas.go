@@ -182,16 +182,46 @@ func (f *fault) fullReplicas() {
 		for _, n := range replicas {
 			fillers = append(fillers, n.Fill(n.DiskSize()/8+left(n)))
 		}
-		f.await(f.ctx, "openings fill a majority of the replicas", func() error {
-			full := nodesThatSay(replicas, "the disk is full")
-			return unless(full > f.Replicas/2, "%d are full", full)
-		})
+		f.awaitFull(replicas)
 	})
+	f.recoverFromFull(replicas, start)
+}
+
+// fillingReplicas is [fault.fullReplicas], but it is the write of an opening that meets each disk's edge. Taps admit only
+// what would fit, so the room is taken away after the answers were given, and before the office draws their samples.
+func (f *fault) fillingReplicas() {
+	const room = 16 << 20 // beyond the reserve: about one epoch's openings
+	replicas := f.rig.Role("replica")
+	f.awaitAudit(f.ctx)
+	startOffices := f.stop(f.rig.Role("office"), syscall.SIGKILL)
+	f.sendOnlyLarge(1<<20, 1000, 500*time.Millisecond, func() { sleep(f.ctx, 10*time.Second) })
+	startCheckers := f.stop(f.shuffled(f.rig.Role("checker"))[:2], syscall.SIGKILL)
+	for _, n := range replicas {
+		defer n.Fill(n.DiskSize()/8 + room)()
+	}
+	sleep(f.ctx, 2*time.Second)
+	if full := nodesThatSay(replicas, "the disk is full"); full > 0 {
+		f.violate("progress", "%d replicas are full before any opening has come, with %d MiB to spare", full, room>>20)
+	}
+	startOffices()
+	f.awaitFull(replicas)
+	f.recoverFromFull(replicas, startCheckers)
+}
+
+func (f *fault) awaitFull(replicas nodes) {
+	f.await(f.ctx, "openings fill a majority of the replicas", func() error {
+		full := nodesThatSay(replicas, "the disk is full")
+		return unless(full > f.Replicas/2, "%d are full", full)
+	})
+}
+
+// recoverFromFull restarts the full replicas half the time, and then starts the absent checkers. Nothing else may be needed.
+func (f *fault) recoverFromFull(replicas nodes, startCheckers func()) {
 	sleep(f.ctx, 3*time.Second)
 	if f.rng.IntN(2) == 0 {
 		f.stop(replicas, syscall.SIGKILL)()
 	}
-	start()
+	startCheckers()
 	if f.awaitService(f.ctx) && f.awaitAudit(f.ctx) {
 		f.awaitReady(replicas...)
 	}

@@ -41,6 +41,7 @@ var scenarios = []scenario{
 	{"new-checker-keys", (*fault).newCheckerKeys},
 	{"lost-openings", (*fault).lostOpenings},
 	{"not-replayable", (*fault).openingsLostForGood},
+	{"filling-replicas", (*fault).fillingReplicas},
 }
 
 // lostMajority names the scenario that ends the accord, and so comes after the run's last checks.
