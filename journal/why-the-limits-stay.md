@@ -46,7 +46,7 @@ These are arguments, and not proofs.
 | What probes imitate | [A front can serve only those whom it knows](probes-as-customers.md) |
 | Cleartext, and unknown certificates | [Somebody on the path sends the same bytes](bugs/false-certificate-frames-the-operator.md) |
 | Cut bypasses | [So does a tap that is killed](probes.md) |
-| Quotas and drains | A tap that favoured probes would have to know them, and a front then could too. A closed port answers nobody |
+| Quotas and drains | A tap that favoured probes would have to know them, and a front then could too. [A proxy can fetch a true refusal](bugs/refusals-judged-by-totals.md) for any probe. A closed port answers nobody |
 | One checker's word | [It may be true](lone-bypass-report.md) |
 | A few requests | [The office cannot see who sent them](bugs/few-requests-pass-for-customers.md) |
 | A hindered tap; a feigned crash | [The fault leaves the same evidence](bugs/full-tap-exceeds-a-budget.md) |

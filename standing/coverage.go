@@ -134,7 +134,7 @@ func AssessCoverage(a *wire.Accord, e CoverageEvidence) CoverageClaim {
 		c.earlierBypassDoubts(p, e.Findings), p.repeatedReceiptDoubts(e.Findings), c.laterReceiptDoubts(a, p, e.Findings))
 	if len(sheets) > 0 {
 		doubts = slices.Concat(doubts, c.probeDoubts(a, reports, p.First), unprobedStretches(a, own, sheets),
-			lostTime(a, e, own, sheets))
+			lostTime(a, e, own, sheets), plainLinks(a, sheets, e.Epochs))
 	}
 	switch doubt := strings.TrimSpace(strings.Join(doubts, " ")); {
 	case len(concealed) > 0:

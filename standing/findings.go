@@ -59,7 +59,7 @@ func (p Period) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (
 		cause  evidence.Cause
 		format string
 	}{
-		{evidence.BypassUnproven, "Two checkers got answers without a receipt from %s, but over plain HTTP or under a certificate that no tap serves, so it is not proved who is to blame."},
+		{evidence.BypassUnproven, "Two checkers got answers without a receipt from %s, but over plain HTTP or under a certificate that no tap confirms, so it is not proved who is to blame."},
 		{evidence.ReceiptUnproven, "A receipt from %s is not in the record, but it is not proved who is to blame."},
 		{evidence.RecordsLost, "The replicas may have lost answers that were committed through %s."},
 		{evidence.TapSilent, "Nothing yet shows whether traffic went around %s during a gap."},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -79,6 +80,34 @@ func (c *CoverageClaim) probeDoubts(a *wire.Accord, reports []*evidence.ProbeRep
 		doubts = append(doubts, "Too few probes have got a receipt from "+evidence.ListNames(seldom)+" to show that a bypass would be seen.")
 	}
 	return doubts
+}
+
+// plainLinks returns a sentence if a link was served in the clear in one of the epochs. Anybody on the path could then
+// have forged a bypass, so none could be proved. Epochs under earlier rules passed all the same.
+func plainLinks(a *wire.Accord, sheets Timeline, epochs []*evidence.Summary) []string {
+	var lastOld uint64
+	for _, e := range epochs {
+		if !e.Rules.Since(wire.Format6Rules) {
+			lastOld = e.Epoch
+		}
+	}
+	plain := map[string]bool{}
+	var seen *wire.Accord
+	for _, t := range sheets {
+		if terms := a.At(t.Epoch); t.Epoch > lastOld && terms != seen {
+			seen = terms
+			for _, n := range terms.Latest().Nodes {
+				if n.Role == wire.Tap && strings.HasPrefix(n.Public, "http://") && !evidence.OnLoopback(n.Public) {
+					plain[n.Name] = true
+				}
+			}
+		}
+	}
+	if len(plain) == 0 {
+		return nil
+	}
+	return []string{"The accord has no https address for " + evidence.ListNames(inAccordOrder(a, plain)) +
+		", so a bypass could not have been proved."}
 }
 
 // unprobedLinks returns the links on which a bypass could have gone unproved because probes were failing.

@@ -29,7 +29,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -58,19 +57,13 @@ type Options struct {
 	TLS      *tls.Config  // for clients; nil serves plain HTTP
 	Listener net.Listener // where clients connect; nil for the link's address in the accord
 
+	// ProxyCertificates is a PEM file with the certificates of the proxies that end TLS in front of the tap, or "".
+	ProxyCertificates string
+
 	// MaxRate is the requests a second beyond which they are refused, or 0 for no limit. It acts from a surge's
 	// first moment. It is off by default, because only people know what a link's share is. Set it to hold a link to a
 	// share of an outside engine, whose queue serves all links alike. journal/admission.md has the measurements.
 	MaxRate float64
-}
-
-// servesKey answers a [wire.CertificateQuestion].
-func (o Options) servesKey(question string) bool {
-	if o.TLS == nil || o.TLS.GetCertificate == nil {
-		return false
-	}
-	c, err := o.TLS.GetCertificate(new(tls.ClientHelloInfo))
-	return err == nil && question == fmt.Sprintf(wire.CertificateQuestion, sha256.Sum256(c.Leaf.RawSubjectPublicKeyInfo))
 }
 
 // maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
@@ -112,6 +105,9 @@ type tap struct {
 
 // Run serves the tap's link until ctx ends.
 func Run(ctx context.Context, self *node.Self, opts Options) error {
+	if _, err := opts.proxyKeys(self); err != nil {
+		return err
+	}
 	listener := opts.Listener
 	if listener == nil {
 		var err error
@@ -126,7 +122,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t.sizeQuota()
 	self.SetReady(t.ready)
-	self.SetDetails(node.Details{Answer: func(q string) bool { return t.servable(q) || opts.servesKey(q) }})
+	self.SetDetails(node.Details{Answer: func(q string) bool { return t.servable(q) || opts.ownsKey(self, q) }})
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })

@@ -123,3 +123,6 @@ const ServableQuestion = "servable %d %s"
 
 // CertificateQuestion likewise asks a tap whether its link's certificate has the key with a given SHA-256.
 const CertificateQuestion = "certificate %x"
+
+// ProxyQuestion asks the same of the certificates that the operator has declared for proxies in front of the tap.
+const ProxyQuestion = "proxy %x"

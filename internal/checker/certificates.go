@@ -7,8 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/url"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,24 +22,34 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// This file decides whether output without a receipt was the operator's. A certificate does not show that, since any
-// authority can issue a false one. But a tap that signs a connection has served that connection's certificate, whose key is
-// therefore the operator's. A proxy can keep every probe's connection from the tap, so the tap is also asked directly.
+// This file decides whether a link answered under a key of the operator's. A certificate does not show that, since any
+// authority can issue a false one. The tap must confirm the key: by signing a connection that it served with it, or,
+// behind a proxy, when it is asked.
+//
+// Output without a receipt is concealment only under such a key. So a receipt tests a link only under such a key too,
+// or the operator could pass under a key that could never convict it.
 
 // certificatesFile is the state file that holds the [tapCertificates].
 const certificatesFile = "certificates"
 
-const confirmEvery = 10 * time.Second
+const (
+	confirmEvery = 10 * time.Second
+	keysPerTap   = 16 // Beyond that the oldest is forgotten, until a probe sees it again.
+)
 
-// tapCertificates has the key of the certificate that each tap was last seen to serve. To lose them only leaves a bypass
-// unproven until a probe reaches a tap again. It is safe for concurrent use.
+// tapCertificates has the keys that each tap has confirmed, and not since denied. To lose them only leaves a bypass
+// unproven until they are confirmed again. It is safe for concurrent use.
 type tapCertificates struct {
 	self *node.Self
-	seen sync.Map // from a tap's name to a key under which its link has answered, and that it has yet to be asked about
 
 	mu      sleep.Mutex // held while the file is written
-	served  []servedKey
+	served  []servedKey // oldest first
 	unsaved bool
+	proxies map[servedKey]bool // those of served that are declared as a proxy's; it is only in memory
+
+	// seen has the keys under which links have answered, on connections that no tap signed, since the taps were last
+	// asked. Each has a channel that is closed once its tap has been.
+	seen map[servedKey]chan struct{}
 }
 
 type servedKey struct {
@@ -56,7 +65,7 @@ func (t *tapCertificates) code(c *canon.Coder) {
 }
 
 func loadTapCertificates(self *node.Self) *tapCertificates {
-	t := &tapCertificates{self: self}
+	t := &tapCertificates{self: self, proxies: map[servedKey]bool{}, seen: map[servedKey]chan struct{}{}}
 	body, err := self.Load(certificatesFile)
 	if !errors.Is(err, fs.ErrNotExist) && canon.Decode(body, t.code) != nil {
 		t.served, t.unsaved = nil, true
@@ -72,43 +81,139 @@ func certificateKey(state *tls.ConnectionState) wire.Hash {
 	return sha256.Sum256(state.PeerCertificates[0].RawSubjectPublicKeyInfo)
 }
 
-// confirm asks the taps about the keys in t.seen, until ctx ends. It keeps its own time, so as not to give a probe away.
+// see notes that a tap's link has answered under a key. The channel is closed once the tap has been asked about it.
+func (t *tapCertificates) see(tap string, key wire.Hash) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := servedKey{tap, key}
+	if t.seen[s] == nil {
+		t.seen[s] = make(chan struct{})
+	}
+	return t.seen[s]
+}
+
+// confirm asks the taps about their keys, until ctx ends. It keeps its own time, so as not to give a probe away.
 func (t *tapCertificates) confirm(ctx context.Context) {
 	for sleep.For(ctx, confirmEvery) {
+		seen, byTap := t.takeQuestions()
 		var asking sync.WaitGroup
-		for tap, key := range t.seen.Range {
-			t.seen.Delete(tap)
-			asking.Go(func() { t.ask(ctx, tap.(string), key.(wire.Hash)) })
+		for tap, keys := range byTap {
+			asking.Go(func() { t.ask(ctx, tap, keys) })
 		}
 		asking.Wait()
+		for _, asked := range seen {
+			close(asked)
+		}
 	}
 }
 
-// ask notes a key if the tap says that it serves it. The call is pinned to the accord's keys, so no forger can answer.
-func (t *tapCertificates) ask(ctx context.Context, tap string, key wire.Hash) {
-	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+// takeQuestions empties t.seen, and returns it with the keys to ask each tap about. Those include its earlier ones, so
+// that a key which was stolen and replaced is soon forgotten. A tap with one key and no proxy is asked nothing.
+func (t *tapCertificates) takeQuestions() (seen map[servedKey]chan struct{}, byTap map[string][]wire.Hash) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seen, t.seen, byTap = t.seen, map[servedKey]chan struct{}{}, map[string][]wire.Hash{}
+	proxied := map[string]bool{}
+	for _, s := range t.served {
+		byTap[s.tap] = append(byTap[s.tap], s.key)
+	}
+	for s := range seen {
+		proxied[s.tap] = true
+		if !slices.Contains(byTap[s.tap], s.key) {
+			byTap[s.tap] = append(byTap[s.tap], s.key)
+		}
+	}
+	maps.DeleteFunc(byTap, func(tap string, keys []wire.Hash) bool { return len(keys) == 1 && !proxied[tap] })
+	return seen, byTap
+}
+
+// ask records what a tap says of some keys. The call is pinned to the accord's keys, so no forger can answer. A tap
+// that is silent keeps its keys, since that is when a bypass is likeliest.
+func (t *tapCertificates) ask(ctx context.Context, tap string, keys []wire.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(keys))*rpc.AnswerTimeout)
 	defer cancel()
 	conn := t.self.RPC.DialNew(tap) // A shared one would dial for ever, if a firewall keeps checkers from the tap.
 	defer conn.Close()
-	question := &healthpb.HealthCheckRequest{Service: fmt.Sprintf(wire.CertificateQuestion, key[:])}
-	if reply, _ := healthpb.NewHealthClient(conn).Check(ctx, question); reply.GetStatus() == healthpb.HealthCheckResponse_SERVING {
-		t.note(tap, key)
+	says := func(format string, key wire.Hash) (bool, error) {
+		question := &healthpb.HealthCheckRequest{Service: fmt.Sprintf(format, key[:])}
+		reply, err := healthpb.NewHealthClient(conn).Check(ctx, question)
+		return reply.GetStatus() == healthpb.HealthCheckResponse_SERVING, err
+	}
+	for _, key := range keys {
+		proxy, err := says(wire.ProxyQuestion, key)
+		confirmed := proxy
+		if err == nil && !proxy {
+			confirmed, err = says(wire.CertificateQuestion, key)
+		}
+		if err != nil {
+			return
+		}
+		t.record(servedKey{tap, key}, confirmed, proxy)
 	}
 }
 
-// note records that a tap serves a certificate with the given key.
+// record takes a tap's answer about a key.
+func (t *tapCertificates) record(s servedKey, confirmed, proxy bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	served := slices.Clone(t.served)
+	if !confirmed {
+		served = slices.DeleteFunc(served, func(held servedKey) bool { return held == s })
+	} else if !slices.Contains(served, s) {
+		others := slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool { return held.tap != s.tap })
+		if len(others) >= keysPerTap {
+			served = slices.DeleteFunc(served, func(held servedKey) bool { return held == others[0] })
+		}
+		served = append(served, s)
+	}
+	t.proxies[s] = proxy
+	t.keep(served)
+}
+
+// note records that a tap has signed a connection under a key. A new one replaces all its others, since the checker may
+// have no way to ask about those.
 func (t *tapCertificates) note(tap string, key wire.Hash) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.unsaved && slices.Contains(t.served, servedKey{tap, key}) {
+	served := t.served
+	if s := (servedKey{tap, key}); !slices.Contains(served, s) {
+		served = append(slices.DeleteFunc(slices.Clone(served), func(held servedKey) bool { return held.tap == tap }), s)
+	}
+	t.keep(served)
+}
+
+// keep replaces the confirmed keys, and saves them if need be. The caller holds t.mu.
+func (t *tapCertificates) keep(served []servedKey) {
+	maps.DeleteFunc(t.proxies, func(s servedKey, proxy bool) bool { return !proxy || !slices.Contains(served, s) })
+	if !t.unsaved && slices.Equal(served, t.served) {
 		return
 	}
-	t.served = append(slices.DeleteFunc(t.served, func(s servedKey) bool { return s.tap == tap }), servedKey{tap, key})
+	t.served = served
 	err := t.self.Save(certificatesFile, canon.Encode(t.code))
 	if err != nil && !t.unsaved {
 		t.self.Log.Warn("cannot save which certificates the taps serve", "error", err)
 	}
 	t.unsaved = err != nil
+}
+
+// isProxy reports whether a tap has said that a key is that of a proxy in front of it.
+func (t *tapCertificates) isProxy(tap string, key wire.Hash) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.proxies[servedKey{tap, key}]
+}
+
+// couldConvict reports whether a bypass would have been proved where a tap's link, at the given URL, gave a receipt. If
+// the key is new, it waits until the tap has been asked. Plain HTTP has no key, and the standing judges it by the accord.
+func (t *tapCertificates) couldConvict(ctx context.Context, tap, link string, key wire.Hash) bool {
+	if key == (wire.Hash{}) || t.blame(link, key) == evidence.ProbeBypass {
+		return true
+	}
+	select {
+	case <-t.see(tap, key):
+	case <-ctx.Done():
+	}
+	return t.blame(link, key) == evidence.ProbeBypass
 }
 
 // blame returns the outcome of a probe that got output without a receipt from the link at the given URL, under a
@@ -118,8 +223,7 @@ func (t *tapCertificates) blame(link string, key wire.Hash) evidence.ProbeOutcom
 	defer t.mu.Unlock()
 	taps := t.self.Accord().NamesSince(wire.Tap, t.self.Epoch())
 	isATaps := func(s servedKey) bool { return s.key == key && slices.Contains(taps, s.tap) }
-	u, err := url.Parse(link)
-	if slices.ContainsFunc(t.served, isATaps) || err == nil && net.ParseIP(u.Hostname()).IsLoopback() {
+	if slices.ContainsFunc(t.served, isATaps) || evidence.OnLoopback(link) {
 		return evidence.ProbeBypass
 	}
 	return evidence.ProbeUnproven

@@ -281,15 +281,18 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	// But a link could hold the probes that it dislikes until its next gap.
 	live, tested := wasLive && after.live(link.Tap), found == receipted
+	if tested {
+		answered()
+		tested = p.certificates.couldConvict(ctx, link.Tap, tap.Public, x.certificateKey)
+	}
 	if tested && !counts && p.counters.isCrowdedOut(link.Tap) {
 		p.counters.gotThrough(link.Tap, time.Now())
 	}
 	if tested {
-		answered()
 		p.counters.gotReceipt(link.Tap, time.Now())
 	}
 	if counts && live && refused && found == dark {
-		counts, tested = p.judgeRefusal(ctx, link)
+		counts, tested = p.judgeRefusal(ctx, link, x)
 	}
 	if counts && live && !tested && found == dark && x.answerSize() == 0 && p.isDraining(ctx, link) {
 		counts = false
@@ -301,6 +304,9 @@ func (p *prober) try(ctx context.Context, link quorum.Link, template probeTempla
 		log := p.counters.count(link.Tap, template.form, tested, policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
+		} else if log && found == receipted && !tested {
+			p.self.Log.Warn("a link answers under a certificate that its tap does not confirm: a proxy's must be in the "+
+				"tap's --proxy-cert, and this checker must reach the tap's addr", "tap", link.Tap, "url", tap.Public)
 		}
 	}
 	wait := period{sent, sent.Add(took)}
@@ -329,7 +335,7 @@ func (p *prober) notePath(tap string, x probeResult, release *wire.Release) {
 		p.certificates.note(x.signed.Signer, x.certificateKey)
 		p.sender.paths.note(x.signed.Signer, true, time.Now())
 	case x.certificateKey != wire.Hash{}:
-		p.certificates.seen.Store(tap, x.certificateKey)
+		p.certificates.see(tap, x.certificateKey)
 		if release != nil && x.signed == nil { // A proxy may have failed over.
 			p.sender.paths.note(release.Lane.Tap, false, time.Now())
 		}

@@ -10,23 +10,37 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// This file judges probes that get the status 429. A link at its quota refuses probes like anybody else, and may leave
-// too few with receipts. But the operator could fake that status, so the tap must bear it out.
+// This file judges probes that get the status 429. A link at its quota, or short of room, refuses probes like anybody
+// else, and may leave too few with receipts. But a front could fake that status, so it depends on who sent it:
+//
+//  1. The tap, on a connection that it signed. The probe went no other way, so it is excused.
+//  2. A declared proxy, or anybody over plain HTTP. It is excused as often as the tap's own totals bear it out.
+//  3. Anybody else. The probe has failed.
 
-// refusalsPerReceipt is how many refused probes may count as tests after each one that got a receipt. An operator can
-// flood its own tap, whose heads would then bear out a link that answers no probe at all.
+// refusalsPerReceipt is how many refused probes may count as tests after each one that got a receipt. So refusals alone
+// never show that a link is recorded.
 const refusalsPerReceipt = 100
 
 // judgeRefusal returns whether a refused probe counts at all, and whether it then counts as a test of the link.
-// It goes by what the tap has signed for since the last refusal that counted.
-func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link) (counts, tested bool) {
-	head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
-	if err != nil {
-		return false, false
-	}
-	share, counts := p.counters.refusedShare(head)
-	if !counts || rand.Float64() >= share {
-		return counts, false
+func (p *prober) judgeRefusal(ctx context.Context, link quorum.Link, x probeResult) (counts, tested bool) {
+	switch {
+	case x.reachedTap(p.self.Accord()):
+		if x.signed.Signer != link.Tap { // As after a failover, it says nothing about this link.
+			return false, false
+		}
+	case x.certificateKey != wire.Hash{} && !p.certificates.isProxy(link.Tap, x.certificateKey):
+		return true, false
+	default:
+		head, err := p.ledger.Head(ctx, wire.LaneID{Tap: link.Tap, Number: link.Lane})
+		if err != nil {
+			return false, false
+		}
+		share, counts := p.counters.refusedShare(head)
+		// A tap that is short of room refuses only long prompts, which may be any small share of its requests.
+		long := len(x.request) > wire.SmallBody && share > 0
+		if !counts || !long && rand.Float64() >= share {
+			return counts, false
+		}
 	}
 	tested = p.counters.spendRefusal(link.Tap)
 	return tested, tested

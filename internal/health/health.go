@@ -80,7 +80,7 @@ var advice = map[wire.Role]map[State]string{
 		Down:     "start it; verdicts go on while two checkers work",
 		NotReady: "its /readyz says why: it may need a replayer with an engine for each model, a new opening key, or a way to the replicas",
 		Behind:   "add replayers, and look for errors in its log",
-		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
+		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, the link must be serving, and a proxy's certificate must be in the tap's --proxy-cert",
 	},
 	wire.Office: {
 		Down: "start it; draws wait unless another office runs",

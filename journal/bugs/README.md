@@ -297,6 +297,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Probes and coverage
 
+- [A tap's totals excused a front's refusals, and not its own](refusals-judged-by-totals.md)
+- [A link passed under a key that could never have convicted it](link-passes-under-an-unconfirmed-key.md)
 - [An answer that began after its tap had stopped was excused if it broke off at once](answer-begun-in-a-gap-excused.md)
 - [A period held although probes' answers began and broke off in it](break-counted-too-early.md)
 - [A bypass that paused behind a valid receipt was compliant](bypass-behind-a-receipt.md)

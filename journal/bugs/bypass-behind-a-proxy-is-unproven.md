@@ -10,7 +10,6 @@
 
 **Cost.** Behind a proxy, each checker makes up to one connection to each tap in ten seconds. If it cannot reach the tap's `addr`, or the tap is of an earlier release, the bypass stays unconfirmed.
 
-**What is left.** A proxy with a key of its own. We built the rule that a key counts once receipts have come under it. A forger that relayed probes at first then got an honest operator convicted of concealment.
-No rule can do better without the operator's word: that forger and the operator's proxy send checkers and taps the same bytes. The accord could carry that word, but a cheat would use a key that it had not declared, so that was not built. Such a bypass never passes.
+**A proxy with a key of its own** was [mended later](link-passes-under-an-unconfirmed-key.md). We first built the rule that a key counts once receipts have come under it. A forger that relayed probes at first then got an honest operator convicted of concealment.
 
-**Test.** `TestABypassBehindAProxyIsProvedJustIfItHasTheTapsKey`, whose case "under another key" is that forger.
+**Test.** `TestALinkBehindAProxyPassesJustIfABypassThereWouldBeProved`, whose case "under another key" is that forger.

@@ -18,6 +18,6 @@
 
 **Cost.** The same goes for a bypass behind a proxy that has always ended TLS, and for a checker that has lost its disk and not reached a tap since. Checkers now [ask the tap](bypass-behind-a-proxy-is-unproven.md), which mends both unless the proxy has a key of its own.
 
-**Two more designs, not built.** A checker could keep a tap's earlier keys too, but whoever stole one could then frame an operator that has replaced it. Or taps, and the operator for its proxies, could declare their keys in the ledger. That would convict only a cheat who uses a declared key, when any other gives it "unconfirmed". No design can promise more: checkers and tap see the very same bytes whether an undeclared key is the operator's or a forger's. The careless cheat is a known issue, with `TestABypassUnderTheOperatorsOwnProxyIsProved`.
+**Two more designs, not built.** A checker could keep a tap's earlier keys too, but whoever stole one could then frame an operator that has replaced it. Or taps, and the operator for its proxies, could declare their keys in the ledger. That would convict only a cheat who uses a declared key, when any other gives it "unconfirmed". No design can promise more: checkers and tap see the very same bytes whether an undeclared key is the operator's or a forger's. [Taps now confirm declared keys](link-passes-under-an-unconfirmed-key.md), and no link passes under any other.
 
 **Test.** `TestAThirdPartyOnThePathCannotFrameTheOperator`, in `internal/checker`.

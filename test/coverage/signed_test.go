@@ -8,7 +8,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,6 +136,43 @@ func TestAFloodedTapProvesNoCoverageWhileNoProbeIsAnswered(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		waitCoverage(t, c, standing.Unconfirmed, "fewer than two checkers got a receipt")
 	})
+}
+
+// The operator floods its tap, whose totals then bear out any refusal. A front refuses four probes in five.
+func TestOnlyADeclaredProxysRefusalsAreExcusedByATapsTotals(t *testing.T) {
+	for name, declared := range map[string]bool{"declared": true, "with the tap's own key": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--https", "--vaults=3", "--epoch=30s", "--samples=2", "--policy=probe=500ms",
+					"--policy=gap_budget=15s")
+				flags := []string{"--max-rate=4"}
+				if chain, _ := c.Certificate(); declared {
+					flags = append(flags, "--proxy-cert="+chain)
+				}
+				c.RestartWith("tap-0", flags...)
+				waitCoverage(t, c, standing.Holds, "")
+				c.Redirect(behindFront, strings.TrimPrefix(c.Node("tap-0").Public, "https://"))
+				proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: behindFront})
+				proxy.Transport = &http.Transport{DisableKeepAlives: true, DialContext: rpc.DialFunc(c.Machine("front"))}
+				var probes atomic.Int64
+				putInFront(t, c, func(w http.ResponseWriter, r *http.Request) {
+					if probes.Add(1)%5 == 0 {
+						proxy.ServeHTTP(w, r)
+						return
+					}
+					for range 20 {
+						c.Post("https://"+behindFront, bubble.Request("Hello", 1, false))
+					}
+					w.WriteHeader(http.StatusTooManyRequests)
+				})
+				c.Restart("checker") // which drops their connections to the tap
+				time.Sleep(40 * time.Second)
+				if got := c.Standing().Claims.Coverage; strings.Contains(got.Because, "Probes failed") == declared {
+					t.Errorf("coverage is %s: %s", got.State, got.Because)
+				}
+			})
+		})
+	}
 }
 
 // A proxy ends TLS, as a meter does, and reaches a tap by TLS again. That tap's statement is of no use to the probes.

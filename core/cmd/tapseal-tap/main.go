@@ -42,6 +42,7 @@ func run(ctx context.Context) error {
 	flag.BoolVar(&f.Balanced, "balanced", false, "Close the port after --linger, for a balancer with no health checks.")
 	flag.StringVar(&certificate.TLSCert, "tls-cert", "", "For an https address, the `file` of its certificate chain, in PEM. It is read again when it changes.")
 	flag.StringVar(&certificate.TLSKey, "tls-key", "", "The `file` of that certificate's key.")
+	flag.StringVar(&options.ProxyCertificates, "proxy-cert", "", "If proxies end TLS in front of the tap, the `file` of their certificates, in PEM. It may change at any time.")
 	flag.Float64Var(&options.MaxRate, "max-rate", 0, "Refuse requests beyond this `number` a second, to protect links that share this one's gateways or machine.")
 	version := flag.Bool("version", false, "Print the version of this binary.")
 	if level := os.Getenv("TAPSEAL_LOG_LEVEL"); level != "" && flag.Set("log-level", level) != nil {
