@@ -33,7 +33,7 @@ These are arguments, and not proofs.
 | The draw keys | Whoever can both shape a seal and compute its draw can try seals. [More keys](two-draw-keys.md) only make that group larger |
 | **Answers** | |
 | Sampling; filler; follow-ups | Unsampled output is unseen, and [nothing tells filler from traffic](dilution.md#filler). Erased text cannot be opened, and dense samples of a quiet link would be all of it |
-| A start chosen after the verdicts | Any share of cheating gives a clean run of any length, if one waits. A bound for all 8,640 starts of a month would be about four times as wide, which breaks the promised figure, and would widen without end. So the office fixes its start in advance |
+| A start chosen after the verdicts | Any share of cheating gives a clean run of any length, if one waits. A bound for all 8,640 starts of a month would be about four times as wide, which breaks the promised figure, and would widen without end. So [other periods say that they have no sure bound](bugs/chosen-start-shows-a-sure-bound.md) |
 | Inference that serves training | The answers are true, and their use is elsewhere |
 | Reveal-missed; verdicts put off | [A lost sample looks like a withheld one](reveal-fact.md), and nobody can make a party send |
 | Samples that cannot be replayed | [Each other verdict is wrong](bugs/fatal-request-has-no-verdict.md) for some operator. [Of two checkers that differ](bugs/absent-checker-stops-a-model.md), either may be the liar |

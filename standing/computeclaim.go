@@ -15,6 +15,7 @@ import (
 // capacity as [wire.Compute.ServedCap], on answers costing what they earn.
 type ComputeClaim struct {
 	Claim
+	Sureness
 	ComputeAccount // of the period, as far as the verdicts are due
 
 	// OtherWorkHours is an upper bound on all the work in those epochs but idle work, so it includes serving. It is

@@ -23,6 +23,9 @@ type Period struct {
 	twice  bool // epochs after it were sealed at its dates too
 	future bool // it was given a start that the replicas' clocks have not reached
 
+	// fixed is 0, or the first epoch of the calendar month that the period's bounds rest on: see [Evidence.isSure].
+	fixed uint64
+
 	// undated is 0, or the first epoch that has no timesheet, if the period's dates may leave that out. Such an epoch
 	// must neither pass nor accuse.
 	undated uint64
@@ -46,6 +49,9 @@ func (t Timeline) Between(from, to time.Time) Period {
 	if from.IsZero() || from.Before(t[0].Start) {
 		p = Period{First: t.back(t[0].Epoch, 0), early: true, ever: from.IsZero()}
 	}
+	if from.Equal(startOfMonth(from)) && !p.early {
+		p.fixed = p.First
+	}
 	last := sort.Search(len(t), func(i int) bool { return !t[i].End.Before(to) })
 	p.asked = !to.IsZero() && last < len(t)
 	switch {
@@ -66,8 +72,47 @@ func (t Timeline) Between(from, to time.Time) Period {
 // Latest returns the period of the epochs that overlap the latest stretch of real time. It depends on no date.
 func (t Timeline) Latest(length time.Duration) Period {
 	first := t.back(t.last()+1, max(length-1, 0))
-	return Period{First: first, early: first == 1 && len(t) > 0 && length > t.Age(0)}
+	p := Period{First: first, early: first == 1 && len(t) > 0 && length > t.Age(0)}
+	if sheet := t.At(first); sheet != nil && length >= shortestMonth {
+		month := t.Between(startOfMonth(sheet.Start), time.Time{})
+		p.fixed = month.fixed
+		if month.First == 1 {
+			p.fixed = 1
+		}
+	}
+	return p
 }
+
+const shortestMonth = 28 * 24 * time.Hour
+
+func startOfMonth(t time.Time) time.Time {
+	year, month, _ := t.UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+}
+
+// isSure reports whether the period's bounds hold at their stated confidence. [AssureAlways] needs a start that was
+// fixed before the verdicts, since any cheat has clean runs for whoever waits. Only these starts surely were:
+//
+//  1. The accord's.
+//  2. A calendar month's, in UTC.
+//  3. That of the latest month or more, if every sample matched from the start of its calendar month. Its bounds then
+//     follow from that month's. This keeps the console's first page sure. It is not tried for other periods, whose
+//     readers seldom have those earlier epochs, and would then disagree.
+func (e Evidence) isSure() bool {
+	p := e.Period
+	if p.First <= 1 || p.fixed == p.First {
+		return true
+	}
+	skipped := Period{First: p.fixed, Last: p.First - 1, Ended: true}.Of(e.Epochs)
+	return p.fixed > 0 && uint64(len(skipped)) == p.First-p.fixed &&
+		!slices.ContainsFunc(skipped, func(s *evidence.Summary) bool {
+			return s.Unverified || !s.Closed() || s.Verdicts().Match < s.Verdicts().Challenges
+		})
+}
+
+// NoSureBound is what to say beside the figures of a period whose bounds are not sure.
+const NoSureBound = "This period has no sure bound, since its start could have been chosen after the verdicts. " +
+	"For one, begin with the accord or with a calendar month."
 
 // Includes reports whether an epoch is in the period.
 func (p Period) Includes(epoch uint64) bool { return max(epoch, 1) >= p.First && !p.isAfter(epoch) }

@@ -73,6 +73,7 @@ func AssessSites(sites []Site) AllSites {
 	due, all.Cut = dueAtAllSites(sites)
 	all.Claims = Claims{answersAtAllSites(sites, due), coverageAtAllSites(sites), computeAtAllSites(sites, due),
 		channelsAtAllSites(sites)}
+	all.setUnsure(slices.ContainsFunc(sites, func(s Site) bool { return s.Claims.Answers.Unsure }))
 	together := all.Claims
 	for i, c := range all.Claims.All() {
 		if worst := worstClaim(sites, i); worst.State != Holds || c.State == "" {

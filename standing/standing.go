@@ -50,7 +50,7 @@ const (
 	GradeViolation   Grade = "violation"
 )
 
-// StandingConfidence is the confidence of every bound in a [Standing].
+// StandingConfidence is the confidence of every bound in a [Standing], unless its [Sureness] says otherwise.
 const StandingConfidence = 0.95
 
 // A Claim is the state of one of the four things that an inspection can say about an operator, with the
@@ -60,11 +60,18 @@ type Claim struct {
 	Because string     `json:"because"` // one or more sentences for an inspector
 }
 
+// Sureness is part of each claim whose figures come from samples.
+type Sureness struct {
+	// Unsure says that the claim's bounds lack their stated confidence, unless the period's start was fixed in advance.
+	Unsure bool `json:"no_sure_bound,omitempty"`
+}
+
 // AnswersClaim is the claim that the recorded answers came from the declared models. Sampling cannot
 // prove that of every answer, so the claim comes with upper bounds on how much could be bad, at
 // [StandingConfidence].
 type AnswersClaim struct {
 	Claim
+	Sureness
 	BadRequests    uint64  `json:"bad_requests"`             // an upper bound, out of Requests
 	BadBytes       uint64  `json:"bad_bytes"`                // an upper bound, out of Bytes
 	BadShare       float64 `json:"bad_share"`                // BadRequests of Requests or BadBytes of DeliveredBytes, whichever is worse; 1 if nothing has been checked
@@ -196,10 +203,15 @@ func Assess(a *wire.Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Range: e.Period, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers: assessAnswers(a, e), Coverage: e.Coverage, Compute: assessCompute(a, e), Channels: assessChannels(a, e),
 	}}
+	s.setUnsure(!e.isSure())
 	s.inherit(a.Loss())
 	s.conclude(e.Doubt)
 	s.countExplained(a, e)
 	return s
+}
+
+func (s *Standing) setUnsure(unsure bool) {
+	s.Claims.Answers.Unsure, s.Claims.Compute.Unsure = unsure, unsure && s.Claims.Compute.FirstEpoch > 0
 }
 
 // inherit counts the violations under earlier accords, if the period surely has them. They have no dates, so it must

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -38,6 +39,7 @@ type assuranceRow struct {
 	Failures   uint64  `json:"failures"`
 	Confidence float64 `json:"confidence"`
 	standing.Assurance
+	standing.Sureness
 }
 
 func (c assuranceCmd) Run(ctx context.Context) error {
@@ -67,6 +69,9 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	if len(epochs) == 0 {
 		return fmt.Errorf("no epoch from %d on is closed yet", c.From)
 	}
+	if c.From > 1 && !c.JSON {
+		fmt.Fprintln(os.Stderr, "These are no sure bounds, unless the first epoch was fixed before its verdicts were known.")
+	}
 	const header = "EPOCHS\tBY\tOF\tUNENDED\tDELIVERED\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
 	return PrintRows(c.OutputFlags, assure(epochs), header, func(r assuranceRow) string {
 		unended, delivered := fmt.Sprint(r.Unended), "-"
@@ -83,6 +88,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 func assure(epochs []*evidence.Summary) (rows []assuranceRow) {
 	for _, by := range []wire.Basis{wire.ByRequest, wire.ByByte, wire.ByWork} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
+		row.Unsure = row.From > 1
 		if by == wire.ByRequest {
 			row.Unended = standing.Undrawable(epochs...)
 		}

@@ -32,6 +32,9 @@ func (c whereCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if j.standing.Claims.Answers.Unsure && !c.JSON {
+		fmt.Fprintln(os.Stderr, standing.NoSureBound)
+	}
 	err = c.print(standing.Breakdown(j.standing.Range.Of(j.reading.Epochs), c.By, max(c.Steps, 1)))
 	if err == nil && j.reading.Lacks() != nil {
 		return fmt.Errorf("these figures may be incomplete: %w", j.reading.Lacks())

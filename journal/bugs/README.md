@@ -351,6 +351,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### Claims, bounds and budgets
 
+- [A period whose start was chosen late showed a bound with 95% confidence](chosen-start-shows-a-sure-bound.md)
 - [One answer that was larger than a link's quota left the answers claim unconfirmed](answer-larger-than-the-quota.md)
 - ["At least 25% of the output" accused an operator whose share was 9%](at-least-counts-padding.md)
 - [The 95% bound was false, at some look, in up to 40% of months](bound-false-under-repeated-looks.md)

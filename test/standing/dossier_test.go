@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -43,5 +44,29 @@ func TestAPeriodIsVerifiedAfterItsClusterHasGone(t *testing.T) {
 			t.Fatal(err)
 		}
 		verify(1, "UNSOUND")
+	}
+}
+
+func TestTheCommandsGiveNoSureBoundForAChosenStart(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--taps=1", "--vaults=3")
+	c.WaitClosed(2)
+	chosen := time.Now().UTC().Format(time.RFC3339Nano)
+	c.Chat(10)
+	c.WaitClosed(c.Settle().Epoch)
+	dossier := filepath.Join(t.TempDir(), "period")
+	for from, sure := range map[string]bool{"2001-01-02": true, chosen: false} {
+		c.Must("export", "--from", from, "--out", dossier)
+		for name, r := range map[string]harness.Result{
+			"standing": c.Run("standing", "--from", from),
+			"verify":   harness.Run(t, "verify", "--accord", filepath.Join(c.Dir, "accord.toml"), dossier),
+		} {
+			if strings.Contains(r.Stdout, "95% confidence") != sure || strings.Contains(r.Stdout, "no sure bound") == sure {
+				t.Errorf("%s, from %s: %+v", name, from, r)
+			}
+		}
+	}
+	if r := c.Run("assurance", "--from=2"); !strings.Contains(r.Stderr, "no sure bounds") {
+		t.Errorf("assurance: %+v", r)
 	}
 }

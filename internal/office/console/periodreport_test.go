@@ -187,3 +187,42 @@ func TestAReportOfPartOfTheRecordDoesNotCountTheViolationsOutsideIt(t *testing.T
 		}
 	}
 }
+
+func TestOnlyAStartThatWasFixedInAdvanceGivesASureBound(t *testing.T) {
+	w := newWorld(100 * 24).withAccelerators()
+	ago := func(days int) time.Time { return w.read.UTC().Add(-time.Duration(days) * day) }
+	notFirst := ago(10)
+	if notFirst.Day() == 1 {
+		notFirst = ago(9)
+	}
+	check := func(query string, sure bool) {
+		t.Helper()
+		c := w.freshConsole(t)
+		claims := get[standing.Standing](t, c, "/standing?"+query).Claims
+		if claims.Answers.Unsure == sure || claims.Compute.Unsure == sure || claims.Answers.BadRequests == 0 {
+			t.Errorf("%s: the claims are %+v and %+v", query, claims.Answers, claims.Compute.Sureness)
+		}
+		pages := []string{"/report", apiPrefix + "/report/file", "/where"}
+		if strings.HasPrefix(query, "period") {
+			pages = append(pages, "/", "/technical")
+		}
+		for _, path := range pages {
+			page := c.do("GET", path+"?"+query, "").Body.String()
+			if strings.Contains(page, "no sure bound") == sure || !sure && strings.Contains(page, "95% confidence") {
+				t.Errorf("%s?%s is wrong about its bounds, which are sure: %v", path, query, sure)
+			}
+		}
+	}
+	check("period=all", true)
+	check("from=2001-01-02", true)
+	check("from="+ago(40).Format("2006-01"), true)
+	check("period=month", true)
+	check("period=day", false)
+	check("from="+notFirst.Format(time.DateOnly), false)
+
+	// The office has waited until a failure left the window.
+	first := get[standing.Standing](t, w.freshConsole(t), "/standing?period=month").Range.First
+	failed := &w.epochs[first-2]
+	failed.ByByte = evidence.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	check("period=month", false)
+}

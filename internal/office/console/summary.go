@@ -111,6 +111,9 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", " Signals in the timing of answers are slowed, and not ruled out."), "Nothing."
 		warn()
 	}
+	if c.Answers.Unsure && (s.Grade == standing.GradeViolation || s.Grade == standing.GradeOverBudget) {
+		sum.Sure += " The shares are no sure bounds, since the period's start could have been chosen after the verdicts."
+	}
 	if s.Closed > 0 && s.Open > 0 {
 		sum.Known = fmt.Sprintf("Not explained: %s, beyond the %s in closed cases. ",
 			count(s.Open, "failure"), number(s.Closed)) + strings.TrimPrefix(sum.Known, failed)
@@ -186,8 +189,12 @@ func AnswersFigure(c standing.AnswersClaim) string {
 	if c.Requests == 0 && c.Bytes == 0 {
 		return ""
 	}
-	return fmt.Sprintf("With %s confidence, at most %s of the traffic could be bad. That is the worse of %s in %s, "+
-		"and %s in the %s of output that was delivered.", percent(standing.StandingConfidence), percent(c.BadShare),
+	condition := "With " + percent(standing.StandingConfidence) + " confidence"
+	if c.Unsure {
+		condition = standing.NoSureBound + " If its start was fixed in advance"
+	}
+	return fmt.Sprintf("%s, at most %s of the traffic could be bad. That is the worse of %s in %s, "+
+		"and %s in the %s of output that was delivered.", condition, percent(c.BadShare),
 		count(c.BadRequests, "request"), number(c.Requests), sizeAtMost(c.BadBytes), size(c.DeliveredBytes))
 }
 
@@ -220,6 +227,9 @@ func computeCard(c standing.ComputeClaim) Card {
 		card.Answer, card.Figure = "Some claimed work failed the check", creditExtent(c)+card.Figure
 	case c.OverBudgetAt > 0:
 		card.Tag, card.Answer, card.Figure = standing.UnexplainedCompute, "Yes, there may have been", "" // the claim's reason has the figures
+	}
+	if c.Unsure {
+		card.Figure = strings.TrimSpace("This is no sure bound either. " + card.Figure)
 	}
 	return card
 }

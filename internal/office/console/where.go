@@ -21,6 +21,7 @@ type Where struct {
 	Links  []*standing.Place `json:"links"`
 	Models []*standing.Place `json:"models"`
 	Period Period            `json:"-"`
+	standing.Sureness
 }
 
 func (s *snapshot) where(p standing.Period, steps int) Where {
@@ -54,6 +55,7 @@ func (q *query) newWhere() (Where, error) {
 		return Where{}, errUnread
 	}
 	w := q.snapshot.where(judged.Range, int(steps))
+	w.Sureness = judged.Claims.Answers.Sureness
 	w.Period = Period{From: cmp.Or(judged.Claims.Coverage.From, q.now), To: to}
 	if q.FormValue("from") == "" && to.IsZero() {
 		w.Period.Name = cmp.Or(q.FormValue("period"), "month")
@@ -150,6 +152,7 @@ type LinkDetail struct {
 	Places  []*standing.Place // the link's, unless it had no traffic
 	Unasked string            // as in [CaseList]
 	FollowUps
+	standing.Sureness
 }
 
 func (q *query) link() (any, error) {
@@ -159,6 +162,7 @@ func (q *query) link() (any, error) {
 	}
 	w, err := q.newWhere()
 	d.Period, d.Places = w.Period, slices.DeleteFunc(w.Links, func(p *standing.Place) bool { return p.Name != d.Tap })
+	d.Sureness = w.Sureness
 	d.Unasked = DescribeItems(cases.Selection{Link: d.Tap}.Unasked(q.accord, q.snapshot.Reading, standing.Period{}))
 	d.FollowUps, _ = q.followUps(d.Tap) // The page says why it has none.
 	return d, err
