@@ -8,6 +8,8 @@
 
 **Fix.** On such a processor the plugin sets `ONEDNN_MAX_CPU_ISA=AVX512_CORE_BF16`, with which that test saw neither kernel vary. The self-test compares all 48 tokens at every size of step. **The fix itself was not run on a processor with AMX.** On one without, oneDNN obeyed a lower limit that was set after vLLM had been imported.
 
+An untried fix could still convict an honest operator, since the self-test has passed by luck before. So the plugin now refuses to start on such a processor, unless `TAPSEAL_TRY_AMX=1` says that the operator is testing it. It also used to keep any limit that the environment had, even `ALL`. It now keeps only lower ones.
+
 **Cost.** AMX is not used, and the self-test takes about 90 more steps.
 
-**Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.
+**Test.** `test_amx_is_switched_off_and_other_processors_are_left_alone`, `test_it_does_not_start_on_amx_unless_it_is_being_tried`, `test_the_environment_cannot_switch_amx_on_again` and `test_the_self_test_finds_a_kernel_that_changes_few_rows`, in `test_plugin.py`.

@@ -21,6 +21,9 @@ stock_attention = ops.cpu_attention_with_kv_cache
 # A processor with no instructions for bfloat16 gets other kernels, which divide rows among threads.
 ROWS_TOGETHER = 1 if torch.cpu._is_avx512_bf16_supported() else 8
 
+# Those of oneDNN's limits that rule out AMX and more. An operator may have chosen one, to match other processors.
+LOWER_LIMITS = ("SSE41", "AVX", "AVX2", "AVX2_VNNI", "AVX2_VNNI_2", "AVX512_CORE", "AVX512_CORE_VNNI")
+
 
 def install() -> None:
     """Puts the replacements in place, for the whole process."""
@@ -35,9 +38,21 @@ def install() -> None:
 
 
 def avoid_amx() -> None:
-    """With AMX, a product's bits change with its number of rows. oneDNN reads this limit when it is first used."""
-    if torch.cpu._is_amx_tile_supported():
-        os.environ.setdefault("ONEDNN_MAX_CPU_ISA", "AVX512_CORE_BF16")
+    """With AMX, a product's bits change with its number of rows. oneDNN reads our limit when it is first used.
+
+    That limit has never been tried on such a processor, and the self-test has passed on one by luck. So the plugin
+    starts there only with TAPSEAL_TRY_AMX=1. Set it to run `tapseal engine check` with the model that you will serve,
+    and keep it if that passes. See journal/bugs/plugin-and-amx.md.
+    """
+    if not torch.cpu._is_amx_tile_supported():
+        return
+    if os.environ.get("TAPSEAL_TRY_AMX", "").strip() != "1":
+        raise ValueError(
+            "tapseal_vllm has not been tested on a processor with AMX, on which an honest answer may not replay. "
+            "To test it, set TAPSEAL_TRY_AMX=1 and run `tapseal engine check`; serve with it only if that passes"
+        )
+    if os.environ.get("ONEDNN_MAX_CPU_ISA", "").upper() not in LOWER_LIMITS:
+        os.environ["ONEDNN_MAX_CPU_ISA"] = "AVX512_CORE_BF16"
 
 
 def multiply(handler: torch.Tensor, width: int, x: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
