@@ -157,6 +157,9 @@ func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *wire.Know
 	if k.Salted {
 		x.Seed, x.TextSalt = nil, sha256.Sum256(binary.BigEndian.AppendUint32(nil, k.Seed))
 	}
+	if IsLong(k) { // It has a token for each byte, where an engine's time to read is reckoned for ordinary text.
+		ctx = WithTimeoutFactor(ctx, max(4, TimeoutFactor(ctx)))
+	}
 	var answer link.Piece
 	trace, err := r.Replay(ctx, x, k.Metadata, func(p *link.Piece) bool { answer.Extend(p); return true })
 	if err != nil {
@@ -178,6 +181,19 @@ func CheckKnownAnswers(ctx context.Context, r Replayer, m *wire.Model) error {
 		}
 	}
 	return nil
+}
+
+// IsLong reports whether a known answer's prompt is too long to ask for as a routine.
+func IsLong(k *wire.KnownAnswer) bool { return len(k.Prompt) > 2048 }
+
+// CheckNextKnownAnswer is a routine check, which shows other weights. It asks for one short known answer, and for each in turn
+// as turn rises.
+func CheckNextKnownAnswer(ctx context.Context, r Replayer, m *wire.Model, turn int) error {
+	i := turn % len(m.KnownAnswers)
+	if IsLong(&m.KnownAnswers[i]) {
+		i = 0
+	}
+	return CheckKnownAnswer(ctx, r, m, i)
 }
 
 // A Vetter is a [Replayer] whose engine can be set up wrongly in ways that the known answers, asked one by one, do not show.

@@ -92,6 +92,8 @@ const (
 	Embeddings Feature = "embeddings."
 	// MaxInput is followed by the most tokens in an input to embed or rerank.
 	MaxInput Feature = "max_input."
+	// Vocabulary is followed by the number of the model's tokens, for an engine that must be given a top_k beside each top_p.
+	Vocabulary Feature = "vocabulary."
 	// NoChat marks a model that answers no messages, as most that embed or rerank do not.
 	NoChat Feature = "no_chat"
 	// LateNonce marks a model that reads the tap's nonce after the prompt, which may then come from a cache.
@@ -116,7 +118,7 @@ var TaskFeatures = []Feature{
 	Completions, Suffix, PromptLogprobs, Logprobs, SeveralChoices, LogitBias, MinTokens, Regex, CountTokens, Rerank,
 }
 
-var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|no_chat|late_nonce|checked_nonce|short_call_ids|hidden_bits)$`)
+var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|vocabulary\.[1-9]\d{1,6}|no_chat|late_nonce|checked_nonce|short_call_ids|hidden_bits)$`)
 
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
@@ -142,6 +144,12 @@ func (p *Profile) PromptCredit() uint64 {
 // Dimensions returns the size of the profile's embeddings, or 0 if it has none.
 func (p *Profile) Dimensions() int {
 	size, _ := strconv.Atoi(cmp.Or(p.after(Embeddings), "0")) // see Model.Check
+	return size
+}
+
+// VocabularySize returns what follows [Vocabulary], or 0.
+func (p *Profile) VocabularySize() int {
+	size, _ := strconv.Atoi(cmp.Or(p.after(Vocabulary), "0")) // see Model.Check
 	return size
 }
 
@@ -223,8 +231,8 @@ func (m *Model) Check() error {
 		known := slices.Contains(named, f) || otherFeature.MatchString(string(f)) ||
 			f == Numbers+Feature(m.NumberFormat()) && new(Rates).ByFormat()[m.NumberFormat()] != nil
 		want(known && !slices.Contains(m.Accepts[:i], f),
-			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, %sTOKENS, one %sFORMAT, and any other %sNAME",
-			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, MaxInput, Numbers, TemplateKwarg)
+			"accepts has %q, but may have each of %q once, %s, %s, %s, %s, %sSIZE, %sTOKENS, %sTOKENS, one %sFORMAT, and any other %sNAME",
+			f, named, NoChat, LateNonce, CheckedNonce, ShortCallIDs, Embeddings, MaxInput, Vocabulary, Numbers, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")

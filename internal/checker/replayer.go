@@ -209,7 +209,7 @@ func trust(engine inference.Replayer, m *wire.Model) *trustedEngine {
 	e.all.check = func(ctx context.Context) error { return inference.Vet(ctx, engine, m) }
 	e.one.check = func(ctx context.Context) error {
 		next++
-		return inference.CheckKnownAnswer(ctx, engine, m, next%len(m.KnownAnswers))
+		return inference.CheckNextKnownAnswer(ctx, engine, m, next)
 	}
 	return e
 }

@@ -122,7 +122,11 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("model     %s %s\nengine    %s %s, with a context of %d tokens\naccepts   %s\n", m.Name, m.Digest(), m.Engine, m.Build, m.Context, m.Accepts)
-	if m.Weights == (wire.Hash{}) || m.Template == (wire.Hash{}) || m.Flags == "" || m.Hardware == "" {
+	if reported.Flags != "" {
+		fmt.Printf("flags     %s\n", m.Flags)
+	}
+	printCautions(ctx, server, m)
+	if m.Weights == (wire.Hash{}) || m.Template == (wire.Hash{}) || c.Flags == "" && m.Engine != engine.SGLang || m.Hardware == "" {
 		fmt.Fprintln(os.Stderr, "The profile works, but does not tell checkers all that they must set up. --weights, --template, --flags and --hardware do.")
 	}
 	return nil
@@ -140,8 +144,8 @@ type engineCheckCmd struct {
 	Serve         string        `required:"" placeholder:"URL" help:"The server to keep busy, set up as the operator's."`
 	Replay        string        `required:"" placeholder:"URL" help:"The server to replay on, set up as a checker's."`
 	Model         string        `placeholder:"NAME" help:"Check only this one of the servers' models (default: each that the replay engine has, adapters too)."`
-	Requests      int           `default:"1000" help:"How many requests to send, for all the models together. Send thousands before you rely on an engine."`
-	Concurrency   int           `default:"16" help:"How many to serve at once. It should fill the server's batches."`
+	Requests      int           `default:"1000" help:"How many mixed requests to send, for all the models together. The other stages grow with it. Send thousands before you rely on an engine."`
+	Concurrency   int           `placeholder:"N" help:"The most to serve at once (default: as many as fill the server's batches, up to 1,024 or --requests)."`
 	Seed          *uint64       `help:"Chooses the prompts (default: at random)."`
 	Accord        string        `type:"existingfile" placeholder:"FILE" help:"The accord whose rate of sampling a pass is weighed against (default: 200 samples in 10s)."`
 	ServeKeyFile  string        `type:"existingfile" placeholder:"FILE" help:"A file with the serving engine's API key."`
@@ -156,7 +160,7 @@ const problemsShown = 10
 const enoughDifferences = 3
 
 func (c engineCheckCmd) Run(ctx context.Context) (err error) {
-	if c.Requests < 1 || c.Concurrency < 1 {
+	if c.Requests < 1 || c.Concurrency < 0 {
 		return errors.New("--requests and --concurrency must be at least 1")
 	}
 	policy := accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
@@ -166,8 +170,9 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 		policy = a.Latest().Policy
+		warnOfEarlierDialects(a.Latest().Models)
 	}
-	run := soak.Config{Enough: enoughDifferences, Requests: c.Requests, Concurrency: c.Concurrency, Seed: uint64(rand.Uint32())}
+	run := soak.Config{Enough: enoughDifferences, Requests: c.Requests, Concurrency: c.Concurrency, Climb: true, Seed: uint64(rand.Uint32())}
 	run.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	if c.Seed != nil {
 		run.Seed = *c.Seed
@@ -184,6 +189,7 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	}
 	var replayed, declined int
 	run.Requests = (c.Requests + len(names) - 1) / len(names)
+	run.Concurrency = cmp.Or(c.Concurrency, min(soak.MaxBatch, max(run.Requests, 16)))
 	for _, name := range names {
 		report, err := checkModel(ctx, run, name)
 		if err != nil {
@@ -195,6 +201,31 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", replayed, declined)
 	fmt.Println(remainingRisk(replayed, &policy))
 	return nil
+}
+
+// warnOfEarlierDialects names the declared models whose requests are not sent as a check sends them.
+func warnOfEarlierDialects(models []wire.Model) {
+	for _, m := range models {
+		if engine.LacksRemedyForTopP(&m.Profile) {
+			fmt.Fprintf(os.Stderr, "The accord declares %q as %s, under which top_p depends on the batch on GPUs. This check is of %s, "+
+				"so a pass holds only once the model is declared again: see docs/operate/models.md.\n", m.Name, m.Engine, engine.VLLM)
+		}
+	}
+}
+
+func printCautions(ctx context.Context, s *engine.Server, m *wire.Model) {
+	for _, caution := range s.Cautions(ctx, m) {
+		fmt.Fprintln(os.Stderr, caution)
+	}
+}
+
+// describeReach says how far a check got, and whether that was as far as the server goes.
+func describeReach(r soak.Reach) string {
+	text := fmt.Sprintf("The largest batch had %d answers at once, of %d requests. The longest prompt had %d tokens.", r.Batch, r.Sent, r.PromptTokens)
+	if r.Batch >= r.Sent {
+		text += "\nThe server had room for all, and larger batches are untried. If it forms any, check again with a higher --concurrency."
+	}
+	return text
 }
 
 // checkModel soaks one of the servers' models, and returns an error unless it passes.
@@ -217,7 +248,8 @@ func checkModel(ctx context.Context, run soak.Config, name string) (_ soak.Repor
 			return nil, fmt.Errorf("the %s engine: %w", e.name, engine.Explain(err))
 		}
 	}
-	report, err := soak.Run(ctx, run)
+	printCautions(ctx, run.Serve, m)
+	report, reach, err := soak.Run(ctx, run)
 	if run.Serve.JoinsTokens() || run.Replay.JoinsTokens() {
 		return nil, Failed(errors.New("FAILED: an engine joins several tokens into one event when it is busy, so its text can depend on its load, " +
 			"and nodes will stop using it. docs/engines.md says how to prevent that"))
@@ -228,6 +260,7 @@ func checkModel(ctx context.Context, run soak.Config, name string) (_ soak.Repor
 	if err := printSoak(report); err != nil {
 		return nil, err
 	}
+	fmt.Println(describeReach(reach))
 	n := report.Count("")
 	switch {
 	case n[soak.Differed] == 0 && unusable:

@@ -54,6 +54,8 @@ type chunk struct {
 		Speculation string `json:"generation_settings/speculative.types"`
 	} `json:"__verbose"`
 	Error *apiError `json:"error"`
+
+	Fingerprint jsontext.Value `json:"system_fingerprint"` // describes the server, and is no part of the answer; see vllm.go
 }
 
 type toolCall struct {
@@ -114,6 +116,7 @@ type answer struct {
 	callName  string
 	callBegun bool
 
+	fingerprint      jsontext.Value // as the chunk with the usage gave it
 	finish           wire.FinishReason
 	stoppedAt        *jsontext.Value // the StopReason that came with the finish reason "stop"
 	usage            *wire.Usage
@@ -154,7 +157,7 @@ func (a *answer) add(c *chunk) error {
 		return a.endFull()
 	}
 	if u := c.Usage; u != nil {
-		a.completionTokens = u.Completion
+		a.completionTokens, a.fingerprint = u.Completion, c.Fingerprint
 		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 		a.promptTokens, a.cachedTokens = u.Prompt, max(a.cachedTokens, u.OfPrompt.Cached)
 	} else if t := c.Timings; t != nil {

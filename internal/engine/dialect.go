@@ -19,8 +19,8 @@ import (
 // The values of [wire.Profile.Engine] that this package gives to new profiles.
 const (
 	LlamaCpp = "llama.cpp/3"
-	VLLM     = "vllm/3"
-	SGLang   = "sglang/3"
+	VLLM     = "vllm/4"
+	SGLang   = "sglang/4"
 )
 
 // These are the engines of earlier profiles. Their answers keep the rules that they were declared with.
@@ -31,6 +31,8 @@ const (
 	secondLlamaCpp = "llama.cpp/2"
 	secondVLLM     = "vllm/2"
 	secondSGLang   = "sglang/2"
+	thirdVLLM      = "vllm/3"
+	thirdSGLang    = "sglang/3"
 )
 
 // Serves reports whether a profile's engine is one that this package speaks to.
@@ -58,6 +60,8 @@ type dialect struct {
 	noTopK int64
 	// oneSampler says that the sampling settings go through [inOneSampler].
 	oneSampler bool
+	// settings are the members of SGLang's /server_info that a profile states, and that nodes compare.
+	settings []string
 	// draftMetrics is the start of the names of metrics that the engine has only if it decodes speculatively.
 	draftMetrics string
 	// replaysAsk is members with which a replay, or a known answer, asks the server about itself. They change what the
@@ -129,7 +133,7 @@ var dialects = map[string]*dialect{
 	},
 	SGLang: {
 		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", rules: depthRule,
-		noTopK: widestTopK, oneSampler: true, byInput: sglangByInput,
+		noTopK: widestTopK, oneSampler: true, byInput: sglangByInput, settings: answerSettings,
 		pinned: `"logprobs":true,"top_logprobs":%d,"min_tokens":0`,
 	},
 }
@@ -149,8 +153,12 @@ func init() {
 	}
 	dialects[firstLlamaCpp] = earlier(secondLlamaCpp, firstRules)
 	dialects[firstVLLM] = earlier(secondVLLM, noRules)
-	second := *dialects[SGLang]
-	second.noTopK, second.oneSampler = -1, false
+	dialects[thirdVLLM] = dialects[VLLM] // Only what their profiles state differs: see vllm.go.
+	third := *dialects[SGLang]
+	third.settings = thirdAnswerSettings
+	dialects[thirdSGLang] = &third
+	second := third
+	second.noTopK, second.oneSampler, second.settings = -1, false, nil
 	dialects[secondSGLang] = &second
 	dialects[firstSGLang] = earlier(secondSGLang, noRules)
 }

@@ -38,6 +38,7 @@ func TestWhatADialectSendsAndRejectsNeverChanges(t *testing.T) {
 		firstLlamaCpp: "70f896107e116a95", secondLlamaCpp: "1624c40491ec5fd1", firstSGLang: "d3782bd103d003ef", firstVLLM: "4b18b438c5ad73b5",
 		secondSGLang: "8480ddef90b23564", secondVLLM: "0e4b0496e1bcebab", SGLang: "471b9d7211e7414c",
 		LlamaCpp: "87496ae96237d801", VLLM: "0e4b0496e1bcebab",
+		thirdVLLM: "0e4b0496e1bcebab", thirdSGLang: "471b9d7211e7414c",
 	}
 	for _, name := range slices.Sorted(maps.Keys(want)) {
 		sent, x := sha256.New(), exchange(true)

@@ -42,6 +42,23 @@ var featurePrompts = map[wire.Feature]string{
 		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
 }
 
+// longKnownPrompt returns a prompt that reaches past the tiles into which attention divides its sums on GPUs, or as far as the context
+// allows. Those have 2,048 or 4,096 tokens, and no server reports them. It returns "" for a context of about one tile or less.
+//
+// Letters and digits alternate, since tokenizers never join the two. So each byte is a token, which keeps the accord small.
+func longKnownPrompt(context uint32) string {
+	const smallestTile, largestTile, spare, forTemplate = 2048, 4096, 128, 512
+	tokens := min(largestTile+spare, int(context)-forTemplate)
+	if tokens < smallestTile+spare {
+		return ""
+	}
+	var text []byte
+	for random := sha256.Sum256(nil); len(text) < tokens; random = sha256.Sum256(random[:]) {
+		text = append(text, 'a'+random[0]%26, '0'+random[1]%10)
+	}
+	return `{"messages":[{"role":"user","content":"` + string(text) + ` What is this?"}]}`
+}
+
 // continuedPrompt shows whether a last message from the assistant is continued, which can depend on a flag.
 const continuedPrompt = `{"messages":[{"role":"user","content":"What is a lake?"},{"role":"assistant","content":"A lake is"}]}`
 
@@ -52,8 +69,8 @@ const mostStopsPrompt = `{"stop":["#0","#1","#2","#3","#4","#5","#6","#7","#8","
 // greyPNG is a grey square of 32 by 32 pixels.
 const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAAYRhWMKhhVMFIVAABCAAAfN5c2AAAAAABJRU5ErkJggg=="
 
-// Describe makes the profile of the model that a server runs, as far as the server can tell it. Only SGLang tells
-// its flags, and none its hardware. The plugin for vLLM tells the hash of its weights. Other weights are hashed only if
+// Describe makes the profile of the model that a server runs, as far as the server can tell it. SGLang tells its
+// flags, vLLM its parallel sizes, and none its hardware. The plugin for vLLM tells the hash of its weights. Other weights are hashed only if
 // they are one file on this machine.
 func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error) {
 	if _, err := s.Models(ctx, name); err != nil {
@@ -70,7 +87,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 	if err := s.addBuild(ctx, &st, dialects[m.Engine]); err != nil {
 		return nil, err
 	}
-	m.Build, m.Flags = st.build, st.flags
+	m.Build, m.Flags = st.build, statedFlags(m.Engine, st.flags)
 	if st.template != "" {
 		m.Template = sha256.Sum256([]byte(st.template))
 	}
@@ -93,6 +110,11 @@ func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error)
 	}
 	if len(m.KnownAnswers) == 0 {
 		return nil, err
+	}
+	if m.Engine == VLLM && !slices.Contains(m.Accepts, wire.NoChat) {
+		if err := s.addVLLM(ctx, m); err != nil {
+			return nil, err
+		}
 	}
 	if m.Engine == LlamaCpp && (m.Dimensions() > 0 || slices.Contains(m.Accepts, wire.Rerank)) {
 		limit, err := s.replayer(m).maxInput(ctx)
@@ -135,6 +157,11 @@ func (s *Server) addChats(ctx context.Context, m *wire.Model) error {
 			return fmt.Errorf("no node would use the engine at %s: %w: %s", s, inference.ErrWrongAnswer, fewStops)
 		} else if err != nil {
 			return fmt.Errorf("trying stop strings on the engine at %s: %w", s, Explain(err))
+		}
+	}
+	if prompt := longKnownPrompt(m.Context); prompt != "" {
+		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil {
+			return fmt.Errorf("trying a long prompt on the engine at %s: %w", s, Explain(err))
 		}
 	}
 	return s.addTextTasks(ctx, m)

@@ -211,8 +211,9 @@ type target struct {
 	vetted    bool      // it has given known answers, so it takes our own key
 	replaying bool      // the target is a checker's, or is being asked for known answers
 
-	computed *uint32    // if set, it gets how much of a prompt another build of llama-server computed; see window.go
-	unread   func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
+	parallelSizes *string    // if set, it gets those that the server reports; see vllm.go
+	computed      *uint32    // if set, it gets how much of a prompt another build of llama-server computed; see window.go
+	unread        func() int // how many bytes of other gateways' long prompts the server may be reading; nil outside a pool
 }
 
 // onceAdmitted returns the headers for an exchange's other requests than the one which admits it. They bear our own key
@@ -348,6 +349,8 @@ func (t *target) post(ctx context.Context, d *dialect, body []byte, header http.
 	err = readStream(response.Body, d, a, watchdog.progress)
 	if errors.Is(err, errJoins) {
 		t.joinsTokens.Store(true)
+	} else if err == nil && t.replaying {
+		return t.checkFingerprint(a.fingerprint)
 	}
 	return err
 }
@@ -365,7 +368,7 @@ func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, like
 			return nil, ctx.Err()
 		}
 	}
-	x, err := withNonce(withShortIDs(x, &t.model.Profile), &t.model.Profile)
+	x, err := withNonce(withShortIDs(withTopK(x, &t.model.Profile), &t.model.Profile), &t.model.Profile)
 	if err != nil {
 		return nil, err
 	}

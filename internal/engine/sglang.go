@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"regexp"
@@ -35,27 +36,49 @@ var sglangByInput = regexp.MustCompile(`^(\d+ validation errors?|Conversation ro
 type sglangSettings map[string]any
 
 // answerSettings are those that change an answer's bits or its text. They are a part of the dialect [SGLang].
-var answerSettings = []string{
+var answerSettings = append(slices.Clone(thirdAnswerSettings),
+	"pp_size", "attn_cp_size", "enable_dp_attention", "moe_runner_backend", "moe_a2a_backend", "fp8_gemm_runner_backend",
+	"fp4_gemm_runner_backend", "enable_fp32_lm_head", "mamba_ssm_dtype", "triton_attention_split_tile_size", "enable_torch_compile",
+)
+
+// thirdAnswerSettings are the same for the dialect before it.
+var thirdAnswerSettings = []string{
 	"enable_deterministic_inference", "attention_backend", "prefill_attention_backend", "decode_attention_backend",
 	"tp_size", "ep_size", "dtype", "quantization", "kv_cache_dtype", "grammar_backend", "tool_call_parser",
 	"reasoning_parser", "allow_auto_truncate", "stream_interval",
 }
 
-// flags returns the answerSettings that do not have a neutral value, as they would be typed.
-func (s sglangSettings) flags() string {
+// flags returns those of a dialect's settings that do not have a neutral value, as they would be typed.
+func (s sglangSettings) flags(d *dialect) string {
 	var flags []string
-	for _, name := range answerSettings {
-		flag := "--" + strings.ReplaceAll(name, "_", "-")
+	for _, name := range d.settings {
+		flag := "--" + strings.ReplaceAll(strings.Replace(name, "gemm_runner", "gemm", 1), "_", "-")
 		if value := s[name]; value == true {
 			flags = append(flags, flag)
-		} else if !slices.Contains([]any{nil, false, 1.0, "auto"}, value) {
+		} else if !slices.Contains([]any{nil, false, 1.0, "auto"}, value) && !(name == "moe_a2a_backend" && value == "none") {
 			flags = append(flags, fmt.Sprint(flag, "=", value))
 		}
 	}
 	return strings.Join(flags, " ")
 }
 
+// roomForFlags is how much of a profile's 255 characters of flags a server's own may take. The rest is for a person's words.
+const roomForFlags = 200
+
+// statedFlags returns a server's flags as a profile of the given engine states them. Those that do not fit are stood for by a hash.
+func statedFlags(engine, flags string) string {
+	if engine != SGLang || len(flags) <= roomForFlags {
+		return flags
+	}
+	const more = " and more with the hash "
+	sum := sha256.Sum256([]byte(flags))
+	fitting := flags[:max(0, strings.LastIndex(flags[:roomForFlags-len(more)-8], " "))]
+	return fmt.Sprintf("%s%s%x", fitting, more, sum[:4])
+}
+
 var (
+	errMovesExperts = errors.New("it moves experts between GPUs as its load changes, and so changes the order of their sums; " +
+		"restart it without --enable-eplb")
 	errSpeculative = errors.New("it decodes speculatively; restart it without --speculative-algorithm")
 	errVariant     = errors.New("it is not batch-invariant; restart it with --enable-deterministic-inference, " +
 		"or with --max-running-requests 1 --disable-radix-cache")
@@ -69,6 +92,8 @@ func (s sglangSettings) flaw(d *dialect) error {
 	switch {
 	case s["speculative_algorithm"] != nil:
 		return errSpeculative
+	case s["enable_eplb"] == true:
+		return errMovesExperts
 	case s["enable_deterministic_inference"] == false && (batch != 1.0 || s["disable_radix_cache"] != true):
 		return errVariant
 	case reported && batch != 1.0 && !d.oneSampler:

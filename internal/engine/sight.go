@@ -186,7 +186,7 @@ func (p *Pool) spotCheck(ctx context.Context, m *member) {
 				lastVet, nextVet = began, time.Now().Add(vetRest*time.Since(began))
 			}
 		} else {
-			err = inference.CheckKnownAnswer(ctx, m.server.Replayer(model), model, next%len(model.KnownAnswers))
+			err = inference.CheckNextKnownAnswer(ctx, m.server.Replayer(model), model, next)
 		}
 		if errors.Is(err, inference.ErrWrongAnswer) && was != nil {
 			p.config.Log.Error("an engine that was in service gives a wrong known answer", "url", m.server.url, "why", err)

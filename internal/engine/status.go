@@ -168,7 +168,7 @@ func (s *Server) addBuild(ctx context.Context, st *status, d *dialect) error {
 	case LlamaCpp:
 		st.template = text("chat_template")
 	case SGLang: // It gives only the template's name.
-		st.flags, st.flaw = sglangSettings(about).flags(), sglangSettings(about).flaw(d)
+		st.flags, st.flaw = sglangSettings(about).flags(d), sglangSettings(about).flaw(d)
 	}
 	return nil
 }
@@ -197,7 +197,7 @@ func (s *Server) checkedStatus(ctx context.Context, m *wire.Model) (status, erro
 		return st, differs("the hash of its weights is %s, and that of %s is %s", st.weights, m.Name, m.Weights)
 	case st.flaw != nil:
 		return st, differs("%w", st.flaw)
-	case m.Engine == SGLang && st.flags != "" && DescribeBuild(st.flags, m.Flags) != m.Flags:
+	case st.flags != "" && DescribeBuild(statedFlags(m.Engine, st.flags), m.Flags) != m.Flags:
 		return st, differs("its flags are %q, and those of %s are %q", st.flags, m.Name, m.Flags)
 	case st.build != "" && namesVersion(&m.Profile) && !namesBuild(&m.Profile, st.build):
 		return st, differs("its build is %q, and that of %s is %q%s", st.build, m.Name, m.Build, hint)
@@ -287,13 +287,34 @@ func confusable(p, q *wire.Profile) bool {
 	builds := namesVersion(p) && namesVersion(q) && !namesBuild(p, version(q.Build)) && !namesBuild(q, version(p.Build))
 	// A profile of the first dialect may have the hash of the template's file, and so two hashes may stand for one template.
 	unsure := p.Engine == firstLlamaCpp || q.Engine == firstLlamaCpp
-	flags := p.Engine == SGLang && q.Engine == SGLang && differ(version(p.Flags), version(q.Flags))
+	flags := p.Engine == q.Engine && statesFlags(p) && statesFlags(q) && differ(version(p.Flags), version(q.Flags))
 	if builds || flags || dialects[p.Engine].owner == "llamacpp" && !unsure && differ(p.Template, q.Template) {
 		return false
 	}
 	// What only one of them states may differ too.
 	templates := p.Template != q.Template && (!unsure || !differ(p.Template, q.Template))
-	return templates || p.Weights != q.Weights || p.Tokenizer != q.Tokenizer || p.Flags != q.Flags || p.Hardware != q.Hardware || p.Build != q.Build
+	return templates || p.Weights != q.Weights || p.Tokenizer != q.Tokenizer || otherFlags(p, q) || p.Hardware != q.Hardware || p.Build != q.Build
+}
+
+// statesFlags reports whether a profile's flags begin with what its server reports, which nodes compare.
+func statesFlags(p *wire.Profile) bool {
+	return dialects[p.Engine].settings != nil || p.Engine == VLLM && statedSizes.MatchString(p.Flags)
+}
+
+// otherFlags reports whether two profiles may describe servers with different flags. A later dialect reads more of a server's flags
+// than an earlier one, so a profile that is made again from the same server has more. Then a person's words must be the same.
+func otherFlags(p, q *wire.Profile) bool {
+	if p.Engine == q.Engine || p.Flags == q.Flags {
+		return p.Flags != q.Flags
+	}
+	words := func(p *wire.Profile) string {
+		if !statesFlags(p) {
+			return p.Flags
+		}
+		_, said, _ := strings.Cut(p.Flags, ", ")
+		return said
+	}
+	return words(p) != words(q)
 }
 
 // differ reports whether two profiles both state something, and state it differently.

@@ -26,6 +26,9 @@ const doubtedRounds = 32
 // knownAnswerTime is what an amendment allows for each known answer: three times what a small real model takes on one core.
 const knownAnswerTime = 3 * time.Second
 
+// readInKnownAnswerTime is how many tokens of a long prompt the same model reads in that time.
+const readInKnownAnswerTime = 256
+
 // CheckingTime returns how long nodes may need to vet their servers for those of the models that an accord lacks.
 func CheckingTime(a *wire.Accord, models []wire.Model) (longest time.Duration) {
 	known := maps.Collect(a.Models())
@@ -35,6 +38,9 @@ func CheckingTime(a *wire.Accord, models []wire.Model) (longest time.Duration) {
 			for _, k := range m.KnownAnswers {
 				if !strings.HasPrefix(k.Prompt, link.TaskStart) {
 					chats++
+				}
+				if inference.IsLong(&k) {
+					chats += len(k.Prompt) / readInKnownAnswerTime
 				}
 			}
 			longest = max(longest, time.Duration(cmp.Or(chats, len(m.KnownAnswers)))*knownAnswerTime)
@@ -57,8 +63,12 @@ func (r replayer) Vet(ctx context.Context) error {
 	if _, doubted := r.doubted.Load(r.digest); doubted {
 		rounds = doubtedRounds
 	}
+	fresh := newCacheScope(r)
 	for range rounds {
-		err := r.checkTogether(ctx)
+		err := r.checkTogether(ctx, fresh)
+		if err == nil && dialects[r.model.Engine].owner != "llamacpp" { // Only our own build of that is given a cache.
+			err = fresh.checkCached(ctx, r.model)
+		}
 		if errors.Is(err, inference.ErrWrongAnswer) {
 			r.doubted.Store(r.digest, true)
 			return fmt.Errorf("%w; it was right about another, so it may not be batch-invariant: see docs/engines.md", err)
@@ -71,15 +81,15 @@ func (r replayer) Vet(ctx context.Context) error {
 }
 
 // checkTogether asks for all the known answers at once, so that they share batches, with each other and with
-// requests that sample in other ways.
-func (r replayer) checkTogether(ctx context.Context) error {
+// requests that sample in other ways. Their prompts are cached within the given scope.
+func (r replayer) checkTogether(ctx context.Context, scope *cacheScope) error {
 	errs := make([]error, len(r.model.KnownAnswers))
 	var asking sync.WaitGroup
 	for _, x := range batchMates(r.model) {
 		asking.Go(func() { r.Replay(ctx, x, nil, func(*link.Piece) bool { return true }) }) // Any outcome will do.
 	}
 	for i := range errs {
-		asking.Go(func() { errs[i] = inference.CheckKnownAnswer(ctx, r, r.model, i) })
+		asking.Go(func() { errs[i] = inference.CheckKnownAnswer(ctx, scope, r.model, i) })
 	}
 	asking.Wait()
 	for _, err := range errs {
@@ -92,7 +102,7 @@ func (r replayer) checkTogether(ctx context.Context) error {
 			continue
 		}
 		// The server, or a proxy in front of it, may have no room for so many.
-		if err := inference.CheckKnownAnswer(ctx, r, r.model, i); err != nil {
+		if err := inference.CheckKnownAnswer(ctx, scope, r.model, i); err != nil {
 			return err
 		}
 	}

@@ -622,6 +622,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One client could crash both of a model's servers](one-client-crashes-both-servers.md)
 - [One oversized schema cost a gateway a gigabyte](oversized-schema.md)
 - [An engine that failed on its own output gave the client a 400](own-output-blamed-the-client.md)
+- [The recipe for GPUs would have convicted an honest operator, and `engine check` passed it](top-p-by-batch-on-gpus.md)
 - [The plugin for vLLM did not start with AMX, and its self-test could pass by luck](plugin-and-amx.md)
 - [The plugin for vLLM was not batch-invariant on a processor without bfloat16](plugin-varies-without-bfloat16.md)
 - [A proxy's timeout told the client that its request was bad](proxys-timeout-blamed-the-request.md)

@@ -25,7 +25,7 @@ func soakAt(t *testing.T, c Config, serve, replay string) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := Run(t.Context(), c)
+	report, _, err := Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,7 +2,7 @@
 // gateway would, and replays each answer on another, as a checker would. A few known answers are not enough for
 // that: an engine can pass dozens of requests, and still differ on one in a thousand.
 //
-// cases.go makes the requests, which can also be sent to a running cluster.
+// cases.go makes the requests, which can also be sent to a running cluster. climb.go aims at faults that begin at a threshold.
 package soak
 
 import (
@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,9 +30,11 @@ import (
 type Config struct {
 	Model         *wire.Model // its known answers are not used
 	Serve, Replay *engine.Server
-	Requests      int
+	Requests      int // of the mixed kinds
 	Concurrency   int
-	Seed          uint64
+	// Climb adds the stages of climb.go, which lower Concurrency to what fills the serving engine's batches.
+	Climb bool
+	Seed  uint64
 	// cases makes the requests. The default is [NewCase].
 	cases func(m *wire.Model, seed uint64, number int) *Case
 	// Enough is after how many answers that differ the soak ends early, or 0 if it never does.
@@ -107,8 +108,15 @@ func (r Report) Problems() Report {
 // Passed reports whether there were answers, and all of them replayed.
 func (r Report) Passed() bool { return r.Count("")[Replayed] > 0 && len(r.Problems()) == 0 }
 
+// Reach says how far a soak got.
+type Reach struct {
+	Sent         int // the most requests that were open at once
+	Batch        int // the most answers that the serving engine was seen to give at once
+	PromptTokens int // in the longest prompt that was answered
+}
+
 // Run runs a soak. It returns an error only if ctx ends, or the serving engine is not there.
-func Run(ctx context.Context, c Config) (Report, error) {
+func Run(ctx context.Context, c Config) (Report, Reach, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if c.cases == nil {
@@ -119,53 +127,118 @@ func Run(ctx context.Context, c Config) (Report, error) {
 		Model: c.Model,
 	})
 	if pool.InService() == 0 {
-		return nil, fmt.Errorf("no engine answers at %s; check the URL, and the key if it needs one", c.Serve)
+		return nil, Reach{}, fmt.Errorf("no engine answers at %s; check the URL, and the key if it needs one", c.Serve)
 	}
+	r := &run{Config: c, batch: batchMeter{Engine: pool}, next: c.Requests}
+	if c.Climb {
+		r.climb(ctx)
+	}
+	r.mix(ctx)
+	slices.SortFunc(r.report, func(a, b Result) int { return a.Number - b.Number })
+	for i, tries := 0, 0; i < len(r.report) && tries < triesAlone; i++ {
+		if result := &r.report[i]; result.Outcome == Differed {
+			result.Alone = new(c.tryAlone(ctx, pool, result))
+			tries++
+		}
+	}
+	r.reach.Batch = r.batch.largest()
+	return r.report, r.reach, ctx.Err()
+}
 
+// A run is a soak in progress.
+type run struct {
+	Config
+	batch batchMeter // the serving engine
+	next  int        // the number of the climb's next case; the mixed ones have those below Requests
+
+	mu             sync.Mutex
+	report         Report
+	reach          Reach
+	open, differed int
+}
+
+// A task is a case on its way from the serving engine to its replay.
+type task struct {
+	number int
+	q      *Case
+	x      *link.Exchange
+	then   *task // is served right after it
+
+	answer  *link.Piece // nil until it has been served
+	extents []link.Extent
+}
+
+func (r *run) newTask(k kind) *task {
+	r.next++
+	q := k.newCase(r.Model, r.Seed, r.next-1)
+	return &task{number: r.next - 1, q: q, x: r.exchange(r.next-1, q)}
+}
+
+func (r *run) ended(ctx context.Context) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return ctx.Err() != nil || r.Enough > 0 && r.differed >= r.Enough
+}
+
+// replaysAtOnce keeps the replay engine's batches far smaller than the serving engine's, so that no threshold has both on one side.
+func (r *run) replaysAtOnce() int { return min(max(r.Concurrency/4, 1), smallBatch) }
+
+func (r *run) serve(ctx context.Context, t *task) {
+	r.mu.Lock()
+	r.open++
+	r.reach.Sent = max(r.reach.Sent, r.open)
+	r.mu.Unlock()
+	t.answer, t.extents = serve(ctx, &r.batch, t.x, t.q.CutAfter)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open--
+	if t.answer.Finish.Complete() && !link.HasTask(t.x.Prompt) {
+		r.reach.PromptTokens = max(r.reach.PromptTokens, int(t.answer.Usage.Prompt))
+	}
+}
+
+func (r *run) judge(ctx context.Context, t *task) {
+	outcome, detail := judge(ctx, r.Model, r.Replay.Replayer(r.Model), t.q, t.x, t.answer, t.extents)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if outcome == Differed {
+		r.differed++
+		if t.number >= r.Requests {
+			detail += within(t, r.batch.largest())
+		}
+	}
+	r.report = append(r.report, Result{Number: t.number, Case: t.q, Outcome: outcome, Cached: int(t.answer.Cached), Detail: detail})
+}
+
+// mix serves the hostile requests of every kind, together.
+func (r *run) mix(ctx context.Context) {
 	// Replays are a stage of their own, so that a slow replay does not thin out the serving engine's batches.
-	report := make(Report, c.Requests)
-	answered := make(chan func(), c.Requests)
+	answered := make(chan *task, r.Requests)
 	var replays sync.WaitGroup
-	var differed atomic.Int64
-	ended := func() bool { return ctx.Err() != nil || c.Enough > 0 && differed.Load() >= int64(c.Enough) }
-	for range max(c.Concurrency/4, 1) {
+	for range r.replaysAtOnce() {
 		replays.Go(func() {
-			for replay := range answered {
-				if !ended() {
-					replay()
+			for t := range answered {
+				if !r.ended(ctx) {
+					r.judge(ctx, t)
 				}
 			}
 		})
 	}
 	var serving errgroup.Group
-	serving.SetLimit(c.Concurrency)
-	for i := 0; i < c.Requests && !ended(); i++ {
+	serving.SetLimit(r.Concurrency)
+	for i := 0; i < r.Requests && !r.ended(ctx); i++ {
 		serving.Go(func() error {
-			q := c.cases(c.Model, c.Seed, i)
-			c.converse(ctx, pool, i, q)
-			x := c.exchange(i, q)
-			answer, extents := serve(ctx, pool, x, q.CutAfter)
-			answered <- func() {
-				outcome, detail := judge(ctx, c.Model, c.Replay.Replayer(c.Model), q, x, answer, extents)
-				report[i] = Result{Number: i, Case: q, Outcome: outcome, Cached: int(answer.Cached), Detail: detail}
-				if outcome == Differed {
-					differed.Add(1)
-				}
-			}
+			q := r.cases(r.Model, r.Seed, i)
+			r.converse(ctx, &r.batch, i, q)
+			t := &task{number: i, q: q, x: r.exchange(i, q)}
+			r.serve(ctx, t)
+			answered <- t
 			return nil
 		})
 	}
 	serving.Wait()
 	close(answered)
 	replays.Wait()
-	report = slices.DeleteFunc(report, func(r Result) bool { return r.Case == nil })
-	for i, tries := 0, 0; i < len(report) && tries < triesAlone; i++ {
-		if r := &report[i]; r.Outcome == Differed {
-			r.Alone = new(c.tryAlone(ctx, pool, r))
-			tries++
-		}
-	}
-	return report, ctx.Err()
 }
 
 // triesAlone is how many of the cases that differ are tried again.

@@ -28,7 +28,7 @@ func soak(t *testing.T, serve, replay enginetest.Config, requests int) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := Run(t.Context(), c)
+	report, _, err := Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,13 @@
+# The recipe for GPUs would have convicted an honest operator, and `engine check` passed it
+
+**Found by** a reading of vLLM's sampler, and a run of its kernels in Triton's interpreter. Nothing was run on a card.
+
+**How it showed.** With a `top_p` of 0.8, about 3.5% of answers of 64 tokens would differ between a batch of 64 and one of 65. On an imitation of that, `engine check` passed six times of six, and then 96 ordinary clients got the operator graded not compliant.
+
+**Cause.** `VLLM_BATCH_INVARIANT=1` does not reach the sampler, which chooses its kernel for `top_p` by the size of the batch. The check sent 16 requests at a time by default, and only 3 or 4 in 1,260 had a `top_p` and no `top_k`.
+
+**Fix.** A new profile states the model's vocabulary, and each request with a `top_p` is given a `top_k` of one less. The check climbs through batches, filters and prompts. Profiles also gained a long known answer, a comparison of cached with cold, vLLM's parallel sizes and more of SGLang's flags. [The journal](../gpu-recipe.md) has the options.
+
+**Cost.** A check sends about two and a half times the tokens. A profile of `vllm/3` or earlier must be declared again to get the remedy, since its past answers must still replay. `engine check --accord` says so.
+
+**Test.** `TestTopPReplaysOnAQuietVLLMAsABusyOneServedIt`, `TestAVLLMThatDiffersInOneWayThatShortKnownAnswersMissIsNotUsed`, `TestSGLangsSettingsForExpertsAndFloatsAreComparedToo` and `TestAClimbFindsFaultsThatBeginAtAThreshold`.
