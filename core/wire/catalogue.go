@@ -63,7 +63,10 @@ func (a *Accord) checkProfilesOf(first *Model) error {
 	}
 	var seen []Hash
 	for digest, m := range a.ProfilesOf(first.Name) {
-		lacked := slices.IndexFunc(first.Accepts, func(f Feature) bool { return !slices.Contains(m.Accepts, f) })
+		lacked := slices.IndexFunc(first.Accepts, func(f Feature) bool {
+			onlyForItsEngine := strings.HasPrefix(string(f), string(Vocabulary)) || f == "hidden_bits"
+			return !onlyForItsEngine && !slices.Contains(m.Accepts, f)
+		})
 		switch {
 		case slices.Contains(seen, digest):
 			return fmt.Errorf("model %s is declared twice with one profile", m.Name)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A gpuVLLM imitates what vLLM's source says that it does on GPUs. Its zero value is a sound server.
@@ -201,5 +202,13 @@ func TestAModelCanBeDeclaredAgainFromTheSameServer(t *testing.T) {
 		if confusable(&c.earlier, &c.later) != c.want {
 			t.Errorf("%q and %q are confusable: %t", c.earlier.Flags, c.later.Flags, !c.want)
 		}
+	}
+}
+
+func TestOneNamesProfilesMayHaveDifferentVocabularies(t *testing.T) {
+	told, hidden := describe(t, gpuVLLM{version: "0.33.0"}.start(t)), describe(t, gpuVLLM{version: "0.33.0", hidesRefusals: true}.start(t))
+	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*told, *hidden} }).Accord
+	if !a.Declares(hidden.Name, hidden.Digest()) {
+		t.Error("the accord lacks the second")
 	}
 }
