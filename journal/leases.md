@@ -30,15 +30,18 @@ Each replica signs `(tap, key, date)` on request, after a read from a majority. 
 
 ## What it replaced, and what it did not
 
-The fetch every ten minutes is gone from the three packages, with the list of retired taps and its two further timers.
+The fetch every ten minutes is gone from the three packages. A client asks the console only when an answer's leases are ten minutes old, which a true tap's seldom are. So a working console still stops a thief after ten minutes.
 
-One lookup stays. If a client knew that a key was replaced when it sent the request, it still passes the answer only if the console finds it on record. Deleting that would give a thief an hour with clients that know better. Refusing outright [was tried](bugs/replaced-key-passes-for-new-answers.md), and refuses true answers in the second before the old tap is cut off.
+The lookup stays. If a client knows that a key is replaced or retired, it passes the answer only if the console finds it on record. Refusing outright [was tried](bugs/replaced-key-passes-for-new-answers.md), and refuses true answers in the second before the old tap is cut off.
+
+## Wrong guesses
+
+- We first deleted the console's part altogether, and the lookup for retired taps. A second reading of the tests showed that this gave a thief an hour where the released packages give it ten minutes, or none.
+- The tap first kept only the leases of its latest round, and opened a lane with the first three. With two wrong clocks, an independent test then had true answers refused for a minute after three restarts of five. It now keeps each replica's latest, and asks them all again at once. For the moment until they answer, it bears only one wrong clock.
 
 ## Cost
 
 The header has 443 bytes with four replicas, and only clients that check receipts get it. Each such answer costs its client two more signature checks. A tap makes one call a minute to each replica.
-
-With a console that works, a running client used to stop taking a replaced key within ten minutes, and a new one refused a retired tap's key at once. Both now take up to an hour. A term of ten minutes would mend the first, and would refuse every client whose clock is five minutes out.
 
 A proxy that passes only the headers which it knows must be told of this one. The error says so.
 
@@ -46,6 +49,5 @@ A proxy that passes only the headers which it knows must be told of this one. Th
 
 | Test | Change |
 |---|---|
-| `TestAConsoleCannotHideThatAKeyWasReplaced` | It was expected to fail, in Go alone, after ten minutes. It now passes in all three languages, under five consoles, at an hour. |
+| `TestAConsoleCannotHideThatAKeyWasReplaced` | It was expected to fail, in Go alone, after ten minutes. It now passes in all three languages, under five consoles, at an hour, or ten minutes if the console shows the amendment. |
 | The test of the fetch every ten minutes | Merged into that. It skipped any forged answer that took 1.9 s. Now every answer is checked. |
-| Cases of retired taps in `TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced`, and the test of a tap that is listed again | They tested the console's list, which no package reads now. `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole` retires a tap of a whole cluster instead. |

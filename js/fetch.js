@@ -3,7 +3,7 @@
 import { base64, equal, fromUTF8, utf8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
 import { checkCovers, checkPath, needless, refusalIn } from "./exchange.js";
-import { checkLeases } from "./lease.js";
+import { checkLeases, suspectAfter } from "./lease.js";
 import { Finish, isComplete, parseReceipt, verifyRelease, verifyVouchers } from "./receipt.js";
 
 const receiptComment = ": tapseal-receipt ";
@@ -50,7 +50,6 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, recheck }, { fetch 
     const signal = init?.signal ?? input.signal;
     const sent = new Date(Date.now()).toISOString().replace(/\.\d+/, "");
     const known = verifier.accord;
-    const isStolen = (site, release) => mayBeStolen(site, known ?? site.accord, release);
     const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
     const listsModels = method === "GET" && /\/v1\/models(\/|$)|\/health$/.test(new URL(url).pathname);
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
@@ -60,7 +59,7 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, recheck }, { fetch 
       return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
     const leases = response.headers.get("Tapseal-Lease");
-    const check = checkerFor({ findSite, isStolen, recheck }, { request: body, path: new URL(url).pathname, sent, leases }, onVerified);
+    const check = checkerFor({ findSite, mayBeStolen, recheck }, { request: body, path: new URL(url).pathname, sent, leases, known }, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
     return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
   };
@@ -68,9 +67,9 @@ export function wrapFetch(verifier, { mayBeStolen, findSite, recheck }, { fetch 
 
 /**
  * Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended.
- * isStolen goes by the accord that the verifier had when the request was sent. first is a stream's first receipt.
+ * known is the accord that the verifier had when the request was sent. first is a stream's first receipt.
  */
-function checkerFor({ findSite, isStolen, recheck }, { request, path, sent, leases }, onVerified) {
+function checkerFor({ findSite, mayBeStolen, recheck }, { request, path, sent, leases, known }, onVerified) {
   let verifier;
   let leased = new Uint8Array(); // the key whose leases have been checked; a stream may outlast them
   return async (body, receipt, last, first = receipt) => {
@@ -92,10 +91,11 @@ function checkerFor({ findSite, isStolen, recheck }, { request, path, sent, leas
     });
     if (!equal(key, leased)) {
       const checkKey = () => checkLeases(verifier.accord, leases, release.signer, key, sent);
-      await checkKey().catch(() => recheck(verifier).then(() => orInvalid(checkKey))); // Replicas may have new keys.
+      const age = await checkKey().catch(() => recheck(verifier, 1000).then(() => orInvalid(checkKey))); // Replicas may have new keys.
+      if (age >= suspectAfter) known = await recheck(verifier, suspectAfter, 2000).then(() => verifier.accord);
       leased = key;
     }
-    if (await isStolen(verifier, release)) {
+    if (await mayBeStolen(verifier, known ?? verifier.accord, release)) {
       throw new ReceiptError("invalid", "the receipt is invalid: its key has been replaced or retired, and the office does not say that the answer is on record");
     }
     if (!last) return;

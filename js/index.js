@@ -23,6 +23,7 @@ export class Verifier {
   #id;
   #accord;
   #earlier = []; // the accords before this one, by the console's word; they only ever change why a check fails
+  #retired = []; // taps, by the console's word; it only ever has their new answers looked up
   #rechecked = -Infinity; // when #recheck last began to ask
   #rechecking; // its promise
   #roster; // undefined unless #id is that of a roster
@@ -58,7 +59,8 @@ export class Verifier {
     if (!this.#console) return false;
     const served = await this.#call("accord", undefined, signal);
     if (served.roster) return this.#learnRoster(served.roster, served.accords).then(() => false);
-    const { accord, predecessor, earlier, stale } = served;
+    const { accord, predecessor, earlier, stale, retired } = served;
+    this.#retired = Array.isArray(retired) ? retired : [];
     this.#earlier = [predecessor, earlier].flat().filter(Boolean).slice(0, maxEarlier);
     await this.#learn(accord);
     return stale === true;
@@ -139,21 +141,27 @@ export class Verifier {
   wrapFetch(options) {
     expect(this.#accord || (this.#roster && this.#console), "wrapping fetch needs the accord, and so a console");
     const mayBeStolen = (site, known, release) => site.#mayBeStolen(known, release);
-    return wrapFetch(this, { mayBeStolen, findSite: (covers) => this.#findSite(covers), recheck: (site) => site.#recheck() }, options);
+    return wrapFetch(this, { mayBeStolen, findSite: (covers) => this.#findSite(covers), recheck: (site, ...when) => site.#recheck(...when) }, options);
   }
 
   /** A client that knows a key to be replaced need not wait for its leases to end. But the true tap may have answered as it was being cut off. */
   async #mayBeStolen(known, release) {
-    if (!this.#site?.left && !(await known.keyWasReplaced(release))) return false;
+    // The retirement of a tap that is no longer listed may have begun by now.
+    if (!this.#accord.listsTap(release.signer) && !this.#retired.includes(release.signer)) await this.#recheck(60_000);
+    const retired = this.#site?.left || this.#retired.includes(release.signer);
+    if (!retired && !(await known.keyWasReplaced(release))) return false;
     const answer = await this.#call("receipts", { releases: [encodeRelease(release)] }).catch(() => null);
-    return !["committed", "sealed"].includes(answer?.receipts?.[0]?.status);
+    if (!["committed", "sealed"].includes(answer?.receipts?.[0]?.status)) return true;
+    if (retired) await this.#recheck(5000); // It still records, so it may have been listed again.
+    return false;
   }
 
-  /** Fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands. */
-  #recheck() {
-    if (performance.now() - this.#rechecked >= 1000) {
-      this.#rechecked = performance.now();
-      this.#rechecking = this.#refresh(AbortSignal.timeout(5000)).catch(() => {});
+  /** Fetches the accord or the roster, unless it has done so within some milliseconds. If that fails, the console's last word stands. */
+  #recheck(every, within = 5000) {
+    // performance.now() stops in a suspended machine.
+    if (Math.abs(Date.now() - this.#rechecked) >= every) {
+      this.#rechecked = Date.now();
+      this.#rechecking = this.#refresh(AbortSignal.timeout(within)).catch(() => {});
     }
     return this.#rechecking;
   }
@@ -307,7 +315,7 @@ export class Verifier {
     try {
       return await this.#callOnce(name, request, signal);
     } catch (error) {
-      if (this.#register) await this.#register.#recheck();
+      if (this.#register) await this.#register.#recheck(1000);
       if (this.#console === tried) throw error;
       return this.#callOnce(name, request, signal);
     }

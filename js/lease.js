@@ -4,6 +4,11 @@ import { Reader, expect, fromBase64url, join, utf8 } from "./bytes.js";
 import { ReceiptError } from "./errors.js";
 
 const leaseTerm = 3600; // seconds
+/**
+ * A true tap's leases are seldom older than two minutes. From this many milliseconds on, a client asks the console whether the key has
+ * been replaced, and so need not give a thief the whole hour. It asks no more often than that, since its own clock may be fast.
+ */
+export const suspectAfter = 600_000;
 const lastDate = 2 ** 37; // in the year 6325, so that a liar's date can be printed
 const mostReplicas = 6;
 
@@ -17,6 +22,7 @@ function parseLeases(header) {
 
 /**
  * Throws unless a response's header has two replicas' leases of a tap's key. If only their dates are at fault, it throws a ReceiptError.
+ * It resolves to the age of the older of them when the request was sent, in milliseconds.
  * @param {import("./accord.js").Accord} accord
  * @param {string | null} header
  * @param {string} tap
@@ -26,15 +32,17 @@ function parseLeases(header) {
 export async function checkLeases(accord, header, tap, key, sent) {
   expect(header, "the answer has no header Tapseal-Lease: look for a proxy that drops it, or a tap of an earlier release");
   const others = [];
-  let inDate = 0;
+  const ages = [];
   for (const lease of parseLeases(header)) {
     const statement = { ...lease, signed: join([[utf8(tap).length], tap, key, lease.signed]) };
     const isValid = await accord.verify("lease", statement, "replica", Infinity).then(() => true, () => false);
     if (!isValid) continue;
-    if (Math.abs(lease.date - Date.parse(sent) / 1000) >= leaseTerm) others.push(lease.date);
-    else if (++inDate === 2) return;
+    const age = Date.parse(sent) - 1000 * lease.date;
+    if (Math.abs(age) >= 1000 * leaseTerm) others.push(lease.date);
+    else ages.push(age);
+    if (ages.length === 2) return Math.max(...ages);
   }
-  expect(inDate + others.length >= 2, "no two replicas confirm that its key is in force");
+  expect(ages.length + others.length >= 2, "no two replicas confirm that its key is in force");
   const date = new Date(1000 * others.sort((a, b) => a - b)[others.length >> 1]).toISOString().replace(".000", "");
   throw new ReceiptError("out-of-date", `the receipt is invalid: its key was not confirmed within an hour of the request: a replica confirmed it at ${date}, ` +
     `and this machine's clock said ${sent}. If that clock is right, the key may be stolen, so tell the office`);

@@ -96,6 +96,7 @@ type servedAccord struct {
 	Predecessor wire.Hash   // the accord that it succeeded, if there is one
 	Earlier     []wire.Hash // those before that
 	Stale       bool        // the office cannot tell whether there are more amendments
+	Retired     []string    // the taps whose retirement has begun
 
 	// A register gives these instead.
 	Roster  []byte

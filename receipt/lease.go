@@ -22,6 +22,10 @@ var (
 	errNotLeased = errors.New("no two replicas confirm that its key is in force")
 )
 
+// A true tap's leases are seldom older than two minutes. From suspectAfter on, a client asks the console whether the key has been
+// replaced, and so need not give a thief the whole hour. It asks no more often than that, since its own clock may be fast.
+const suspectAfter = wire.LeaseTerm / 6
+
 // keyOf returns the key with which a verified release is signed.
 func keyOf(a *wire.Accord, r *wire.Release) wire.Key {
 	keys := a.KeysOf(r.Signer, wire.Tap)
@@ -34,14 +38,15 @@ func keyOf(a *wire.Accord, r *wire.Release) wire.Key {
 }
 
 // checkLeases checks that a response's header has two replicas' leases of a tap's key, for a request that was sent at the given time.
-func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Time) error {
+// It returns how old the older of them was then.
+func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Time) (age time.Duration, _ error) {
 	if header == "" {
-		return errNoLeases
+		return 0, errNoLeases
 	}
 	var leases wire.Leases
 	data, err := wire.ReceiptEncoding.DecodeString(header)
 	if err != nil || canon.Decode(data, leases.Code) != nil {
-		return errors.New("the header " + openai.LeaseHeader + " is malformed")
+		return 0, errors.New("the header " + openai.LeaseHeader + " is malformed")
 	}
 	var inDate int
 	var others []time.Time
@@ -51,19 +56,20 @@ func checkLeases(a *wire.Accord, header, tap string, key wire.Key, sent time.Tim
 			continue
 		}
 		const lastDate = 1 << 37 // in the year 6325, so that a liar's date cannot overflow
-		if date := time.Unix(int64(min(l.Date, lastDate)), 0); date.Sub(sent).Abs() >= wire.LeaseTerm {
+		date := time.Unix(int64(min(l.Date, lastDate)), 0)
+		if date.Sub(sent).Abs() >= wire.LeaseTerm {
 			others = append(others, date)
 			continue
 		}
-		inDate++
+		inDate, age = inDate+1, max(age, sent.Sub(date))
 		if inDate == wire.Vouchers {
-			return nil
+			return age, nil
 		}
 	}
 	if inDate+len(others) < wire.Vouchers {
-		return errNotLeased
+		return 0, errNotLeased
 	}
 	slices.SortFunc(others, time.Time.Compare)
-	return fmt.Errorf("%w: a replica confirmed it at %s, and this machine's clock said %s. If that clock is right, the key may be stolen, so tell the office",
+	return 0, fmt.Errorf("%w: a replica confirmed it at %s, and this machine's clock said %s. If that clock is right, the key may be stolen, so tell the office",
 		ErrOutOfDate, others[len(others)/2].UTC().Format(time.RFC3339), sent.UTC().Format(time.RFC3339))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -69,7 +70,7 @@ func (v *Verifier) verifiersOf(sites []evidence.Site) (verifiers []*Verifier) {
 		}
 		if own.console != nil {
 			own.console.moved = func(ctx context.Context) *Console {
-				v.recheck(ctx)
+				v.recheck(ctx, time.Second, recheckWithin)
 				return v.Sites()[i].console
 			}
 		}

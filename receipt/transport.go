@@ -208,23 +208,37 @@ func (t *arrival) checkReceipt(receipt, first string) (*wire.Receipt, error) {
 // checkKey checks that a verified release's key is in force. A stream may outlast its leases, which count from when it was asked for.
 func (t *arrival) checkKey(r *wire.Release) error {
 	if key := keyOf(t.verifier.Accord(), r); key != t.leased {
-		check := func() error { return checkLeases(t.verifier.Accord(), t.leases, r.Signer, key, t.exchange.Sent) }
-		err := check()
-		if errors.Is(err, errNotLeased) || errors.Is(err, ErrOutOfDate) { // Replicas may have new keys.
-			t.verifier.recheck(t.ctx)
-			err = check()
-		}
-		if err != nil {
+		if err := t.checkLeases(r.Signer, key); err != nil {
 			return err
 		}
 		t.leased = key
 	}
-	// A client that knows better need not give a thief the rest of the hour. But the true tap may have answered as it was being cut off.
-	ended := t.verifier.HasLeft() || t.known != nil && keyWasReplaced(t.known, r)
+	// A client that knows better need not wait for the leases to end. But the true tap may have answered as it was being cut off.
+	if _, listed := t.verifier.Accord().LatestNode(r.Lane.Tap); !listed && !t.verifier.hasRetired(r.Lane.Tap) {
+		t.verifier.recheck(t.ctx, time.Minute, recheckWithin) // Its retirement may have begun by now.
+	}
+	retired := t.verifier.hasRetired(r.Lane.Tap)
+	ended := retired || t.known != nil && keyWasReplaced(t.known, r)
 	if ended && !t.verifier.isOnRecord(t.ctx, r) {
 		return errors.New("its key has been replaced or retired, and the office does not say that the answer is on record")
 	}
+	if retired {
+		t.verifier.recheck(t.ctx, 5*time.Second, recheckWithin) // It still records, so it may have been listed again.
+	}
 	return nil
+}
+
+func (t *arrival) checkLeases(tap string, key wire.Key) error {
+	age, err := checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
+	if errors.Is(err, errNotLeased) || errors.Is(err, ErrOutOfDate) { // Replicas may have new keys.
+		t.verifier.recheck(t.ctx, time.Second, recheckWithin)
+		age, err = checkLeases(t.verifier.Accord(), t.leases, tap, key, t.exchange.Sent)
+	}
+	if err == nil && age >= suspectAfter {
+		t.verifier.recheck(t.ctx, suspectAfter, 2*time.Second)
+		t.known = t.verifier.Accord()
+	}
+	return err
 }
 
 // findSite replaces a roster's verifier with that of the site which gave a receipt for all that has come.
@@ -269,15 +283,24 @@ func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 	return false
 }
 
+func (v *Verifier) hasRetired(tap string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.site.HasLeft() || slices.Contains(v.retired, tap)
+}
+
 // recheckWithin is the longest that an answer waits for [Verifier.recheck].
 const recheckWithin = 5 * time.Second
 
-// recheck fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands.
-func (v *Verifier) recheck(ctx context.Context) {
+// recheck fetches the accord or the roster, unless it has done so lately. If that fails, the console's last word stands.
+func (v *Verifier) recheck(ctx context.Context, every, within time.Duration) {
+	if v.console == nil {
+		return
+	}
 	v.rechecking <- struct{}{}
 	defer func() { <-v.rechecking }()
-	if time.Since(v.rechecked) >= time.Second {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recheckWithin) // Other requests rely on it too.
+	if time.Since(v.rechecked.Round(0)).Abs() >= every { // The monotonic clock stops in a suspended machine.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within) // Other requests rely on it too.
 		defer cancel()
 		_ = v.Refresh(ctx)
 		v.rechecked = time.Now()

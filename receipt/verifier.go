@@ -139,6 +139,7 @@ type Verifier struct {
 	bodies  *bodies.Verifier
 	learned []byte      // the last encoded accord that was accepted
 	earlier []wire.Hash // the accords before it, by its file or the console's word; they only change why a check fails
+	retired []string    // taps, by the console's word; it only ever has their new answers looked up
 
 	roster evidence.Roster // nil unless id is that of a roster
 	sites  []*Verifier     // one for each of its sites
@@ -221,6 +222,7 @@ func (v *Verifier) refresh(ctx context.Context) (stale bool, _ error) {
 		return false, v.learnRoster(served.Roster, served.Accords)
 	}
 	v.mu.Lock()
+	v.retired = served.Retired
 	if served.Predecessor != (wire.Hash{}) {
 		v.earlier = append(served.Earlier[:min(len(served.Earlier), maxEarlier)], served.Predecessor)
 	}

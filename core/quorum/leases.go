@@ -1,11 +1,9 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/wire"
@@ -40,8 +38,7 @@ func (c *Client) Leases(ctx context.Context, got func(wire.Leases) (more bool)) 
 			errs = append(errs, a.Err)
 			continue
 		}
-		leases = append(leases, a.Value)
-		slices.SortFunc(leases, func(a, b wire.Lease) int { return cmp.Compare(a.Signer, b.Signer) })
+		leases = leases.With(a.Value)
 		if len(leases) >= majority && !got(leases) {
 			break
 		}

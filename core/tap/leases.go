@@ -17,10 +17,10 @@ const (
 	showLeasesFor = wire.LeaseTerm / 2
 )
 
-// heldLeases are the result of one renewal.
+// heldLeases are each replica's latest lease.
 type heldLeases struct {
 	header string
-	asked  time.Time // before the replicas dated them
+	asked  time.Time // before a majority of them were dated
 }
 
 // leaseHeader returns the leases for a response, or "" if its client might find them too old. That can be so only just after a long
@@ -32,16 +32,20 @@ func (s *session) leaseHeader() string {
 	return ""
 }
 
-// keepLeases renews the leases until ctx ends. It also does so after an amendment, which may have replaced a replica's key.
+// keepLeases renews the leases until ctx ends. It also does so after an amendment, which may have replaced a replica's key, and at
+// once, since the lane opened with only the first majority's.
 func (s *session) keepLeases(ctx context.Context) {
 	client, failing := quorum.New(s.self), false
-	for known := s.self.Accord(); sleep.Beat(ctx, sleep.AfterFailure); {
+	var known *wire.Accord
+	var latest wire.Leases
+	for alive := true; alive; alive = sleep.Beat(ctx, sleep.AfterFailure) {
 		a, asked := s.self.Accord(), time.Now()
 		if a == known && asked.Sub(s.leases.Load().asked) < renewLeasesEvery {
 			continue
 		}
 		err := client.Leases(ctx, func(leases wire.Leases) bool {
-			s.leases.Store(&heldLeases{leases.Header(), asked})
+			latest = latest.With(leases...)
+			s.leases.Store(&heldLeases{latest.Header(), asked})
 			return true
 		})
 		if err == nil {

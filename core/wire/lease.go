@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -37,6 +39,13 @@ func (l *Lease) Body(c *canon.Coder) {
 
 // Leases are those of several replicas for one key, in rising order of their signers.
 type Leases []Lease
+
+// With returns a copy that has some newer leases, each in place of its signer's last.
+func (ls Leases) With(newer ...Lease) Leases {
+	all := slices.Concat(newer, ls)
+	slices.SortStableFunc(all, func(a, b Lease) int { return cmp.Compare(a.Signer, b.Signer) })
+	return slices.CompactFunc(all, func(a, b Lease) bool { return a.Signer == b.Signer })
+}
 
 // Code encodes or decodes all but Tap and TapKey, which a client knows from its receipt.
 func (ls *Leases) Code(c *canon.Coder) {

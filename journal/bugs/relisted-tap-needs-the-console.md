@@ -10,4 +10,4 @@
 
 **Cost.** Those fetches, while a retired tap drains. As with a new key, the first answer of a tap that has come back needs the console.
 
-**Test.** None is left. [Leases](../leases.md) have replaced the console's list of retired taps, which no package reads now.
+**Test.** `TestATapThatIsListedAgainNoLongerNeedsTheConsole`, in `test/clients`.

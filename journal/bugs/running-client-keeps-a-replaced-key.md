@@ -8,8 +8,8 @@
 
 **First fix.** A client fetched the accord every ten minutes. A console that withheld the amendment, or somebody who cut the client off from it, still kept the key in force.
 
-**Fix.** Replicas [lease](../leases.md) a tap its key, and clients refuse a new answer whose leases are an hour old. That needs no console, and covers withdrawn keys and retired taps. The periodic fetch is gone.
+**Fix.** Replicas [lease](../leases.md) a tap its key, and clients refuse a new answer whose leases are an hour old. That needs no console, and covers withdrawn keys and retired taps. The fetch is now made only for an answer whose leases are ten minutes old.
 
-**Cost.** A client's clock must be right to half an hour. A thief has up to an hour, even where the console works.
+**Cost.** A client's clock must be right to half an hour. A thief has ten minutes, or an hour if the console does not help.
 
 **Test.** `TestAConsoleCannotHideThatAKeyWasReplaced` and `TestANewAnswerPassesOnlyWithTwoRecentLeasesOfItsKey`, for all three packages, and `TestAStolenKeysAnswersFailWithinAnHourWithNoConsole`, in `test/restarts`.

@@ -134,6 +134,10 @@ class Accord:
         are_two = len(vouchers) == 2 and vouchers[0].signer < vouchers[1].signer
         return are_two and all(self._signed("voucher", voucher, "replica", self.versions) for voucher in vouchers)
 
+    def lists_tap(self, name: str) -> bool:
+        """Reports whether the latest terms list a tap."""
+        return (name, "tap") in self.versions[-1].keys
+
     def key_was_replaced(self, release: Signature) -> bool:
         """Reports whether a release is signed with an earlier key than the last that is listed for its tap.
 

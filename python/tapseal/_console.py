@@ -32,6 +32,7 @@ class Console:
         self._url, self._http_options = url.rstrip("/") + "/api/v1", http_options
         self._id = bytes.fromhex(accord_id)
         self._refreshing = threading.Lock()
+        self.retired: list[str] = []  # taps, by the console's word; it only ever has their new answers looked up
         self._rechecking, self._rechecked = threading.Lock(), float("-inf")
         self._site = site
         self._register: Console | None = None  # of a site
@@ -45,9 +46,8 @@ class Console:
     def accord(self) -> Accord | None:
         return self._accord
 
-    def has_left(self) -> bool:
-        """Reports whether this is the console of a site that has left its roster."""
-        return bool(self._site and self._site.left)
+    def has_retired(self, tap: str) -> bool:
+        return tap in self.retired or bool(self._site and self._site.left)
 
     def site(self, covers: Callable[[Site], bool]) -> "Console":
         """Returns the console of the site under whose accord a receipt covers its exchange, or else raises."""
@@ -85,13 +85,13 @@ class Console:
             return accord, result
         raise ValueError(problem)
 
-    def recheck(self) -> None:
-        """Fetches the accord or the roster, unless it has done so in the last second. If that fails, the console's last word stands."""
+    def recheck(self, every: float, tries: int = 3, timeout: float = 5) -> None:
+        """Fetches the accord or the roster, unless it has done so within some seconds. If that fails, the console's last word stands."""
         with self._rechecking:
-            if time.monotonic() - self._rechecked >= 1:
+            if abs(time.time() - self._rechecked) >= every:  # The monotonic clock stops in a suspended machine.
                 with suppress(ValueError, httpx2.HTTPError):
-                    self._refresh(tries=3, timeout=5)
-                self._rechecked = time.monotonic()
+                    self._refresh(tries, timeout)
+                self._rechecked = time.time()
 
     def _adopt(self, encoded: str) -> None:
         accord = Accord(base64.b64decode(encoded))
@@ -138,7 +138,7 @@ class Console:
 
     def _has_moved_from(self, url: str) -> bool:
         if self._register:
-            self._register.recheck()
+            self._register.recheck(every=1)
         return self._url != url
 
     def _call_once(self, method: str, name: str, body: object, tries: int, timeout: float) -> httpx2.Response:
@@ -158,3 +158,4 @@ class Console:
             self._adopt_roster(served["roster"], served.get("accords") or [])
         else:
             self._adopt(served.get("accord", ""))
+            self.retired = served.get("retired") or []

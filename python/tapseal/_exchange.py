@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from ._accord import Accord
 from ._console import Console
-from ._lease import as_text, read_leases, valid_leases, why_out_of_date
+from ._lease import SUSPECT_AFTER, as_text, is_in_date, read_leases, valid_leases, why_out_of_date
 from ._receipt import OPEN, Receipt, Sent
 from ._wire import expect
 
@@ -171,12 +171,18 @@ class Exchange:
             self._check_vouchers(receipt)
         self._hash.check(accord, receipt)
         expect(self._path.endswith(receipt.endpoint), f"the receipt is for a request to {receipt.endpoint}")
+        tap = receipt.signature.signer
         if key != self._leased:
-            self._check_leases(accord, receipt.signature.signer, key)
+            self._check_leases(accord, tap, key)
         # A client that knows better need not wait for the leases to end. But the true tap may have answered as it was being cut off.
-        if self._console.has_left() or (self._known or accord).key_was_replaced(receipt.signature):
+        if not accord.lists_tap(tap) and tap not in self._console.retired:
+            self._console.recheck(every=60)  # Its retirement may have begun by now.
+        retired = self._console.has_retired(tap)
+        if retired or (self._known or accord).key_was_replaced(receipt.signature):
             on_record = self._console.is_on_record(receipt.signature)
             expect(on_record, "its key has been replaced or retired, and the office does not say that the answer is on record")
+        if retired:
+            self._console.recheck(every=5)  # It still records, so it may have been listed again.
         self._receipt = receipt
         self._verified += more
 
@@ -184,11 +190,14 @@ class Exchange:
         leases = read_leases(self._leases, tap, key)
         valid = valid_leases(accord, leases, self._sent)
         if len(valid) < 2 or why_out_of_date(valid, self._sent):
-            self._console.recheck()  # Replicas may have new keys.
+            self._console.recheck(every=1)  # Replicas may have new keys.
             valid = valid_leases(self._console.accord or accord, leases, self._sent)
         expect(len(valid) >= 2, "no two replicas confirm that its key is in force")
         if why := why_out_of_date(valid, self._sent):
             raise receipt_error("out-of-date", f"the receipt is invalid: {why}")
+        if any(is_in_date(lease, self._sent) and self._sent - lease.date >= SUSPECT_AFTER for lease in valid):
+            self._console.recheck(every=SUSPECT_AFTER, tries=1, timeout=2)
+            self._known = self._console.accord
         self._leased = key
 
     def _check_vouchers(self, receipt: Receipt) -> None:

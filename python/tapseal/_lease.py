@@ -8,6 +8,9 @@ from ._accord import Accord
 from ._wire import Reader, Signature, expect
 
 LEASE_TERM = 3600  # seconds
+# A true tap's leases are seldom older than two minutes. From this many seconds on, a client asks the console whether the key has been
+# replaced, and so need not give a thief the whole hour. It asks no more often than that, since its own clock may be fast.
+SUSPECT_AFTER = 600
 LAST_DATE = 1 << 37  # in the year 6325, so that a liar's date can be printed
 MOST_REPLICAS = 6
 

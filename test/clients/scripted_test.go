@@ -368,7 +368,7 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		s.Sign(m, "office-0")
 		return must(a.Amend(m))
 	}
-	replaced := amend(s.Accord, "tap-0", "tap-0")
+	replaced, gone := amend(s.Accord, "tap-0", "tap-0"), amend(s.Accord, "tap-0", "tap-9")
 	for name, c := range map[string]struct {
 		accord *wire.Accord
 		state  receipt.State // that the office gives the true release
@@ -379,6 +379,8 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		"the office does not say":             {replaced, "", "invalid"},
 		"it has yet to be cut off":            {replaced, receipt.Committed, ""},
 		"its key is replaced, and it retires": {amend(replaced, "tap-0", "tap-9"), receipt.Missing, "invalid"},
+		"it has retired":                      {gone, receipt.Missing, "invalid"},
+		"it has retired, and still drains":    {gone, receipt.Committed, ""},
 		"it retires":                          {amend(s.Accord, "tap-0", "tap-9"), "", ""},
 		"another's key is replaced":           {amend(s.Accord, "gateway-0", "gateway-0"), "", ""},
 	} {
@@ -389,6 +391,8 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 				var release wire.Release
 				json.NewDecoder(r.Body).Decode(&asked)
 				switch {
+				case r.Method == http.MethodGet && c.accord == gone:
+					json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(gone), "retired": []string{"tap-0"}})
 				case r.Method == http.MethodGet:
 					json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(c.accord)})
 				case c.state == "" || len(asked.Releases) != 1 || wire.Unmarshal(asked.Releases[0], &release) != nil || release.Verify(s.Accord) != nil:
@@ -407,12 +411,67 @@ func TestANewAnswerDoesNotPassUnderAKeyThatHadBeenReplaced(t *testing.T) {
 		})
 	}
 
+	// A program may have started before the retirement began. It asks again, but does not need an answer.
+	for want, later := range map[string]http.HandlerFunc{
+		"invalid": func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(gone), "retired": []string{"tap-0"}})
+		},
+		"": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		withEachChecker(t, func(t *testing.T, run checker) {
+			t.Parallel()
+			var calls atomic.Int64
+			config := s.config
+			config.Console = serve(t, func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method != http.MethodGet:
+					json.NewEncoder(w).Encode(map[string]any{"receipts": []map[string]any{{"status": receipt.Missing}}})
+				case calls.Add(1) == 1:
+					json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(gone)})
+				default:
+					later(w, r)
+				}
+			})
+			for _, got := range run(t, config, ask(s.url, "chat", true, 0, ""), ask(s.url, "responses", false, 0, "")) {
+				if got.Failure != want || calls.Load() > 2 {
+					t.Errorf("got %+v after %d fetches, want the failure %q", got, calls.Load(), want)
+				}
+			}
+		})
+	}
+
 	// An exchange that was saved may be from before the amendment, so it is not called a forgery.
 	saved, config := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange, s.config
 	config.Console = serveAccords(t, replaced)
 	withEachProver(t, func(t *testing.T, run checker) {
 		if got := run(t, config, job{Exchange: saved})[0]; got.Failure != "unproven" {
 			t.Errorf("a saved exchange gives %+v", got)
+		}
+	})
+}
+
+func TestATapThatIsListedAgainNoLongerNeedsTheConsole(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	withEachChecker(t, func(t *testing.T, run checker) {
+		var fetches, lookUps atomic.Int64
+		config := s.config
+		config.Console = serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet && fetches.Add(1) == 1:
+				json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "retired": []string{"tap-0"}})
+			case r.Method == http.MethodGet:
+				json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(s.Accord)})
+			case lookUps.Add(1) == 1:
+				json.NewEncoder(w).Encode(map[string]any{"receipts": []map[string]any{{"status": receipt.Committed}}})
+			default:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+		for _, got := range run(t, config, ask(s.url, "chat", false, 0, ""), ask(s.url, "chat", true, 0, "")) {
+			if got.Failure != "" {
+				t.Errorf("got %+v", got)
+			}
 		}
 	})
 }

@@ -81,12 +81,15 @@ func askLaterInGo(t *testing.T, s *scriptedTap, underRoster bool, console http.H
 		}}
 		for _, ahead := range laterBy {
 			time.Sleep(time.Until(began.Add(ahead)))
+			asked := time.Now()
 			response := must(client.Post(j.URL, "application/json", strings.NewReader(j.Body)))
 			read, err := io.ReadAll(response.Body)
 			response.Body.Close()
 			got = append(got, outcome{Read: string(read)})
 			if err != nil {
-				got[len(got)-1].Failure = failureOf(err)
+				got[len(got)-1].Failure, got[len(got)-1].Detail = failureOf(err), err.Error()
+			} else if waited := time.Since(asked); waited > 2*time.Second {
+				t.Errorf("the answer waited for %v", waited)
 			}
 		}
 	})
@@ -94,7 +97,7 @@ func askLaterInGo(t *testing.T, s *scriptedTap, underRoster bool, console http.H
 }
 
 // laterBy is when a client asks, counted from the last leases that the thief has.
-var laterBy = []time.Duration{0, 50 * time.Minute, time.Hour, 25 * time.Hour}
+var laterBy = []time.Duration{0, 10 * time.Minute, 10 * time.Minute, 50 * time.Minute, time.Hour, 25 * time.Hour}
 
 func TestAConsoleCannotHideThatAKeyWasReplaced(t *testing.T) {
 	t.Parallel()
@@ -102,21 +105,27 @@ func TestAConsoleCannotHideThatAKeyWasReplaced(t *testing.T) {
 	for name, c := range map[string]struct {
 		later       http.HandlerFunc
 		underRoster bool
+		passesFor   time.Duration
 	}{
-		"the console shows the amendment": {showing(s.Accord), false},
-		"a site's console shows it":       {showing(s.Accord), true},
-		"the console hides it":            {showing(before), false},
-		"the console is silent":           {neverAnswering, false},
-		"a site's console gives an error": {http.NotFound, true},
+		"the console shows the amendment": {showing(s.Accord), false, 10 * time.Minute},
+		"a site's console shows it":       {showing(s.Accord), true, 10 * time.Minute},
+		"the console hides it":            {showing(before), false, time.Hour},
+		"the console is silent":           {neverAnswering, false, time.Hour},
+		"a site's console gives an error": {http.NotFound, true, time.Hour},
 	} {
-		// The console is first asked again for an answer that fails, so it is on no true answer's path.
 		want := func(t *testing.T, got []outcome, calls int64) {
 			for i, o := range got {
-				if passes := laterBy[i] < time.Hour; passes && o.Failure != "" || !passes && (o.Failure != "out-of-date" || o.Read != "") {
+				var failure string
+				if laterBy[i] >= time.Hour {
+					failure = "out-of-date"
+				} else if laterBy[i] >= c.passesFor {
+					failure = "invalid"
+				}
+				if o.Failure != failure || failure != "" && o.Read != "" || failure == "invalid" && !strings.Contains(o.Detail, "replaced") {
 					t.Errorf("after %v, the answer gave %+v", laterBy[i], o)
 				}
 			}
-			if calls > 3 {
+			if c.passesFor == time.Hour && calls > int64(len(got))-1 { // Not for the first answer, nor twice at one time.
 				t.Errorf("the console was asked %d times", calls)
 			}
 		}

@@ -147,6 +147,13 @@ func TestLeasesAreRenewedAndBearWrongClocks(t *testing.T) {
 		if renewed, _ := waitChecked(t, c); renewed.Get(openai.LeaseHeader) == first.Get(openai.LeaseHeader) {
 			t.Error("the leases were not renewed")
 		}
+		for range 3 { // The two true clocks must both be heard, whoever answers first.
+			c.Restart("tap-0")
+			waitChecked(t, c)
+		}
+		c.Kill("replica-3") // Its last lease is still good.
+		time.Sleep(time.Minute + 3*time.Second)
+		waitChecked(t, c)
 	})
 }
 
