@@ -32,6 +32,7 @@ type conn struct {
 	socket      *socket
 	server      *server
 	reply       atomic.Pointer[reply] // the response in progress, or nil
+	waiting     atomic.Bool           // for the next request's first byte
 	unread      []byte                // what has arrived, and is not yet parsed
 	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
 }
@@ -43,6 +44,11 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // newConn prepares a connection. If its TLS handshake fails, it closes the connection and returns nil.
 func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 	c := &conn{Conn: socket, socket: socket, server: s}
+	if socket.proxied && socket.adoptClient() != nil {
+		s.unproxied.Add(1)
+		socket.Close()
+		return nil
+	}
 	if s.TLS != nil {
 		secure := tls.Server(socket, s.TLS)
 		_ = socket.SetDeadline(time.Now().Add(s.ClientTimeout))
@@ -74,9 +80,12 @@ func (s *server) newConn(ctx context.Context, socket *socket) *conn {
 func (c *conn) run(ctx context.Context) {
 	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
 	defer unwatch()
+	c.socket.dismiss.Store(new(c.closeIfIdle))
 	for open := true; open; {
 		c.extendIdleDeadline()
+		c.waiting.Store(true)
 		buf := c.receive()
+		c.waiting.Store(false)
 		for open = buf != nil; open && c.skipEmptyLines(); {
 			open = c.awaitReply(ctx) && c.readHead(buf)
 			if open && bytes.HasPrefix(c.unread, []byte("PRI ")) { // HTTP/2, with or without TLS; "Upgrade: h2c" is ignored
@@ -98,6 +107,13 @@ func (c *conn) run(ctx context.Context) {
 		}
 	}
 	c.disconnect()
+}
+
+// closeIfIdle closes the connection unless a request or a response is on its way. Any goroutine may call it.
+func (c *conn) closeIfIdle() {
+	if c.waiting.Load() && c.reply.Load() == nil && !c.socket.isBehind(0) {
+		c.socket.Close()
+	}
 }
 
 // skipEmptyLines drops the line ends that some clients send after a body, and reports whether anything is left.
@@ -228,7 +244,7 @@ func (c *conn) serve() bool {
 	} else if !ok {
 		return c.answer(&h, nil, errMalformed)
 	}
-	h.closing = h.closing || s.sendsAway(c.socket)
+	h.closing = h.closing || s.sendsAway(c.socket) || c.socket.outstayed()
 	var uploaded atomic.Bool // or stopped
 	reserved, wanted, json, e := s.admit(&h, c.socket, func() {
 		if !uploaded.Swap(true) {
@@ -335,6 +351,7 @@ const maxDrain = 8 * openai.MaxBody
 func (c *conn) answer(h *head, json []byte, e *openai.Error) bool {
 	endUnknown := h.length < 0 || h.length > maxDrain || h.length > 0 && h.awaitsContinue
 	h.closing = h.closing || endUnknown || closesConnection(e)
+	c.socket.noteRefusal(e)
 	c.server.awaitTick()
 	_ = c.replaceDeadline(time.Now().Add(c.server.ClientTimeout))
 	_, err := c.Write(c.server.appendPart(make([]byte, 0, 512), &h.form, output{body: json, refusal: e, last: true}, false, true))

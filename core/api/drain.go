@@ -30,9 +30,11 @@ const (
 //  3. Once no call is left, or Options.Drain has passed, the rest are cut. A short drain skips stage 2.
 func (s *server) drain(port io.Closer) {
 	drain, linger := s.Drain, s.Linger
-	if asked := s.lastHealth.Load(); asked != nil && time.Since(*asked) < watchedFor {
+	lately := func(asked *time.Time) bool { return asked != nil && time.Since(*asked) < watchedFor }
+	if lately(s.lastHealth.Load()) {
 		linger = cmp.Or(linger, notice)
 	}
+	closes := s.Balanced && !lately(s.lastHAProxy.Load()) // HAProxy would take a closed port for a frozen server.
 	if s.Hurry != nil {
 		if most, hurried := s.Hurry(); hurried {
 			drain, linger = min(drain, most), 0
@@ -44,7 +46,7 @@ func (s *server) drain(port io.Closer) {
 	began, open := time.Now(), min(cmp.Or(linger, shortNotice), drain)
 	time.Sleep(min(linger, drain))
 	s.awaitIdle(began.Add(open), 0)
-	if drain > open && (s.Balanced || !s.serveOn(began.Add(drain))) {
+	if drain > open && (closes || !s.serveOn(began.Add(drain))) {
 		port.Close()
 		s.closed.Store(true)
 		s.leave()
@@ -58,7 +60,7 @@ func (s *server) drain(port io.Closer) {
 }
 
 // serveOn is the second stage with the port open. It returns false once late calls seem to come from a balancer:
-// they use another name for shortNotice, and the link has no clients of its own, whom no stranger could hide.
+// they use another name for shortNotice, from an address that no stranger can have, and the link has no clients of its own.
 // A new call is late unless its client is being sent away. It gets at most shortNotice after the others have ended.
 func (s *server) serveOn(deadline time.Time) (done bool) {
 	s.leave()
@@ -67,8 +69,8 @@ func (s *server) serveOn(deadline time.Time) (done bool) {
 	for now, before, conns := owed, int64(0), s.conns.Load(); ; time.Sleep(10 * time.Millisecond) {
 		now, before, conns = time.Now(), conns, s.conns.Load()
 		onlyProbes := s.ownCalls.Load() >= 3 && s.ownAhead.Load() < now.Add(5*s.ProbeGap()).UnixNano()
-		if onlyProbes && 2*count(other) >= count(func(p *place) bool { return !p.late || other(p) }) && // The rest are probes.
-			count(func(p *place) bool { return p.late && other(p) }) > 0 {
+		onlyProbes = onlyProbes && 2*count(other) >= count(func(p *place) bool { return !p.late || other(p) })
+		if (onlyProbes || s.Balanced) && count(func(p *place) bool { return p.late && other(p) }) > 0 {
 			owed, balanced = now, cmp.Or(balanced, now)
 			if now.Sub(balanced) >= shortNotice {
 				return false

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -82,4 +84,101 @@ func TestHTTPXIsSentNothingAfterGoAway(t *testing.T) {
 	if !sentAway {
 		t.Error("it was not sent away")
 	}
+}
+
+// A proxy carries many users' requests on one connection, and does not mind GOAWAY.
+func TestOneUsersHeaderDoesNotKeepAProxyOnADrainingServer(t *testing.T) {
+	t.Parallel()
+	s, stop := stoppable(t, nil, api.Options{})
+	c := s.dialHTTP2()
+	c.begin(1, "user-agent", "OpenAI/Python 3.80.0")
+	c.WriteData(1, true, []byte(unstreamed))
+	await(t, s.calls)
+	stop()
+	c.conn.SetDeadline(time.Now().Add(10 * time.Second)) // long before the drain ends
+	next[*http2.GoAwayFrame](c)
+}
+
+// stoppable returns a server with a long drain, whose peers all seem to be at one address unless that is nil.
+func stoppable(t *testing.T, peer net.IP, o api.Options) (_ *stage, stop func()) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &stage{T: t, address: l.Addr().String(), calls: make(chan *api.Call, 100)}
+	if peer != nil {
+		l = disguising{l, peer}
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	o.Drain, o.Linger = 20*time.Second, time.Nanosecond
+	go api.Serve(ctx, l, openaitest.Backend(func(c *api.Call) (func(wire.FinishReason), error) {
+		s.calls <- c
+		return func(wire.FinishReason) {}, nil
+	}), o)
+	return s, stop
+}
+
+type disguising struct {
+	net.Listener
+	peer net.IP
+}
+
+type disguised struct {
+	*net.TCPConn
+	peer net.IP
+}
+
+func (l disguising) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return disguised{c.(*net.TCPConn), l.peer}, nil
+}
+
+func (c disguised) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.peer, Port: 1} }
+
+func TestWhoMayCloseADrainingServersPortByARequestUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	private, public := net.IPv4(10, 0, 0, 7), net.IPv4(192, 0, 2, 1)
+	var all sync.WaitGroup
+	for name, c := range map[string]struct {
+		peer                           net.IP
+		balanced, polled, asks, closes bool
+	}{
+		"a balancer":                          {private, false, false, true, true},
+		"a stranger":                          {public, false, false, true, false},
+		"nobody, under HAProxy":               {public, true, true, false, false},
+		"a balancer, though it seems HAProxy": {public, true, true, true, true},
+	} {
+		all.Go(func() {
+			s, stop := stoppable(t, c.peer, api.Options{Balanced: c.balanced, Name: "x", ProbeGap: func() time.Duration { return time.Hour }})
+			if c.polled {
+				_, in := s.dial("GET /health/haproxy HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+				s.read(in)
+			}
+			for range 3 { // as probes do
+				_, in := s.dial(head(len(unstreamed)) + unstreamed)
+				await(t, s.calls).Release(&link.Piece{Finish: wire.Stop}, nil)
+				s.read(in)
+			}
+			s.dial(head(len(unstreamed)) + unstreamed)
+			await(t, s.calls)
+			stop()
+			time.Sleep(time.Second / 2)
+			if c.asks {
+				s.dial(strings.Replace(head(len(unstreamed)), "Host: x", "Host: another", 1) + unstreamed)
+				await(t, s.calls)
+			}
+			time.Sleep(7 * time.Second)
+			conn, err := net.Dial("tcp", s.address)
+			if err == nil {
+				conn.Close()
+			}
+			if (err != nil) != c.closes {
+				t.Errorf("%s: a new client got %v", name, err)
+			}
+		})
+	}
+	all.Wait()
 }

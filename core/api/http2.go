@@ -111,11 +111,13 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	})
 	defer c.idle.Stop()
 	defer context.AfterFunc(ctx, func() { c.end(nil) })()
-	defer context.AfterFunc(c.server.leaving, func() {
+	dismiss := func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.dismiss()
-	})()
+	}
+	c.socket.dismiss.Store(&dismiss)
+	defer context.AfterFunc(c.server.leaving, dismiss)()
 	c.end(c.read(framer))
 	<-c.flushed
 }
@@ -145,7 +147,7 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	}
 	streams, _ := settings.Value(http2.SettingMaxConcurrentStreams)
 	headers, _ := settings.Value(http2.SettingMaxHeaderListSize)
-	c.python = streams == 100 && headers == 64<<10 // httpx, whatever its program calls itself
+	c.python = streams == 100 && headers == 64<<10 // httpx. A header would not do, since a proxy passes on its clients'.
 	var hello bytes.Buffer
 	ours := http2.NewFramer(&hello, nil)
 	_ = ours.WriteSettings(

@@ -11,7 +11,9 @@ import (
 // on. The caller holds c.mu.
 func (c *http2Conn) dismiss() {
 	c.holdDrain() // Python's client takes no ping after GOAWAY.
-	if c.dismissed || c.closing || !c.server.sendsAway(c.socket) || c.lastID == 0 || c.python && len(c.streams) > 0 {
+	// Any GOAWAY may cost Python's client a stream that it has yet to read, so it is not sent away only to spread the load.
+	due := c.server.sendsAway(c.socket) || c.socket.stranded() || !c.python && c.socket.outstayed()
+	if c.dismissed || c.closing || !due || c.lastID == 0 || c.python && len(c.streams) > 0 {
 		return
 	}
 	if c.python { // It sends a request that crosses this frame again, but only if the frame rules that request out.
@@ -54,7 +56,8 @@ func (c *http2Conn) putsOff(id uint32) bool {
 // caller holds c.mu.
 func (c *http2Conn) holdDrain() {
 	s, sent := c.server, c.sent
-	if s.leaving.Err() == nil || c.closing || len(c.streams) > 0 || sent-c.pinged < defaultWindow || c.socket.late {
+	if s.leaving.Err() == nil || c.closing || len(c.streams) > 0 || sent-c.pinged < defaultWindow || c.socket.late ||
+		c.python && c.dismissed {
 		return
 	}
 	c.pinged = sent

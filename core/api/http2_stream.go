@@ -74,7 +74,6 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[st.id], c.lastID, st.host, st.path = st, st.id, f.PseudoValue("authority"), target.Path
-	c.python = c.python || strings.Contains(st.agent, "python") || strings.Contains(st.agent, "Python")
 	c.dismiss()
 	if f.Truncated {
 		st.answer(nil, errHeaders)
@@ -228,6 +227,7 @@ func (st *stream) answer(json []byte, e *openai.Error) {
 // accept makes out the next part of the response, and sends the headers before the first.
 func (st *stream) accept(out output) {
 	if !st.begun && (len(out.body) > 0 || out.last) {
+		st.conn.socket.noteRefusal(out.refusal)
 		status, headers := st.conn.server.describe(make([]string, 0, 20), st.form, &out, st.call != nil && st.call.stream)
 		st.conn.headers(st.id, status, headers)
 		st.begun = true

@@ -3,7 +3,6 @@ package api
 import (
 	"container/list"
 	"hash/maphash"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -23,13 +22,12 @@ type client struct{ address, key uint64 }
 
 var clientSeed = maphash.MakeSeed()
 
-// addressOf returns a connection's address. In IPv6 that is its network, all of which one host may use.
-func addressOf(c net.Conn) uint64 {
-	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
-	if ip, _ := netip.ParseAddr(host); ip.Is6() {
-		host = netip.PrefixFrom(ip, 64).Masked().String()
+// addressOf returns the hash of an address. In IPv6 that is its network's, all of which one host may use.
+func addressOf(ip netip.Addr) uint64 {
+	if ip.Is6() {
+		ip = netip.PrefixFrom(ip, 64).Masked().Addr()
 	}
-	return maphash.String(clientSeed, host)
+	return maphash.Comparable(clientSeed, ip)
 }
 
 // keyOf never returns 0, which stands for all the keys of an address.
@@ -108,6 +106,22 @@ func (ps *places) take(p *place) (ok bool, lost *place) {
 		lost = rival.cheapest()
 		ps.remove(lost)
 	}
+	ps.insert(p)
+	return true, lost
+}
+
+// move counts a place against another address, unless it has been lost.
+func (ps *places) move(p *place, address uint64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p.in[0] != nil {
+		ps.remove(p)
+		p.address = address
+		ps.insert(p)
+	}
+}
+
+func (ps *places) insert(p *place) {
 	p.shares[0] = &ps.all
 	for i, who := range [...]client{{address: p.address}, p.client} {
 		if ps.shares[who] == nil {
@@ -119,7 +133,6 @@ func (ps *places) take(p *place) (ok bool, lost *place) {
 		p.in[i] = s.held.PushBack(p)
 	}
 	p.compare()
-	return true, lost
 }
 
 // cheapest returns the place whose loss wastes least: one of the oldest if that is an idle connection, or the newest.
@@ -150,6 +163,11 @@ func (ps *places) count(wanted func(*place) bool) (n int) {
 		}
 	}
 	return n
+}
+
+func (ps *places) list() (all []*place) {
+	ps.count(func(p *place) bool { all = append(all, p); return true })
+	return all
 }
 
 // giveUp frees p's place, unless it has none.

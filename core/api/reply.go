@@ -60,6 +60,10 @@ func (r *reply) flush(w *writer) {
 	out := r.call.take(w.body)
 	w.body = out.body
 	if len(out.body) > 0 || out.refusal != nil {
+		r.socket.noteRefusal(out.refusal)
+		if !r.begun || out.last {
+			r.form.closing = r.form.closing || r.socket.stranded()
+		}
 		w.wire, r.begun = r.server.appendPart(w.wire[:0], &r.form, out, r.call.stream, !r.begun), true
 		if _, err := r.to.Write(w.wire); err != nil || !r.socket.CaughtUp() {
 			go r.awaitClient(err, seen, out.last)

@@ -13,12 +13,10 @@ import (
 // This file answers the requests that ask no model.
 
 // lookUp returns the JSON, or the error, for such a request.
-//
-// /health says only whether this server means to stay. If it followed the gateways, the operator could signal with it,
-// and nothing would count the bits.
 func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
 	under := func(root string) bool { return strings.HasPrefix(path+"/", root+"/") }
 	name, oneModel := strings.CutPrefix(path, "/v1/models/")
+	isHealth := path == "/health" || path == haproxyPath
 	switch {
 	case openai.DialectAt(path, "") != nil:
 		return nil, wrongMethod("POST")
@@ -26,15 +24,12 @@ func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
 		return nil, errNotStored
 	case under("/v1/batches"), under("/v1/messages/batches"), under("/v1/files"), under("/v1/uploads"):
 		return nil, errNoBatches
-	case !under("/v1/models") && path != "/health":
+	case !under("/v1/models") && !isHealth:
 		return nil, errNotFound
 	case method != http.MethodGet && method != http.MethodHead:
 		return nil, wrongMethod("GET, HEAD")
-	case path == "/health" && s.draining.Load():
-		return nil, openai.ErrUnavailable
-	case path == "/health":
-		s.lastHealth.Store(new(time.Now()))
-		return []byte(`{"status":"ok"}`), nil
+	case isHealth:
+		return s.health(path == haproxyPath)
 	case !oneModel:
 		return s.appendModels(nil, s.backend.Models()), nil
 	}
@@ -42,6 +37,26 @@ func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
 		return s.appendModel(nil, m), nil
 	}
 	return nil, openai.ErrUnknownModel
+}
+
+// haproxyPath is /health for HAProxy, which must cut the connections to a server that has frozen, and not to one that is
+// finishing its answers. It takes 503 for silence, and only 404 for "send me no more".
+const haproxyPath = "/health/haproxy"
+
+var errNotAccepting = &openai.Error{Status: http.StatusNotFound, Code: errNotFound.Code, Message: "This server takes no new clients now."}
+
+// health fails while the server is draining, or its backend would refuse every request.
+func (s *server) health(forHAProxy bool) ([]byte, *openai.Error) {
+	failure := openai.ErrUnavailable
+	s.lastHealth.Store(new(time.Now()))
+	if forHAProxy {
+		failure = errNotAccepting
+		s.lastHAProxy.Store(new(time.Now()))
+	}
+	if s.draining.Load() || !s.serves() {
+		return nil, failure
+	}
+	return []byte(`{"status":"ok"}`), nil
 }
 
 // appendModels appends one list that has the members of both OpenAI's and Anthropic's. No name needs escaping.

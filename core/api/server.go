@@ -53,6 +53,13 @@ type Options struct {
 	// request is refused with [openai.ErrOverloaded]. It is given [Call.Modest], and must not block.
 	Overloaded func(modest bool) bool
 
+	// Serves, if it is set, says whether the backend would take a request. While it would not, /health fails, and clients
+	// are sent away: see tenure.go. It must not block.
+	Serves func() bool
+
+	// ProxyProtocolFrom has the balancers that begin each connection with its client's address: see proxied.go.
+	ProxyProtocolFrom []Network
+
 	// Sign, if it is set, signs each TLS connection for [openai.ConnectionHeader].
 	Sign func(wire.Statement)
 	// WhoseLink, which Sign needs, says whether a Host is this tap's link, or another's. It must not block.
@@ -91,14 +98,17 @@ type server struct {
 
 	conns     atomic.Int64 // open sockets
 	calls     atomic.Int64 // reservations
+	unproxied atomic.Int64 // named balancers' connections that had no PROXY header
 	downloads atomic.Int64 // answers that have ended, but may not have arrived; see [http2Conn.holdDrain]
 
 	bytes, openBytes, answerBytes memory // of the reservations, and of the calls' charges
 
-	lastHealth atomic.Pointer[time.Time] // when somebody last asked for /health
-	hurried    atomic.Bool               // it is draining, with no linger
-	ownAhead   atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
-	ownCalls   atomic.Int64              // under its Name; not even probes have that, if a proxy replaces it
+	failing     atomic.Bool               // Serves was false when it was last asked
+	lastHealth  atomic.Pointer[time.Time] // when somebody last asked for /health
+	lastHAProxy atomic.Pointer[time.Time] // and for haproxyPath
+	hurried     atomic.Bool               // it is draining, with no linger
+	ownAhead    atomic.Int64              // in Unix nanoseconds; see [server.noteHost]
+	ownCalls    atomic.Int64              // under its Name; not even probes have that, if a proxy replaces it
 
 	// These are the stages of [server.drain], in order.
 	draining atomic.Bool
@@ -143,6 +153,8 @@ func newServer(backend Backend, o Options) *server {
 		monitor.Of(s.openBytes.Load))
 	o.Metrics.Gauge("http_long_answer_bytes", "Bytes that long answers hold. Near 512 MiB, they are cut.", monitor.Of(s.answerBytes.Load))
 	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.Writers.waiting))
+	o.Metrics.Counter("http_missing_proxy_headers_total", "Connections from --proxy-protocol-from that were closed for lack of a PROXY header.",
+		monitor.Of(s.unproxied.Load))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.",
 		openai.ErrorCodes...)
 	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total",
@@ -173,6 +185,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	var running sync.WaitGroup
 	defer running.Wait()
 	go s.stalls.run(serving, &s.turns)
+	go s.dismissStranded(serving)
 	for {
 		accepted, err := l.Accept()
 		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno.Temporary() { // such as a lack of files
@@ -276,7 +289,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 	if err != nil {
 		return nil, clientError(err)
 	}
-	call.otherName = s.noteHost(h.host)
+	call.otherName = s.noteHost(h.host) && (socket.nearby || s.Balanced)
 	call.started(func(why wire.FinishReason) {
 		s.abandoned(why.String())
 		cancel(why)

@@ -30,6 +30,15 @@ type socket struct {
 	alpn   bool // the client named a protocol in its handshake
 	late   bool // it was accepted after the server began to send clients away
 
+	proxied bool // it is a named balancer's
+	nearby  bool // or else its peer's address is not a public one, so that it may be a balancer's
+
+	// For tenure.go.
+	accepted time.Time
+	tenure   float64
+	refused  atomic.Bool
+	dismiss  atomic.Pointer[func()] // sends its client away now, if that loses no answer
+
 	place   place
 	evicted atomic.Bool // it has lost its place, and takes no more calls
 	callsMu sync.Mutex
@@ -56,10 +65,13 @@ var errWouldBlock = os.ErrDeadlineExceeded
 
 // newSocket wraps a connection. It closes it and returns nil if the client has gone, or can get no place.
 func (s *server) newSocket(accepted net.Conn) *socket {
-	socket := &socket{server: s, late: s.leaving.Err() != nil}
+	socket := &socket{server: s, late: s.leaving.Err() != nil, accepted: time.Now(), tenure: drawTenure()}
+	peer := peerOf(accepted)
+	socket.proxied = s.sendsProxyHeader(peer)
+	socket.nearby = socket.proxied || peer.IsPrivate() || !peer.IsGlobalUnicast()
 	socket.Init(accepted, s.ClientTimeout)
 	socket.MayWait = func(since, moved time.Time) bool { return len(socket.openCalls()) > 0 && s.mayWait(since, moved) }
-	socket.place = place{client: client{addressOf(accepted), 1}, socket: socket}
+	socket.place = place{client: client{addressOf(peer), 1}, socket: socket}
 	var lost *place
 	ok := s.conns.Add(1) <= withLeaving(s.MaxConns) && !socket.wasReset()
 	if ok {

@@ -46,7 +46,7 @@ type Flags struct {
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"15m" help:"How long answers may run on after SIGTERM. After SIGINT, at most 5s."`
 	Linger   time.Duration `help:"Tap: how much of --drain to take new clients (10s if /health is being polled)."`
-	Balanced bool          `help:"Tap: close the port after --linger, for a balancer with no health checks."`
+	Balanced *bool         `help:"Tap: close the port after --linger, for a balancer with no health checks. With =false, never close it."`
 }
 
 // A Role does one node's work until ctx ends.

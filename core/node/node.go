@@ -37,7 +37,7 @@ type Self struct {
 	RPC      *rpc.Endpoint // its connections to other nodes
 	Drain    time.Duration // how long exchanges in progress may continue once the node is asked to stop
 	Linger   time.Duration // how much of Drain a tap serves even if it is idle
-	Balanced bool          // it then closes its port
+	Balanced *bool         // whether it then closes its port; nil lets it judge by its clients
 
 	Checks singleflight.Group // lets all of its calls share one check of a slow server
 

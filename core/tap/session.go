@@ -74,6 +74,7 @@ type session struct {
 	appended bool              // whether any record was appended since the last heartbeat
 	renewal  renewal
 	crash    worstCrash
+	health   gatewayHealth
 	backlog  backlog.Link
 
 	unanswered uint64    // guarded by mu; see countUnanswered
@@ -371,24 +372,6 @@ func (x *exchange) cancelLocked(why wire.FinishReason) {
 	x.cancelled = cmp.Or(x.cancelled, why)
 }
 
-var errNoGateway = errors.New("no gateway is serving")
-
-// ready returns why the session would refuse a new request now, or nil.
-func (s *session) ready() error {
-	if err := cmp.Or(s.seals.err(), s.writer.Reason(), s.relay.Err()); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c := s.pick(nil); c == nil || c.refusing.Load() {
-		return errNoGateway
-	}
-	if s.ticker != nil {
-		s.ticker.served = time.Now()
-	}
-	return nil
-}
-
 // maintain appends heartbeats, cancels exchanges that are too old, renews seeds, and logs when the tap starts or
 // stops refusing requests. It returns when the lane is fenced or ctx ends.
 func (s *session) maintain(ctx context.Context) error {
@@ -408,6 +391,7 @@ func (s *session) maintain(ctx context.Context) error {
 			}
 		}
 		s.mu.Lock()
+		s.showGateways()
 		s.countTurnedAway()
 		s.countOpenTime()
 		s.renew()

@@ -18,7 +18,7 @@
 //   - release.go waits for the replicas, and hands the text to the client;
 //   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
-// resume.go moves it to another gateway, if its own is lost. leases.go shows its client that the tap's key is in force.
+// health.go tells balancers whether to send it at all. resume.go moves it to another gateway, if its own is lost. leases.go shows its client that the tap's key is in force.
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
 // the samples can cover, as openings.go does within the replicas' space. seeds.go hands out idle work, and says what credit an exchange earns.
 //
@@ -26,7 +26,6 @@
 package tap
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -64,6 +63,8 @@ type Options struct {
 	// first moment. It is off by default, because only people know what a link's share is. Set it to hold a link to a
 	// share of an outside engine, whose queue serves all links alike. journal/admission.md has the measurements.
 	MaxRate float64
+
+	ProxyProtocolFrom []api.Network // the balancers that send the PROXY protocol
 }
 
 // maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
@@ -175,13 +176,14 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		defer t.endPadding(lanes)
 		_, name, _ := strings.Cut(self.Node().Public, "://")
-		if len(self.Accord().LatestNames(wire.Tap)) == 1 {
+		if len(self.Accord().LatestNames(wire.Tap)) == 1 && self.Balanced == nil || self.Balanced != nil && !*self.Balanced {
 			name = ""
 		}
 		return api.Serve(ctx, listener, t, api.Options{
 			Name: name, ProbeGap: func() time.Duration { return self.Policy().Probe.Duration / wire.Checkers },
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced, Writers: &t.writers,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, Balanced: self.Balanced != nil && *self.Balanced,
+			Writers: &t.writers, Serves: t.serves, ProxyProtocolFrom: opts.ProxyProtocolFrom,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
 		})
@@ -342,24 +344,6 @@ func (t *tap) gauge(name, help string, read func(*session) int) {
 		defer s.mu.Unlock()
 		return float64(read(s))
 	})
-}
-
-func (t *tap) ready() error {
-	if err := t.relay.Memory.Lost(); err != nil {
-		return err
-	}
-	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) {
-		return err // It comes first, because the replicas soon stop the lane for the same cause.
-	}
-	s := t.session.Load()
-	if s == nil {
-		return t.whyNoLane()
-	}
-	err := s.ready()
-	if errors.Is(err, errNoGateway) && s.hidesLackOfGateway() {
-		err = nil
-	}
-	return cmp.Or(err, t.models().err)
 }
 
 // whoseLink is [api.Options.WhoseLink]. A retired tap's link is another's.

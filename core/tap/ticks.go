@@ -29,10 +29,6 @@ const (
 	maxCatchUp = 8
 )
 
-// readyWithoutGateway is for how long a tap under a schedule still says that it is ready when no gateway is serving. A load
-// balancer passes a tap's readiness on to clients, and a gateway can say that it is refusing whenever it likes.
-const readyWithoutGateway = time.Minute
-
 // A ticker is a session's state under a schedule. It is guarded by session.mu.
 type ticker struct {
 	schedule.Clock
@@ -42,7 +38,6 @@ type ticker struct {
 	lingering     int         // how many of those have ended, and are only being padded
 	admittedBytes uint64      // of the prompts since the latest tick
 	held          time.Time   // what quota.lastHeld returned at the latest tick
-	served        time.Time   // when a gateway was last seen to be serving
 	stopped       bool
 }
 
@@ -115,13 +110,6 @@ func (s *session) excuseStreams() {
 	if s.ticker != nil {
 		s.ticker.Crowded = s.ticker.Now + 1
 	}
-}
-
-// hidesLackOfGateway reports whether the tap's readiness must not yet show that no gateway is serving.
-func (s *session) hidesLackOfGateway() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ticker != nil && time.Since(s.ticker.served) < readyWithoutGateway
 }
 
 // tickAfter returns the first tick after a moment. Ticks are counted from the tap's start, so they go on between lanes.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
@@ -29,17 +30,18 @@ type Flags struct {
 	EngineFlags
 	AcceleratorFlags
 
-	MaxRate    float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
-	ProxyCert  string   `type:"path" placeholder:"FILE" help:"Tap: the certificates of the proxies that end TLS in front of it, in PEM. It may change at any time."`
-	Capacity   int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
-	Token      string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
-	ProxyToken string   `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
-	Webhook    string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
-	Witness    []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
-	Archive    string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
-	Probes     string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
-	Roster     string   `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
-	Replayer   bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
+	MaxRate           float64       `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
+	ProxyCert         string        `type:"path" placeholder:"FILE" help:"Tap: the certificates of the proxies that end TLS in front of it, in PEM. It may change at any time."`
+	ProxyProtocolFrom []api.Network `placeholder:"ADDRESS" help:"Tap: the addresses or ranges of balancers that send the PROXY protocol."`
+	Capacity          int64         `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
+	Token             string        `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password (default: made in DATA/console-token)."`
+	ProxyToken        string        `env:"TAPSEAL_PROXY_TOKEN" help:"Office: the token of a proxy that signs people in, and says who they are."`
+	Webhook           string        `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
+	Witness           []string      `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
+	Archive           string        `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
+	Probes            string        `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
+	Roster            string        `type:"path" placeholder:"FILE" help:"Checker: let a link fail over to this roster's sites."`
+	Replayer          bool          `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 }
 
 // Hooks let the lab give a node its stand-in model, and make the node cheat on purpose to test that the audit catches
@@ -95,7 +97,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		}
 		return checker.RunReplayer(ctx, self, engines, worker)
 	case wire.Tap:
-		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate, ProxyCertificates: f.ProxyCert}
+		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate, ProxyCertificates: f.ProxyCert, ProxyProtocolFrom: f.ProxyProtocolFrom}
 		if hooks.Tap != nil {
 			if err := hooks.Tap(&options); err != nil {
 				return err

@@ -255,7 +255,7 @@ type nodeFlags struct {
 	Cheat    []string
 	Drain    time.Duration `default:"5s"` // as after SIGINT
 	Linger   time.Duration
-	Balanced bool
+	Balanced *bool
 	Listen   string
 	LogLevel slog.Level `default:"info"`
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -200,17 +201,37 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 	})
 }
 
-// A load balancer sends clients only to taps that are ready. If that followed the gateway, the operator could choose which
-// link serves each request, which the receipt shows, and nothing would count it.
-func TestUnderAScheduleAGatewayCannotSwitchItsTapsReadiness(t *testing.T) {
+// Any client can watch /health, and a balancer lets it choose which link serves each request. So a gateway that keeps
+// changing its mind gets few changes, and pays for each.
+func TestUnderAScheduleAGatewaySwitchesItsTapsHealthSeldomAndEachChangeIsCounted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withSchedule)
 		r.chat(func(x exchange) { x.answer("Hello", wire.Stop) })
-		nodetest.Eventually(t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
-		r.refusing.Store(true)
-		r.reconnect(0) // so that the tap has heard it by the next refusal
-		r.chat(nil)
-		nodetest.Eventually(t, "the tap to be ready while its gateway refuses", func() bool { return r.nodes["tap-0"].Ready() == nil })
+		before := r.sealedHead(func(c wire.Counters) bool { return c.Oldest > 1 }).Counters.Choices.Errors
+		var changes []time.Time
+		for i, healthy := 0, true; i < 20*int(time.Second/tick); i++ {
+			r.refusing.Store(rand.N(2) == 0 && i < 15*int(time.Second/tick))
+			response, err := r.http.Get(strings.TrimSuffix(r.url, "/v1/chat/completions") + "/health") // which waits for a tick
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if now := response.StatusCode == http.StatusOK; now != healthy {
+				healthy, changes = now, append(changes, time.Now())
+				if ready := r.nodes["tap-0"].Ready(); (ready == nil) != healthy {
+					t.Errorf("/health gives %d, and /readyz %v", response.StatusCode, ready)
+				}
+			}
+		}
+		for i := 1; i < len(changes); i++ {
+			if apart := changes[i].Sub(changes[i-1]); apart < 3*time.Second-tick {
+				t.Errorf("two changes were %v apart", apart)
+			}
+		}
+		if len(changes) < 2 {
+			t.Fatalf("/health changed %d times", len(changes))
+		}
+		r.sealedHead(func(c wire.Counters) bool { return c.Choices.Errors == before+uint64(len(changes)) })
 	})
 }
 

@@ -1,16 +1,14 @@
 package restarts
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// A balancer would send the same request, so only the operator's word can tell the tap that there is none.
+// This stranger is on the tap's own network. A balancer would send the same request, so only the operator's word can tell the tap that there is none.
 func TestAStrangersLongStreamDoesNotCloseAQuietDrainingLink(t *testing.T) {
 	if longtest.Race() && testing.Short() {
 		longtest.Only(t)
@@ -23,10 +21,8 @@ func TestAStrangersLongStreamDoesNotCloseAQuietDrainingLink(t *testing.T) {
 		answered := make(chan bubble.Answer, 1)
 		time.AfterFunc(20*time.Second, func() { answered <- c.Post("tap-0", short) })
 		stopDuring(t, c, "tap-0")
-		var err error
 		if a := <-answered; !a.Whole() {
-			err = fmt.Errorf("the link's own client got status %d", a.Status)
+			t.Errorf("the link's own client got status %d", a.Status)
 		}
-		knownbug.Shows(t, err, "status 0")
 	})
 }

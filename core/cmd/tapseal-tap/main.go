@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
@@ -39,7 +41,21 @@ func run(ctx context.Context) error {
 	flag.TextVar(&f.LogLevel, "log-level", f.LogLevel, "The `level` to log: debug, info, warn or error. Also $TAPSEAL_LOG_LEVEL.")
 	flag.DurationVar(&f.Drain, "drain", wire.LongestDrain, "How long answers may run on after SIGTERM.")
 	flag.DurationVar(&f.Linger, "linger", 0, "How much of --drain to take new clients (10s if /health is being polled).")
-	flag.BoolVar(&f.Balanced, "balanced", false, "Close the port after --linger, for a balancer with no health checks.")
+	flag.BoolFunc("balanced", "Close the port after --linger, for a balancer with no health checks. With =false, never close it.", func(s string) error {
+		balanced, err := strconv.ParseBool(s)
+		f.Balanced = &balanced
+		return err
+	})
+	flag.Func("proxy-protocol-from", "The `addresses` or ranges of balancers that send the PROXY protocol, with commas between them.", func(list string) error {
+		for address := range strings.SplitSeq(list, ",") {
+			var n api.Network
+			if err := n.UnmarshalText([]byte(address)); err != nil {
+				return err
+			}
+			options.ProxyProtocolFrom = append(options.ProxyProtocolFrom, n)
+		}
+		return nil
+	})
 	flag.StringVar(&certificate.TLSCert, "tls-cert", "", "For an https address, the `file` of its certificate chain, in PEM. It is read again when it changes.")
 	flag.StringVar(&certificate.TLSKey, "tls-key", "", "The `file` of that certificate's key.")
 	flag.StringVar(&options.ProxyCertificates, "proxy-cert", "", "If proxies end TLS in front of the tap, the `file` of their certificates, in PEM. It may change at any time.")

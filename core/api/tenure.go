@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// This file decides when a client must connect again. A balancer chooses a server only for a new connection, so a client
+// that kept its own for ever would stay with a server that is overloaded or cannot serve.
+//
+// A connection has a tenure, which is shorter the worse it is served. Once that is over, the client is told to leave in
+// the way that loses no request: by "Connection: close" in its next response, or by GOAWAY. A drain has its own rules.
+
+const (
+	// A tenure lasts between half of its limit and all of it, so that clients who came together do not leave together.
+	usualTenure   = 4 * time.Minute
+	refusedTenure = 20 * time.Second // after a 429; any less, and handshakes would add much to an overload
+	failingTenure = time.Second      // while /health fails; about as long as a balancer takes to notice
+)
+
+// drawTenure returns the share of a tenure's limit that a new connection gets.
+func drawTenure() float64 { return 0.5 + rand.Float64()/2 }
+
+// noteRefusal is called with each error that a client is sent, or nil.
+func (s *socket) noteRefusal(e *openai.Error) {
+	if e != nil && e.Status == http.StatusTooManyRequests {
+		s.refused.Store(true)
+	}
+}
+
+// outstayed reports whether the connection's tenure is over.
+func (s *socket) outstayed() bool {
+	limit := usualTenure
+	if s.server.failing.Load() {
+		limit = failingTenure
+	} else if s.refused.Load() {
+		limit = refusedTenure
+	}
+	return time.Since(s.accepted) > time.Duration(s.tenure*float64(limit))
+}
+
+// stranded reports whether the connection's tenure is over because the server cannot serve. Its next request would
+// be refused, so it does not wait for one.
+func (s *socket) stranded() bool { return s.server.failing.Load() && s.outstayed() }
+
+// serves reports whether the backend would take a request.
+func (s *server) serves() bool { return s.Serves == nil || s.Serves() }
+
+// dismissStranded sends stranded clients away, until ctx ends.
+func (s *server) dismissStranded(ctx context.Context) {
+	for s.Serves != nil && sleep.Beat(ctx, sleep.Tick) {
+		s.failing.Store(!s.Serves())
+		if !s.failing.Load() {
+			continue
+		}
+		for _, p := range s.connPlaces.list() {
+			if dismiss := p.socket.dismiss.Load(); dismiss != nil && p.socket.stranded() {
+				(*dismiss)()
+			}
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/openaitest"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+// A tenant is one client of a server on the fake clock. Each answer takes a second, unless the test says otherwise.
+type tenant struct {
+	t                   *testing.T
+	client              *http.Client
+	url                 string
+	dials               atomic.Int32
+	overloaded, failing atomic.Bool
+	slow                atomic.Bool // an answer takes ten seconds
+}
+
+func withTenant(t *testing.T, test func(*tenant)) {
+	for name, http2 := range map[string]bool{"http1": false, "http2": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				network := sim.NetworkOf(t)
+				address, machine := network.FreeAddr(), network.Add("machine", "").NewProcess()
+				l, err := machine.Listen(address)
+				if err != nil {
+					t.Fatal(err)
+				}
+				c := &tenant{t: t, url: "http://" + address}
+				go api.Serve(t.Context(), l, openaitest.Backend(c.answer), api.Options{
+					Overloaded: func(bool) bool { return c.overloaded.Load() },
+					Serves:     func() bool { return !c.failing.Load() },
+				})
+				transport := &http.Transport{Protocols: new(http.Protocols)}
+				transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+					c.dials.Add(1)
+					return machine.Dial(ctx, address)
+				}
+				transport.Protocols.SetHTTP1(!http2)
+				transport.Protocols.SetUnencryptedHTTP2(http2)
+				c.client = &http.Client{Transport: transport}
+				defer transport.CloseIdleConnections()
+				test(c)
+			})
+		})
+	}
+}
+
+func (c *tenant) answer(call *api.Call) (func(wire.FinishReason), error) {
+	if c.failing.Load() {
+		return nil, openai.ErrUnavailable
+	}
+	takes := time.Second
+	if c.slow.Load() {
+		takes *= 10
+	}
+	call.Release(&link.Piece{Text: []byte("a")}, nil)
+	time.AfterFunc(takes, func() { call.Release(&link.Piece{Finish: wire.Stop}, nil) })
+	return func(wire.FinishReason) {}, nil
+}
+
+// ask sends a request that no library would send twice, and checks its status.
+func (c *tenant) ask(status int) {
+	request, _ := http.NewRequest(http.MethodPost, c.url+path, strings.NewReader(streamed))
+	request.GetBody = nil
+	response, err := c.client.Do(request)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != status || status == http.StatusOK && !strings.Contains(string(body), "[DONE]") {
+		c.t.Fatalf("got status %d, %q and %v; want %d", response.StatusCode, body, err, status)
+	}
+}
+
+// askUntilRedial returns for how long a busy client keeps its connection.
+func (c *tenant) askUntilRedial(status int) time.Duration {
+	began := time.Now()
+	c.ask(status)
+	for before := c.dials.Load(); c.dials.Load() == before && time.Since(began) < time.Hour; time.Sleep(time.Second / 10) {
+		c.ask(status)
+	}
+	return time.Since(began)
+}
+
+func TestABusyClientConnectsAgainEveryFewMinutesAndLosesNoRequest(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		seen := map[time.Duration]bool{}
+		for range 4 {
+			stayed := c.askUntilRedial(http.StatusOK)
+			if stayed < 115*time.Second || stayed > 245*time.Second {
+				c.t.Errorf("it stayed for %v", stayed)
+			}
+			seen[stayed] = true
+		}
+		if len(seen) == 1 {
+			c.t.Error("every connection had the same tenure")
+		}
+	})
+}
+
+func TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		c.overloaded.Store(true)
+		if stayed := c.askUntilRedial(http.StatusTooManyRequests); stayed < 10*time.Second || stayed > 21*time.Second {
+			c.t.Errorf("it stayed for %v", stayed)
+		}
+	})
+}
+
+// A balancer would then give it another server.
+func TestAClientOfAServerThatCannotServeConnectsAgainForItsNextRequest(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		c.ask(http.StatusOK)
+		c.failing.Store(true)
+		time.Sleep(time.Second / 2)
+		c.failing.Store(false)
+		time.Sleep(time.Second / 2)
+		c.slow.Store(true)
+		time.AfterFunc(time.Second, func() { c.failing.Store(true) })
+		c.ask(http.StatusOK)
+		if c.dials.Load() != 2 {
+			c.t.Error("an idle connection stayed open")
+		}
+		time.Sleep(time.Millisecond)
+		c.ask(http.StatusServiceUnavailable)
+		if c.dials.Load() != 3 {
+			c.t.Error("a connection stayed open after its answer")
+		}
+	})
+}
+
+func TestHealthFailsWhileTheBackendCannotServe(t *testing.T) {
+	withTenant(t, func(c *tenant) {
+		for _, failing := range []bool{false, true, false} {
+			c.failing.Store(failing)
+			for path, failure := range map[string]int{"/health": 503, "/health/haproxy": 404} {
+				response, err := c.client.Get(c.url + path)
+				if err != nil {
+					c.t.Fatal(err)
+				}
+				response.Body.Close()
+				if response.StatusCode != map[bool]int{true: failure, false: 200}[failing] {
+					c.t.Errorf("%s gave %d with failing=%t", path, response.StatusCode, failing)
+				}
+			}
+		}
+	})
+}
