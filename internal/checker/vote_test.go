@@ -228,7 +228,7 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 		}
 		return blob
 	}
-	plain := canon.Encode(alone(byRequest, honest).Code)
+	plain := canon.Encode(alone(byRequest, honest).Posted(b.Accord).CodePosted)
 	b.want(evidence.Replayed, byRequest, b.committed(honest), encrypt(plain))
 	for end := range plain {
 		b.want(evidence.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
