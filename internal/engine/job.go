@@ -239,6 +239,8 @@ func (p *Pool) serveOn(ctx context.Context, j *job, c candidate, x *link.Exchang
 		return wire.Open, nil
 	case ctx.Err() != nil:
 		reason = wire.Cancelled
+	case lacksPorts(err):
+		reason = wire.Overloaded
 	case neverSent(err), err == errOtherRun, err == errUnconfirmed, err == errMayNotBegin:
 		return wire.Open, err
 	case reason == wire.Open, isDoubtful(err):

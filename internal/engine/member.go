@@ -131,8 +131,9 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		if ctx.Err() != nil {
 			return
 		}
-		// A server that reports its status but gives no token may be full, or busy with one heavy request.
-		works := err == nil || errors.Is(err, errTimeout) || slices.Contains(busy, refusalIn(err))
+		// A server that reports its status but gives no token may be full, or busy with one heavy request. If it has
+		// all of this machine's ports, it cannot be asked.
+		works := err == nil || errors.Is(err, errTimeout) || lacksPorts(err) || slices.Contains(busy, refusalIn(err))
 		if works || worked { // A poll can last for minutes, and the server may have failed only at its end.
 			lastWorked = time.Now()
 		}

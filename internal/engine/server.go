@@ -125,9 +125,7 @@ func NewServer(address string, o Options) (*Server, error) {
 	s.client = &http.Client{
 		Transport: &http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-				defer cancel()
-				return o.Network.Dial(ctx, address)
+				return dial(ctx, o.Network, address)
 			},
 			TLSClientConfig:    secure,
 			DisableKeepAlives:  true,
