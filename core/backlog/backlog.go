@@ -76,10 +76,9 @@ type Queue struct {
 	gap    time.Duration // since the time before
 	delay  time.Duration // the least that any has taken, which is distance and not waiting
 
-	span   span
-	rates  [spans]float64 // requests a second, in the latest spans
-	growth int            // of a standing queue, in the latest run of spans in which it grew, less burst
-	burst  int            // the most that it grew in one of those
+	span  span
+	rates [spans]float64 // requests a second, in the latest spans
+	trend Trend          // while it stands
 }
 
 // A span is the state of a queue when its current measurement began.
@@ -121,10 +120,7 @@ func (q *Queue) Advance(now time.Time, total uint64) {
 		q.rates[0] = min(q.rates[0], slices.Max(q.rates[1:]))
 	}
 	grew := len(q.joined) - q.span.length
-	q.growth, q.burst = q.growth+min(grew, q.burst), max(grew, q.burst)
-	if !q.span.standing || grew <= 0 {
-		q.growth, q.burst = 0, 0
-	}
+	q.trend.Note(grew, q.span.standing && grew > 0)
 	q.span = span{now, q.left, len(q.joined), standing, false}
 }
 
@@ -143,7 +139,7 @@ func (q *Queue) Refuses(now time.Time, modest bool) bool {
 		known := q.span.standing || now.Sub(q.joined[0]) > q.delay+spanLength/2 // or it may be far faster than its rate
 		return known && float64(length) > rate*(spanLength+q.gap+q.delay).Seconds()
 	}
-	if q.growth < few/4 || float64(length)-margin*l.arrears <= max(rate, l.usual)*(maxWait+q.delay).Seconds() {
+	if !q.trend.Exceeds(2, few/4) || float64(length)-margin*l.arrears <= max(rate, l.usual)*(maxWait+q.delay).Seconds() {
 		return false
 	}
 	l.overloadEnd = now.Add(time.Second)

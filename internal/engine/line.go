@@ -3,6 +3,8 @@ package engine
 import (
 	"sync"
 	"time"
+
+	"github.com/tapseal/tapseal/core/backlog"
 )
 
 // This file has an overloaded server's clients refused at once. It tells overload from a burst, which is queued: only
@@ -18,8 +20,11 @@ const (
 	leastStretch     = 8
 	growingStretches = 4
 	leastGrowth      = 32
-	// So many requests of one client are no overload. They may be a batch, whose workers start one by one.
-	largestBatch = 64
+	// A client's requests may be a batch, whose workers start one by one. Until the last has started, nothing tells that from
+	// overload. So batchPerSlot of them are let wait for each that the server runs at once, within these limits. The higher
+	// bounds what that adds to the wait if a whole site's traffic has one key.
+	batchPerSlot                = 32
+	smallestBatch, largestBatch = 64, 256
 )
 
 // A line follows the clients' requests that a server has yet to begin. It is safe for concurrent use.
@@ -27,15 +32,15 @@ type line struct {
 	mu       sync.Mutex
 	waiting  int
 	admitted int // of those. An exchange's later choices lengthen the wait, but are no sign of more clients.
-	trend        // since the line was last empty
+	running  int // that have begun, and not yet ended
+	motion       // since the line was last empty
 }
 
-type trend struct {
-	least   time.Duration    // that any has waited, which is the time to read a prompt
-	gaps    [2]time.Duration // between beginnings, in the last two stretches
-	growing int              // stretches in a row
-	growth  int              // of the line, in those
-	batch   int              // the most requests that one client has had, up to largestBatch
+type motion struct {
+	least  time.Duration    // that any has waited, which is the time to read a prompt
+	gaps   [2]time.Duration // between beginnings, in the last two stretches
+	growth backlog.Trend    // over stretches
+	batch  int              // the most requests that one client has had, as far as they may be a batch
 
 	since         time.Time // when this stretch began
 	length, begun int       // of the line then, and how many have begun since
@@ -52,9 +57,9 @@ func (l *line) join(timeout time.Duration, own int, admitted bool) (begin, leave
 	if own <= fewOwn {
 		ahead /= 2
 	} else {
-		l.batch = max(l.batch, min(own, largestBatch))
+		l.batch = max(l.batch, min(own, max(smallestBatch, batchPerSlot*l.slots()), largestBatch))
 	}
-	if l.growing >= growingStretches && l.growth >= leastGrowth && l.waiting-l.admitted-l.batch >= alwaysWaiting {
+	if l.growth.Exceeds(growingStretches, leastGrowth) && l.waiting-l.admitted-l.batch >= alwaysWaiting {
 		limit = tolerableWait
 	}
 	if !admitted && ahead >= alwaysWaiting && time.Duration(ahead)*min(l.gaps[0], l.gaps[1]) > l.least+limit {
@@ -65,22 +70,45 @@ func (l *line) join(timeout time.Duration, own int, admitted bool) (begin, leave
 	if admitted {
 		l.admitted++
 	}
-	var once sync.Once
-	joined := time.Now()
-	remove := func(begun bool) { once.Do(func() { l.remove(joined, admitted, begun) }) }
-	return func() { remove(true) }, func() { remove(false) }, true
+	joined, begun := time.Now(), false
+	begin = func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !begun {
+			l.running, begun = l.running+1, true
+			l.remove(joined, admitted, true)
+		}
+	}
+	leave = func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if begun {
+			l.running--
+		} else {
+			l.remove(joined, admitted, false)
+		}
+	}
+	return begin, leave, true
+}
+
+// slots returns about how many requests the server works on at once: those that it has begun, or else as many as it begins in the
+// time that one takes with no wait. The second is for a server whose time goes into reading prompts.
+func (l *line) slots() int {
+	reading := 0
+	if gap := min(l.gaps[0], l.gaps[1]); gap > 0 {
+		reading = int((l.least + gap/2) / gap)
+	}
+	return max(l.running, reading)
 }
 
 func (l *line) remove(joined time.Time, admitted, begun bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.waiting--
 	if admitted {
 		l.admitted--
 	}
 	switch now := time.Now(); {
 	case l.waiting == 0:
-		l.trend = trend{}
+		l.motion = motion{}
 	case !begun:
 	case l.since.IsZero():
 		l.least, l.since, l.length = now.Sub(joined), now, l.waiting
@@ -93,10 +121,8 @@ func (l *line) remove(joined time.Time, admitted, begun bool) {
 }
 
 func (l *line) endStretch(now time.Time) {
-	l.growing, l.growth = l.growing+1, l.growth+max(l.waiting-l.length, 0)
-	if !l.refused && 4*(l.waiting-l.length) < l.begun {
-		l.growing, l.growth = 0, 0
-	}
+	grew := l.waiting - l.length
+	l.growth.Note(grew, l.refused || 4*grew >= l.begun)
 	l.gaps = [2]time.Duration{now.Sub(l.since) / time.Duration(l.begun), l.gaps[0]}
 	l.since, l.length, l.begun, l.refused = now, l.waiting, 0, false
 }

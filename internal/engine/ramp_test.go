@@ -1,7 +1,8 @@
 package engine
 
 import (
-	"fmt"
+	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 // refusedInBatch starts a client's workers one by one on an idle server, and returns how many of their requests are refused.
@@ -61,9 +61,38 @@ func TestABatchIsServedHoweverManyChoicesItsRequestsHave(t *testing.T) {
 }
 
 func TestABatchOfOver64WorkersThatStartOneByOneIsServed(t *testing.T) {
-	var err error
 	if refused := refusedInBatch(t, 128, 400, 30*time.Second, plainRequest); refused > 0 {
-		err = fmt.Errorf("%d were refused", refused)
+		t.Errorf("%d were refused", refused)
 	}
-	knownbug.Shows(t, err, "were refused")
+}
+
+// withStreamingSlots returns a pool of one server, which gives each request its first token at once, and its last after a second on average.
+func withStreamingSlots(t *testing.T, n int) *Pool {
+	slots := make(chan struct{}, n)
+	var begun atomic.Int64
+	return newPool(t, declared(VLLM), 0, completing(t, func(w http.ResponseWriter, r *http.Request, _ bool) {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		io.WriteString(w, hello)
+		http.NewResponseController(w).Flush()
+		time.Sleep(time.Duration(begun.Add(1)*737%2000) * time.Millisecond)
+		io.WriteString(w, ending("stop", 1))
+	}))
+}
+
+func TestALargerServerTakesALargerBatchButStillRefusesOneKeysOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := withStreamingSlots(t, 16)
+		together(250, func(worker int) {
+			time.Sleep(time.Duration(worker) * 100 * time.Millisecond)
+			for range 3 {
+				wantAnswer(t, pool, exchange(true))
+			}
+		})
+		// The batch's allowance takes 4 s to serve, and an answer up to 2.
+		longest, refused := offer(t, withStreamingSlots(t, 64), 2000, func() time.Duration { return time.Second / (3 * 64) })
+		if longest > 8*time.Second || refused == 0 {
+			t.Errorf("at three times its capacity an answer took %v, and %d were refused", longest, refused)
+		}
+	})
 }

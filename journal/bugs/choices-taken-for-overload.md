@@ -10,7 +10,8 @@
 
 **Cost.** Overload by such requests makes clients wait longer before they are refused, up to the engine's timeout.
 
-**What is left.** Over 64 workers that start one by one are still refused. We tried allowing 1,024. That served 128 workers, but `TestAServersOverloadIsRefusedAtOnce` then failed: nothing was refused, and the wait doubled.
-No rule can do both for every batch. Until its last worker has started, a batch sends the same requests at the same times as an overload from one key. Workers that start together are served.
+**Over 64 workers** that started one by one were still refused. Allowing 1,024 served 128 workers, but `TestAServersOverloadIsRefusedAtOnce` then failed: nothing was refused, and the wait doubled.
+The two tests differ in the size of their servers. So the allowance is now 32 for each request that the server runs at once, from 64 to 256. [That makes overload from one key wait longer](../engine-overload.md#a-batch-or-overload).
+No rule serves every batch. Until its last worker has started, a batch sends the same requests at the same times as an overload from one key. Workers that start together are served.
 
-**Test.** `TestABatchIsServedHoweverManyChoicesItsRequestsHave`. `TestABatchOfOver64WorkersThatStartOneByOneIsServed` is expected to fail.
+**Test.** `TestABatchIsServedHoweverManyChoicesItsRequestsHave`, `TestABatchOfOver64WorkersThatStartOneByOneIsServed` and `TestALargerServerTakesALargerBatchButStillRefusesOneKeysOverload`.
