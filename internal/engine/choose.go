@@ -36,6 +36,7 @@ type candidate struct {
 func (p *Pool) place(j *job, fingerprints *placement.Fingerprints, except []*member) (candidate, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	j.waits = false
 	if j.finish != wire.Open {
 		return candidate{}, false
 	}
@@ -69,7 +70,7 @@ func (p *Pool) allowedFor(j *job, except []*member) []candidate {
 	}
 	p.candidates = all
 	if j.lost.member == nil {
-		return p.sparingLast(j.client, p.crashes.allowed(j.client, all, p.members))
+		return p.sparingLast(j, p.crashes.allowed(j.client, all, p.members))
 	}
 	return p.crashes.heirs(j, all, p.members)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/engine/placement"
@@ -32,6 +33,7 @@ type job struct {
 	lost    candidate // its first home, once it has moved
 	crashes []*crash  // at which it was running
 	finish  wire.FinishReason
+	waits   bool // it has no server only until one that has crashed is back; see last.go
 }
 
 func (j *job) hasBegun() bool {
@@ -160,12 +162,15 @@ func (p *Pool) mayMove(j *job, from candidate, hung bool) bool {
 func (p *Pool) attempt(
 	ctx context.Context, j *job, x *link.Exchange, fingerprints *placement.Fingerprints, s *splice,
 ) (wire.FinishReason, candidate) {
-	for unreachable := []*member(nil); ; {
+	for unreachable, began := []*member(nil), time.Now(); ; {
 		if ctx.Err() != nil {
 			return wire.Cancelled, candidate{}
 		}
 		c, ok := p.place(j, fingerprints, unreachable)
-		if !ok {
+		if !ok && p.mayWait(j, began) {
+			sleep.For(ctx, pollInterval)
+			continue
+		} else if !ok {
 			return p.noServer(ctx, unreachable), candidate{}
 		}
 		reason, err := p.serveOn(ctx, j, c, x, s)

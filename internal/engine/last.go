@@ -12,13 +12,31 @@ import (
 // This file keeps a model's last server for its regular clients, during the crashes that it takes to confine another.
 // New and small clients leave one server alone, so they cannot crash all at once. And whoever seems to have crashed a
 // server must not use the last one until that is back. Neither applies to a client that has nobody to make room for.
+//
+// The suspect may have other keys, and nothing tells those from other clients'. So the clients that resemble it wait for
+// the crashed server too. They are not refused, since the crash may have been nobody's doing. That wait is the price, so
+// it falls on few at first, and on all small clients only if crashes go on.
 
-// anyStranger is the suspect that stands for all clients with no answer yet, who may be one with many keys.
-// Any other has the bit known unless it is such a client, whose crash bars the rest only for a moment.
-const anyStranger, known placement.Suspect = 0, 1
+// The low bits of a [placement.Suspect] say who else waits. The others are from the suspect's identity.
+const (
+	aloneSuspect  placement.Suspect = iota // nobody
+	amongUnproven                          // clients with less trust than one strike costs
+	amongSmall                             // and all that are small
+
+	whoWaits placement.Suspect = 3
+)
 
 func suspectOf(client tenant.ID) placement.Suspect {
-	return placement.Suspect(binary.BigEndian.Uint16(client[:])) | 2 | known
+	return placement.Suspect(binary.BigEndian.Uint16(client[:])) &^ whoWaits
+}
+
+// unproven reports whether a client has had hardly any answers, or has lost the trust that they earned.
+func (p *Pool) unproven(client tenant.ID) bool { return p.crashes.clients[client].trust() < strikeCost }
+
+// small reports whether a client is new, or has at most a quarter of the regular's trust.
+func (p *Pool) small(client tenant.ID) bool {
+	h := p.crashes.clients[client]
+	return h.answers == 0 || strikeCost*h.trust() <= p.crashes.clients[p.regular.client].trust()
 }
 
 // A regular is the most trusted of a pool's recent clients.
@@ -50,34 +68,55 @@ func (p *Pool) barSuspect(m *member, at *crash) {
 		}
 	}
 	least := p.crashes.leastTrust(waiting)
-	switch i := slices.IndexFunc(waiting, func(c tenant.ID) bool { return p.crashes.clients[c].trust() == least }); {
-	case i < 0:
-	case p.crashes.clients[waiting[i]].answers > 0:
-		p.placements.Bar(m.placed, suspectOf(waiting[i]))
-	case p.crashes.newcomer.recentStrikes() == 0: // One crash may be bad luck.
-		p.placements.Bar(m.placed, suspectOf(waiting[i])&^known)
-	default:
-		p.placements.Bar(m.placed, anyStranger)
+	i := slices.IndexFunc(waiting, func(c tenant.ID) bool { return p.crashes.clients[c].trust() == least })
+	if i < 0 {
+		return
 	}
+	again := slices.ContainsFunc(p.members, func(other *member) bool {
+		_, at := other.placed.Barred()
+		return time.Since(at) < strikeLife && (other != m || at.Before(m.entered)) // Another gateway may have seen this very crash.
+	})
+	others := aloneSuspect
+	if again && p.small(waiting[i]) { // One crash may be bad luck.
+		others = amongSmall
+	} else if p.unproven(waiting[i]) {
+		others = amongUnproven
+	}
+	p.placements.Bar(m.placed, suspectOf(waiting[i])|others)
 }
 
-// sparingLast returns those of a client's candidates that these rules leave it. It may overwrite the others.
-func (p *Pool) sparingLast(client tenant.ID, all []candidate) []candidate {
-	stranger := p.crashes.clients[client].answers == 0
+// suspected returns the suspect in a server's crash, if that server has yet to come back.
+func (m *member) suspected() (who placement.Suspect, ok bool) {
+	since := m.entered
+	if m.inService.Load() != nil && time.Since(since) > lately { // This gateway may have yet to notice.
+		since = time.Now().Add(-lately)
+	}
+	who, at := m.placed.Barred()
+	return who, at.After(since) && m.excused.Load()
+}
+
+// resembles reports whether a client must wait for a server that has crashed under a suspect.
+func (p *Pool) resembles(client tenant.ID, who placement.Suspect) bool {
+	others := who & whoWaits
+	return others >= amongUnproven && p.unproven(client) || others == amongSmall && p.small(client)
+}
+
+// sparingLast returns those of a job's candidates that these rules leave it. It may overwrite the others. If it leaves none
+// only because the client resembles a suspect, it tells the job to wait.
+func (p *Pool) sparingLast(j *job, all []candidate) []candidate {
+	client, isSuspect := j.client, false
 	crashed := func(m *member) bool {
-		since := m.entered
-		if m.inService.Load() != nil && time.Since(since) > lately { // This gateway may have yet to notice.
-			since = time.Now().Add(-lately)
-		}
-		who, at := m.placed.Barred()
-		allNew := who == anyStranger || who&known == 0 && time.Since(at) < placement.SameCrash
-		return at.After(since) && m.excused.Load() && (who|known == suspectOf(client) || stranger && allNew)
+		who, ok := m.suspected()
+		named := ok && who&^whoWaits == suspectOf(client)
+		isSuspect = isSuspect || named
+		return named || ok && p.resembles(client, who)
 	}
 	all = slices.DeleteFunc(all, func(c candidate) bool { return crashed(c.member) })
-	small := stranger || strikeCost*p.crashes.clients[client].trust() <= p.crashes.clients[p.regular.client].trust()
+	stranger := p.crashes.clients[client].answers == 0
 	if len(all) == 1 && slices.ContainsFunc(p.members, crashed) {
+		j.waits = !isSuspect
 		return nil
-	} else if len(all) < 2 || !small || !p.outranked(client) {
+	} else if len(all) < 2 || !p.small(client) || !p.outranked(client) {
 		return all
 	}
 	// New clients spare the farthest from the pen, and known ones each their own. But a crowd is not kept off it, as
@@ -94,4 +133,11 @@ func (p *Pool) sparingLast(client tenant.ID, all []candidate) []candidate {
 		return append(all[:0], spared)
 	}
 	return slices.DeleteFunc(all, func(c candidate) bool { return c == spared })
+}
+
+// mayWait reports whether a job that has no server should look again. It waits as long as it might in a server's own queue.
+func (p *Pool) mayWait(j *job, began time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return j.waits && len(p.members) > 0 && time.Since(began) < p.members[0].server.timeout
 }

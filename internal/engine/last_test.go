@@ -1,13 +1,12 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // twoServers returns two gateways, of which only the first has a regular client.
@@ -72,11 +71,9 @@ func TestAClientWithTwoKeysCannotCrashBothOfTwoServers(t *testing.T) {
 					serveOn(t, pools[0], asking(key, "fatal"), nil)
 					time.Sleep(3 * time.Second)
 				}
-				var broken error
 				if servers[0].crashes.Load() > 0 && servers[1].crashes.Load() > 0 {
-					broken = errors.New("both have crashed")
+					t.Error("both have crashed")
 				}
-				knownbug.Shows(t, broken, "both have crashed")
 			})
 		})
 	}
@@ -122,5 +119,60 @@ func TestOneCrashUnderANewClientDoesNotBarTheOthers(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		wantAnswer(t, pools[0], asking("good", "Hello"))
+	})
+}
+
+// Each key has had enough answers to be proven, and is used for one crash only.
+func TestManyKeysWithAHistoryCrashTheLastServerOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		together(60, func(i int) { wantAnswer(t, pools[0], asking("good", fmt.Sprint(i))) })
+		together(60, func(i int) { wantAnswer(t, pools[0], asking(fmt.Sprint("key ", i%12), fmt.Sprint(i))) })
+		for round := range 6 {
+			together(3, func(i int) {
+				time.Sleep(time.Duration(i) * 3 * time.Second)
+				if i < 2 {
+					serveOn(t, pools[0], asking(fmt.Sprint("key ", 2*round+i), "fatal"), nil)
+				} else if round > 0 {
+					wantAnswer(t, pools[0], asking("good", "Hello"))
+				}
+			})
+			time.Sleep(2 * loadingTime)
+		}
+		if servers[0].crashes.Load()+servers[1].crashes.Load() < 6 {
+			t.Error("the attack never got going")
+		}
+	})
+}
+
+func TestOneCrashDelaysNoClientWithAHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, pools := twoServers(t)
+		together(60, func(i int) { wantAnswer(t, pools[0], asking("good", fmt.Sprint(i))) })
+		together(4, func(i int) { wantAnswer(t, pools[0], asking("small", fmt.Sprint(i))) })
+		serveOn(t, pools[0], asking("unlucky", "fatal"), nil)
+		began := time.Now()
+		wantAnswer(t, pools[0], asking("small", "Hello"))
+		if took := time.Since(began); took > 2*answerTime {
+			t.Errorf("an answer took %v", took)
+		}
+	})
+}
+
+func TestAClientWaitsForARestartNoLongerThanForAToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, pools := twoServers(t)
+		serveOn(t, pools[0], asking("unlucky", "fatal"), nil)
+		for _, s := range servers {
+			if s.crashes.Load() > 0 {
+				s.mu.Lock()
+				s.backAt = time.Now().Add(4 * time.Minute)
+				s.mu.Unlock()
+			}
+		}
+		began := time.Now()
+		if got := serveOn(t, pools[0], asking("new", "Hello"), nil).Finish; got != wire.Overloaded || time.Since(began) > DefaultTimeout+time.Second {
+			t.Errorf("got %v after %v", got, time.Since(began))
+		}
 	})
 }

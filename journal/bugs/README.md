@@ -652,6 +652,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 ### The tap's server: overload and drains
 
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
+- [A gateway behind a router ran out of ports](gateway-runs-out-of-ports.md)
+- [A wrong key with a long prompt got 400, and not 401](refusal-during-an-upload-is-lost.md)
 - [A batch whose workers started one by one was refused on an idle server](batch-taken-for-overload.md)
 - [A batch of requests with several choices was refused as overload](choices-taken-for-overload.md)
 - [A resumed answer with many choices pauses for too long](choices-are-retraced-slowly.md)

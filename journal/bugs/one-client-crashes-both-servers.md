@@ -6,13 +6,22 @@
 
 **Cause.** A client is confined only from its second crash, and by each gateway alone.
 
-**Fix.** While a pool has a regular client, new ones leave one server alone, the same at every gateway. After a crash, the least trusted client whose request had not begun is kept off the last server, until the other is back. If it is new, so are all new clients: for two seconds at their first crash in an hour, and until the restart at later ones. We first barred them all that time, and an independent test showed that one ordinary crash then refused every new client. Gateways tell each other 16 bits of its identity.
+**Fix.** While a pool has a regular client, new ones leave one server alone, the same at every gateway. After a crash, the least trusted client whose request had not begun is kept off the last server, until the other is back. Gateways tell each other 14 bits of its identity.
 
 A known client with up to a quarter of the regular's trust leaves one server alone too. A hash of its key chooses which, so that many such clients still load all servers evenly.
 
-**Cost.** A small client has one server fewer, and may lose its cache once, when it becomes known. With two servers, an ordinary crash can give that client 429 until the restart. Three attacks are left, each until the strikes stop it. A second new key can crash the last server once. Two known keys, or one with much trust, can reach all servers at once: whatever lets several clients use every server lets one with their keys do so. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
+**Cost.** A small client has one server fewer, and may lose its cache once, when it becomes known. With two servers, an ordinary crash can give that client 429 until the restart. Two attacks are left, each until the strikes stop it. Two known keys, or one with much trust, can reach all servers at once: whatever lets several clients use every server lets one with their keys do so. And a request that kills after its first token is resumed on the last server, since it looks just like any answer on a machine that fails.
 
-**Why two keys cannot be stopped.** We tried again to bar all new clients until the restart. That stopped a second new key, and failed `TestOneCrashUnderANewClientDoesNotBarTheOthers`. One harmless request beforehand got the key past it anyway.
-Nothing shows that a request is fatal before it runs, nor that two keys have one owner. So if the last server takes any client's request, it takes that of a second key with the same history. Only refusing everybody keeps it up, and that is the outage itself.
+**A second key.** A second new key, three seconds after the first, still crashed the last server. Barring all new clients until the restart stopped it, but refused the innocent, and failed `TestOneCrashUnderANewClientDoesNotBarTheOthers`. One harmless request beforehand also got the key past it.
 
-**Test.** `TestOneClientCannotCrashBothOfTwoServers`, `TestASmallKnownClientCannotReachBothServersAtOnce` and `TestNewClientsHaveBothServersIfTheyCrashNeither`. `TestAClientWithTwoKeysCannotCrashBothOfTwoServers` is expected to fail.
+The two tests send the same requests, so the only thing that passes both is to make the request wait. A client that resembles the suspect now waits for the crashed server, for as long as it might in any server's queue. That replaced the two seconds' bar, and the later refusals of all new clients.
+
+| Who waits | Result |
+|---|---|
+| Requests with the suspect's prompt | Not built. One changed byte gets past it |
+| Every small client, at any crash | Not built. A busy server always has some small client's request waiting, so one ordinary crash would hold up a site's whole long tail for the restart |
+| **Clients with under three answers, if the suspect is one; every small client, from the second crash in an hour** | Chosen. New keys cannot crash the last server in turn. Keys with a history can, once |
+
+**What no design removes.** Nothing shows that a request is fatal before it runs, nor that two keys have one owner. So if the last server takes some client's request, it takes that of a second key with the same history. Only holding everybody back keeps it up, and that is the outage itself. Two keys on different sides can also strike at the same moment.
+
+**Test.** `TestOneClientCannotCrashBothOfTwoServers`, `TestASmallKnownClientCannotReachBothServersAtOnce`, `TestNewClientsHaveBothServersIfTheyCrashNeither`, `TestAClientWithTwoKeysCannotCrashBothOfTwoServers`, `TestManyKeysWithAHistoryCrashTheLastServerOnlyOnce`, `TestOneCrashDelaysNoClientWithAHistory` and `TestAClientWaitsForARestartNoLongerThanForAToken`.
