@@ -116,6 +116,8 @@ func readStreamOptions(r *Reader) (includeUsage, continuous bool) {
 			continuous = r.bool()
 		case "include_obfuscation":
 			r.bool()
+		case "reasoning_summary_delivery": // The whole reasoning is always sent, in order.
+			r.Text()
 		default:
 			r.unknown("include_usage")
 		}

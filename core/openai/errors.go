@@ -15,6 +15,7 @@ type Error struct {
 	Code    string
 	Message string
 	Param   string // the field at fault, if any
+	Detail  string // a finer code, if any, which Anthropic's libraries read as details.error_code
 
 	RetryAfter string    // the header of that name, in seconds, if the client should try again
 	Header     [2]string // the name and value of any other header that HTTP demands with the status
@@ -94,5 +95,8 @@ func (e *Error) appendAs(b []byte, kind string) []byte {
 		b = AppendString(b, e.Param)
 	}
 	b = AppendString(append(b, `,"code":`...), e.Code)
+	if e.Detail != "" {
+		b = append(AppendString(append(b, `,"details":{"error_code":`...), e.Detail), '}')
+	}
 	return append(b, '}')
 }

@@ -90,7 +90,10 @@ func (r *Reader) objectType(fallback, advice string, supported ...string) string
 }
 
 // typeAhead is objectType for an object of any type.
-func (r *Reader) typeAhead(fallback string) string {
+func (r *Reader) typeAhead(fallback string) string { return r.memberAhead("type", fallback) }
+
+// memberAhead is typeAhead for any member that is a string.
+func (r *Reader) memberAhead(member, fallback string) string {
 	if r.peek() != '{' {
 		r.value()
 		r.Invalid("must be an object")
@@ -99,7 +102,7 @@ func (r *Reader) typeAhead(fallback string) string {
 	ahead := r.ahead()
 	defer ahead.discard() // r will meet any error itself
 	for name := range ahead.Members() {
-		if string(name) == "type" {
+		if string(name) == member {
 			return ahead.ShortString()
 		}
 		ahead.value()
@@ -131,6 +134,14 @@ func (r *Reader) Invalid(complaint string) { r.reject("invalid_value", "", compl
 
 // unsupportedValue rejects the value that was just read, which other servers may accept.
 func (r *Reader) unsupportedValue(complaint string) { r.reject("unsupported_value", "", complaint) }
+
+// refuseField rejects the member that was just read, with the [Error.Detail] by which a library knows to go on without it.
+func (r *Reader) refuseField(complaint, detail string) {
+	if r.err == nil {
+		r.reject("unsupported_parameter", "", complaint)
+		r.err.Detail = detail
+	}
+}
 
 // require rejects the object that was just read for lack of a member, unless present is true.
 func (r *Reader) require(present bool, member string) {

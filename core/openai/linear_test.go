@@ -24,6 +24,8 @@ var (
 		`{"input":[{"id":"rs_0","type":"item_reference"},{"id":"rs_memo.rs_0.AAAA","type":"item_reference"}]}`,
 		`{"tools":[{"name":"f","parameters":{"a":{"b":[1]}},"type":"function"}],"include":["reasoning.encrypted_content"]}`,
 		`{"tools":[{"name":"n","description":"d","tools":[{"name":"f","type":"custom"}],"type":"namespace"}]}`,
+		`{"input":[{"call_id":"a","tools":[{"name":"f","type":"custom"}],"type":"tool_search_output"}]}`,
+		`{"tools":[{"parameters":{"a":[1]},"execution":"client","type":"tool_search"},{"a":[1],"type":"tool_search"}]}`,
 	}
 )
 

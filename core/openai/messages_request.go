@@ -37,7 +37,7 @@ func (d Messages) readRequest(r *Reader, q *Request) {
 		switch string(name) {
 		case "messages":
 			for range r.Elements() {
-				readTurn(r, p)
+				q.continues = readTurn(r, p) && !d.OnlyCounts
 			}
 		case "system":
 			readBlocks(r, &system, nil, "text")
@@ -48,7 +48,7 @@ func (d Messages) readRequest(r *Reader, q *Request) {
 			q.Task.NotesStop = len(p.stop) > 0
 		case "tools":
 			for range r.Elements() {
-				if kind := r.typeAhead("custom"); !r.dropOffered(kind) {
+				if kind := r.typeAhead("custom"); !q.dropOffered(r, kind) {
 					r.checkType(kind, noHostedTools, "custom")
 					p.addTool(r, readDefinition(r, "input_schema", functionFields))
 				}
@@ -61,6 +61,9 @@ func (d Messages) readRequest(r *Reader, q *Request) {
 			}
 			json.Unmarshal(r.value(), &metadata) // Anything else names no user.
 			q.addUser(metadata.User)
+		case "thread": // It must never be dropped, since a later request would have only the new messages.
+			r.value()
+			r.refuseField("is not supported. "+NoState+". Send the whole conversation, without it", "thread_unsupported_request")
 		case "output_config":
 			readOutputConfig(r, p)
 		default:
@@ -84,7 +87,8 @@ func (d Messages) readRequest(r *Reader, q *Request) {
 }
 
 // readTurn adds a message. The results of tools in it become messages of their own, which come first.
-func readTurn(r *Reader, p *promptBuilder) {
+// It reports whether the message is an assistant's text, which this API continues if it is the last.
+func readTurn(r *Reader, p *promptBuilder) (continued bool) {
 	var m message
 	hasContent, before := false, len(p.messages)
 	for name := range r.Members() {
@@ -106,6 +110,7 @@ func readTurn(r *Reader, p *promptBuilder) {
 	if len(m.parts) > 0 || !hasResults {
 		p.add(&m)
 	}
+	return m.role == "assistant" && slices.ContainsFunc(m.parts, func(p part) bool { return len(p.text) > 0 })
 }
 
 var (
@@ -130,6 +135,8 @@ func readBlocks(r *Reader, m *message, p *promptBuilder, types ...string) {
 			m.reasoning = append(m.reasoning, readBlock(r, "thinking", r.Text)...)
 		case "redacted_thinking": // only Anthropic's own models can read it
 			r.ignore()
+		case "tool_reference": // from a search that the client ran. The model has every tool anyway.
+			m.parts = append(m.parts, availableTool(readBlock(r, "tool_name", r.toolName)))
 		case "tool_use":
 			m.calls = append(m.calls, readToolUse(r))
 		case "tool_result":
@@ -198,7 +205,7 @@ func readToolResult(r *Reader) message {
 		case "tool_use_id":
 			m.callID = r.callID()
 		case "content":
-			readBlocks(r, &m, nil, "text", "image")
+			readBlocks(r, &m, nil, "text", "image", "tool_reference")
 		case "is_error": // which a prompt can say only in words
 			if r.bool() {
 				m.parts = slices.Insert(m.parts, 0, part{text: Quoted("Error:")})

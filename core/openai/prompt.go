@@ -52,10 +52,10 @@ var (
 
 // A definition is a named JSON schema: that of a tool's parameters, or of the answer.
 type definition struct {
-	name, description Quoted
-	schema            []byte // from [Reader.schema]; nil for a tool without parameters
-	strict            bool
-	custom            bool // see responses_tools.go
+	name, description          Quoted
+	schema                     []byte // from [Reader.schema]; nil for a tool without parameters
+	strict                     bool
+	custom, hasGrammar, search bool // see responses_tools.go
 }
 
 // A message is one turn of the conversation.

@@ -32,7 +32,10 @@ type Request struct {
 	metadata         string
 	cacheKey         Quoted
 	safetyIdentifier Quoted
-	policyTokens     int // the accord's limit on an answer
+	dropped          droppedTool
+	found            foundTools
+	continues        bool // the client takes the answer for the rest of its last message
+	policyTokens     int  // the accord's limit on an answer
 	choseLimit       bool
 	taskFields
 }
@@ -45,6 +48,9 @@ func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
 	r.require(q.Model != "", "model")
 	q.firstUse, q.policyTokens = r.firstUse, policyTokens
 	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	if err := q.checkOffered(); err != nil {
 		return nil, err
 	}
 	q.choseLimit = q.MaxTokens > 0
@@ -144,6 +150,11 @@ func (q *Request) CheckFeatures(m *wire.Model) *Error {
 				"The model %s does not accept %s, as in the field %s: its profile in the accord lacks the feature %s. "+
 					"Leave that out, or choose another model.", m.Name, use.what, param, use.feature)}
 		}
+	}
+	if q.continues && !m.ContinuesMessages() {
+		return &Error{Status: 400, Code: "unsupported_by_model", Param: "messages", Message: fmt.Sprintf(
+			"The model %s does not support assistant message prefill: its engine would begin a new message, and not continue "+
+				"the last. The conversation must end with a user message. Ask for the start of the answer there, or use output_config.format.", m.Name)}
 	}
 	q.MaxTokens = min(q.MaxTokens, m.Context)
 	if e := q.applyTask(m, q.policyTokens); e != nil || p.templateKwargs == nil {

@@ -23,7 +23,8 @@ type conversation struct {
 	memoBytes  int     // how much the memos so far have added to the prompt
 }
 
-func readInput(r *Reader, p *promptBuilder) {
+func (q *Request) readInput(r *Reader) {
+	p := &q.prompt
 	if r.peek() != '[' {
 		p.add(&message{role: "user", text: r.Text()})
 		return
@@ -32,7 +33,7 @@ func readInput(r *Reader, p *promptBuilder) {
 	for range r.Elements() {
 		kind := r.objectType("message", "A link has no hosted tools, and stores nothing",
 			"message", "reasoning", "function_call", "function_call_output", "custom_tool_call",
-			"custom_tool_call_output", "item_reference")
+			"custom_tool_call_output", "tool_search_call", "tool_search_output", "item_reference")
 		if kind == "item_reference" {
 			c.readReference(r)
 			continue
@@ -47,6 +48,10 @@ func readInput(r *Reader, p *promptBuilder) {
 			c.add(readCallItem(r))
 		case "function_call_output", "custom_tool_call_output":
 			c.add(readResultItem(r))
+		case "tool_search_call":
+			c.add(readSearchCall(r))
+		case "tool_search_output":
+			c.add(q.readSearchOutput(r))
 		}
 	}
 	c.requireMemo(r)
@@ -82,7 +87,9 @@ func (c *conversation) endTurn() {
 // itemFields describes an item with the given members. The ignored ones come back with an earlier response's
 // items, or are added to those by client libraries.
 func itemFields(known ...string) *fields {
-	return &fields{known: known, ignored: []string{"type", "id", "status", "phase", "parsed_arguments", "caller"}}
+	return &fields{known: known, ignored: []string{
+		"type", "id", "status", "phase", "parsed_arguments", "caller", "internal_chat_message_metadata_passthrough",
+	}}
 }
 
 var (

@@ -40,7 +40,7 @@ func (Responses) readRequest(r *Reader, q *Request) {
 	for name := range r.Members() {
 		switch string(name) {
 		case "input":
-			readInput(r, p)
+			q.readInput(r)
 		case "instructions":
 			q.instructions = r.Text()
 		case "metadata":
@@ -56,7 +56,7 @@ func (Responses) readRequest(r *Reader, q *Request) {
 				p.toolChoice = r.OneOf(toolChoices...)
 				continue
 			}
-			r.objectType("", "List only the allowed functions in tools", "function", "custom")
+			r.objectType("", "A link has no hosted tools. To narrow the choice, list only the allowed functions in tools", "function", "custom")
 			p.forcedTool = readDefinition(r, "parameters", functionFields).name
 		case "text":
 			readTextOptions(r, p)
@@ -75,6 +75,7 @@ func (Responses) readRequest(r *Reader, q *Request) {
 		}
 	}
 	r.require(p.hasMessages(), "input")
+	q.addFound(r)
 	q.qualifyChoice(r)
 	if len(q.instructions) > 0 {
 		p.addFirst(&message{role: "system", text: q.instructions})

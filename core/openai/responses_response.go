@@ -97,6 +97,10 @@ func (e *ResponsesEncoder) Part(b []byte, p link.Piece) []byte {
 		}
 		e.current().text = append(e.current().text, event.Text...)
 		e.Kept += len(event.Text)
+		if e.current().Search { // It has no deltas. OpenAI's libraries pass over this event, though its schema lacks it.
+			b = e.event(b, "keepalive", func(b []byte) []byte { return b })
+			continue
+		}
 		if e.current().Custom { // Its input is known only at its end, but each piece needs an event.
 			event.Text = nil
 		}
@@ -160,7 +164,9 @@ func (e *ResponsesEncoder) closeItem(b []byte, status string) []byte {
 		it.text = customInput(it.text)
 		b = e.textEvent(b, ".delta", "delta", it.text)
 	}
-	b = e.textEvent(b, ".done", ItemKinds[it.kind].textField, it.text)
+	if !it.Search { // which has no such event
+		b = e.textEvent(b, ".done", ItemKinds[it.kind].textField, it.text)
+	}
 	b = e.itemEvent(e.partEvent(b, ".done"), ".done")
 	if e.Memos && it.kind != link.Arguments {
 		id := MemoPrefix + it.id + "." + memoEncoding.EncodeToString(it.text)
@@ -246,8 +252,13 @@ func (it item) append(b []byte) []byte {
 		kind, field := "function_call", `,"arguments":`
 		if it.Custom {
 			kind, field = "custom_tool_call", `,"input":`
+		} else if it.Search {
+			kind = "tool_search_call"
 		}
 		b = fmt.Appendf(b, `,"type":"%s","status":"%s","call_id":"call%s",`, kind, it.status, it.id[len("fc"):])
+		if it.Search {
+			return append(appendInput(append(b, `"execution":"client","arguments":`...), it.text), '}')
+		}
 		if it.Namespace != "" {
 			b = append(AppendString(append(b, `"namespace":`...), it.Namespace), ',')
 		}

@@ -2,7 +2,6 @@ package openai
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -13,27 +12,14 @@ import (
 //
 //   - A function in a namespace gets the name NAMESPACE__NAME.
 //   - A custom tool, which takes free text, becomes a function of one string.
-//   - A hosted tool that agents offer by default is dropped. No model has to use what it is only offered.
+//   - A search for tools that the client runs becomes the function tool_search: see responses_search.go.
+//   - A hosted tool that agents offer by default is dropped: see offered.go.
 
 // An Alias is what the client knows a function as, if that is not a plain function of the same name.
 type Alias struct {
 	Namespace, Name string
 	Custom          bool
-}
-
-// offeredTools has the starts of the types of the tools that are dropped. Tool search is needless, since the model
-// gets every function at once.
-var offeredTools = []string{"web_search", "tool_search", "image_generation"}
-
-const noHostedTools = "A link has no hosted tools. Describe the tool as a function, and run it yourself"
-
-// dropOffered reads a tool of the given type if that is one of offeredTools, and reports whether it was.
-func (r *Reader) dropOffered(kind string) bool {
-	offered := slices.ContainsFunc(offeredTools, func(start string) bool { return strings.HasPrefix(kind, start) })
-	if offered {
-		r.ignore()
-	}
-	return offered
+	Search          bool // it is the client's search for tools
 }
 
 var (
@@ -51,40 +37,52 @@ var (
 	}
 )
 
+// A toolSet is a list of tools as the model gets them, with their aliases.
+type toolSet struct {
+	promptBuilder                  // only for its tools
+	aliases       map[string]Alias // by the name that the model calls
+}
+
 func (q *Request) readResponsesTools(r *Reader) {
-	q.aliases = map[string]Alias{}
+	set := q.readToolSet(r)
+	q.prompt.tools, q.aliases = set.tools, set.aliases
+}
+
+func (q *Request) readToolSet(r *Reader) toolSet {
+	set := toolSet{aliases: map[string]Alias{}}
 	var plain []Quoted
 	for range r.Elements() {
-		kind := r.typeAhead("")
-		if r.dropOffered(kind) {
-			continue
+		first, namespace := len(set.tools), Quoted(nil)
+		switch kind := r.typeAhead(""); {
+		case kind == searchName && r.memberAhead("execution", "server") == "client":
+			set.addTool(r, readSearchTool(r))
+		case q.dropOffered(r, kind):
+		case kind == "namespace":
+			namespace = readNamespace(r, &set.promptBuilder)
+		default:
+			readFunctionOrCustom(r, &set.promptBuilder, kind)
 		}
-		first, namespace := len(q.prompt.tools), Quoted(nil)
-		if kind == "namespace" {
-			namespace = readNamespace(r, &q.prompt)
-		} else {
-			readFunctionOrCustom(r, &q.prompt, kind)
-		}
-		for i := first; i < len(q.prompt.tools) && r.err == nil; i++ {
-			d := &q.prompt.tools[i]
-			if namespace == nil && !d.custom {
+		for i := first; i < len(set.tools) && r.err == nil; i++ {
+			d := &set.tools[i]
+			if namespace == nil && !d.custom && !d.search {
 				plain = append(plain, d.name)
 				continue
 			}
-			known := Alias{string(r.Unescape(namespace)), string(r.Unescape(d.name)), d.custom}
+			known := Alias{string(r.Unescape(namespace)), string(r.Unescape(d.name)), d.custom, d.search}
 			d.name = r.qualified(namespace, d.name)
-			q.forbidAlias(r, d.name)
-			q.aliases[string(r.Unescape(d.name))] = known
+			set.forbidAlias(r, d.name)
+			set.aliases[string(r.Unescape(d.name))] = known
 		}
 	}
 	for _, name := range plain {
-		q.forbidAlias(r, name)
+		set.forbidAlias(r, name)
 	}
+	return set
 }
 
 // forbidAlias rejects a second tool with an alias's name, whose calls would go to the wrong one.
-func (q *Request) forbidAlias(r *Reader, name Quoted) {
-	if _, taken := q.aliases[string(r.Unescape(name))]; taken {
+func (s *toolSet) forbidAlias(r *Reader, name Quoted) {
+	if _, taken := s.aliases[string(r.Unescape(name))]; taken {
 		r.Invalid("gives two tools one name, since a model sees NAMESPACE__NAME. Rename one")
 	}
 }
@@ -166,7 +164,7 @@ func readFunctionOrCustom(r *Reader, p *promptBuilder, kind string) {
 		}
 	}
 	r.require(d.name != nil, "name")
-	d.description = slices.Concat(d.description, grammar)
+	d.description, d.hasGrammar = slices.Concat(d.description, grammar), grammar != nil
 	p.addTool(r, d)
 }
 

@@ -120,6 +120,14 @@ var TaskFeatures = []Feature{
 
 var otherFeature = regexp.MustCompile(`^(chat_template_kwargs\.\w{1,64}|embeddings\.[1-9]\d{0,4}|max_input\.\d{1,10}|vocabulary\.[1-9]\d{1,6}|no_chat|late_nonce|checked_nonce|short_call_ids|hidden_bits)$`)
 
+// ContinuesMessages reports whether the profile's engine answers a last message from the assistant with only the rest of
+// that message. Others begin a new one, or repeat it first.
+func (p *Profile) ContinuesMessages() bool {
+	engine, dialect, _ := strings.Cut(p.Engine, "/")
+	version, _ := strconv.Atoi(dialect)
+	return engine == "stand-in" || engine == "llama.cpp" && version >= 3
+}
+
 // NumberFormat returns what follows [Numbers], or "".
 func (p *Profile) NumberFormat() string { return p.after(Numbers) }
 

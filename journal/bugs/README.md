@@ -722,6 +722,8 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Under a schedule, a cut stream was billed for the wrong prompts](scheduled-bill-follows-the-buffer.md)
 - [A seed of -1 gave the same answer each time](seed-of-minus-one.md)
 - [A message that met a stop sequence said `end_turn`](stop-sequence-reported-as-end-turn.md)
+- [A client took the model's own text for the work of a tool that was dropped](dropped-tool-is-depended-on.md)
+- [Anthropic's tool runner, and Codex with only a base URL, got status 400](todays-clients-send-new-fields.md)
 - [Responses and Messages lacked members that their schemas require](responses-lack-required-members.md)
 - [On vLLM, a chat reported half a call as whole](stopped-call-is-whole-in-a-chat.md)
 - [A call that a stop sequence had cut was reported as `tool_use`](stopped-call-looks-whole.md)

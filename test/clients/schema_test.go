@@ -15,7 +15,7 @@ import (
 func TestEveryResponseAndEventPassesOpenAIsPublishedSchema(t *testing.T) {
 	t.Parallel()
 	validate := python(t, "testdata/openapi/validate.py")
-	const everything = "\xf9Hm.\xf8So.\xfaf\xfb{}\xfan__g\xfb{}\xfah\xfb" + `{"input":"a"}`
+	const everything = "\xf9Hm.\xf8So.\xfaf\xfb{}\xfan__g\xfb{}\xfah\xfb" + `{"input":"a"}` + "\xfatool_search\xfb{}"
 	answers := []link.Piece{
 		piece(everything, wire.Stop), piece("Cut", wire.Length), piece("", wire.Stop),
 		piece("Half", wire.Aborted), piece("", wire.ContextTooLong),
@@ -43,6 +43,7 @@ func TestEveryResponseAndEventPassesOpenAIsPublishedSchema(t *testing.T) {
 		{"responses", "ai-sdk", `,"instructions":"Be brief.","metadata":{"a":"b"},"temperature":0.7,` +
 			`"text":{"format":{"type":"json_schema","name":"n","schema":{}}},"tool_choice":{"type":"function","name":"f"},` +
 			`"tools":[{"type":"function","name":"f"},{"type":"custom","name":"h"},{"type":"web_search"},` +
+			`{"type":"tool_search","execution":"client"},` +
 			`{"type":"namespace","name":"n","tools":[{"type":"function","name":"g"}]}]`, "Response", "ResponseStreamEvent"},
 	} {
 		for seed, answer := range answers {
@@ -55,7 +56,9 @@ func TestEveryResponseAndEventPassesOpenAIsPublishedSchema(t *testing.T) {
 					t.Fatalf("%s got %s", j.Body, body)
 				}
 				for line := range strings.Lines(body) {
-					if strings.HasPrefix(line, "data: {") {
+					if strings.HasPrefix(line, `data: {"type":"keepalive"`) { // only within a client's search for tools
+						continue
+					} else if strings.HasPrefix(line, "data: {") {
 						add(c.event, line[len("data: "):])
 					} else if line[0] == '{' {
 						add(c.whole, line)

@@ -1,0 +1,63 @@
+package openai
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+// This file tells a tool that a request only offers from one that it depends on.
+//
+// Agents offer some tools by default that no link can provide: those that a provider hosts, and free text that is held to
+// a grammar. No model has to use what it is only offered, so a hosted tool is dropped, and a grammar is only described.
+// But a request depends on a tool if it has no other, or if its tool_choice demands it. Its client would take the model's
+// own text for the results of a search, or for text that fits the grammar. So such a request is refused.
+
+// offeredTools has the starts of the types of the hosted tools that may be offered. A hosted search for tools is needless,
+// since the model gets every function at once.
+var offeredTools = []string{"web_search", "tool_search", "image_generation"}
+
+const noHostedTools = "A link has no hosted tools. Describe the tool as a function, and run it yourself"
+
+// A droppedTool is the first of offeredTools in a request.
+type droppedTool struct{ kind, path string }
+
+// dropOffered reads a tool of the given type if that is one of offeredTools, and reports whether it was.
+func (q *Request) dropOffered(r *Reader, kind string) bool {
+	i := slices.IndexFunc(offeredTools, func(start string) bool { return strings.HasPrefix(kind, start) })
+	if i < 0 {
+		return false
+	}
+	r.ignore()
+	if q.dropped.kind == "" {
+		q.dropped.kind = offeredTools[i]
+		q.dropped.path, _ = r.path()
+	}
+	return true
+}
+
+// checkOffered returns an error if the request depends on a tool that it may only offer.
+func (q *Request) checkOffered() error {
+	p := &q.prompt
+	if p.toolChoice == "none" {
+		return nil
+	}
+	if kind := q.dropped.kind; kind != "" {
+		if len(p.tools) == 0 || bytes.HasPrefix(p.forcedTool, []byte(kind)) && !slices.ContainsFunc(p.tools, p.isForced) {
+			// An agent passes these words to its model, as the result of its own tool for searching.
+			return &Error{Status: 400, Code: "unsupported_value", Param: q.dropped.path, Message: "The request depends on the tool " +
+				kind + ", which this server cannot run: a link has no hosted tools, and no way out to the web. Nothing was searched or " +
+				"made, and trying again will not help. Go on without that tool, or describe it as a function and run it yourself."}
+		}
+	}
+	for _, d := range p.tools {
+		if d.hasGrammar && (len(p.tools) == 1 && q.dropped.kind == "" || p.isForced(d)) {
+			return errGrammar
+		}
+	}
+	return nil
+}
+
+var errGrammar = &Error{Status: 400, Code: "unsupported_value", Param: "tools", Message: "The request depends on a custom tool's grammar, " +
+	"but a link cannot hold a model to one. Leave out the tool's format, describe the grammar instead, and check the input yourself. " +
+	"Or use a function with a strict schema."}
