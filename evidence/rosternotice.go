@@ -9,7 +9,7 @@ import (
 )
 
 // A RosterNotice is how the office tells a site's checkers of the roster that lists the site. Without it they would take
-// a failover to another site for a bypass. The replicas keep only the latest.
+// a failover to another site for a bypass. The replicas keep only the latest, and list it in each [Testimony].
 type RosterNotice struct {
 	Roster Roster
 	wire.Signed

@@ -80,7 +80,7 @@ func (c verifyCmd) verifySites(in *bufio.Reader) error {
 	if err := c.checkRead(in, err); err != nil {
 		return err
 	} else if d == nil {
-		return c.showSnapshot(s)
+		return c.showSnapshot(s, roster)
 	}
 	j := d.Judge(roster)
 	if err := c.showSites(d, j); err != nil || j.Overall == standing.Compliant {
@@ -89,12 +89,16 @@ func (c verifyCmd) verifySites(in *bufio.Reader) error {
 	return gradeError(j.Grade)
 }
 
-func (c verifyCmd) showSnapshot(s *register.Snapshot) error {
+func (c verifyCmd) showSnapshot(s *register.Snapshot, trusted evidence.Roster) error {
 	if c.Report != "" || c.JSON {
 		return fmt.Errorf("--report and --json are for a dossier, and %s is only a snapshot", c.File)
 	}
-	fmt.Printf("SNAPSHOT: the office signed these checkpoints on %s UTC, as %s. They show no verdict.\n",
-		s.Made.Format(time.DateTime), s.Root())
+	signer := "the office"
+	if len(trusted) > len(s.Roster) && trusted.Latest().Office != s.Roster.Latest().Office { // With no testimony, nothing dates it.
+		signer = "somebody with the office's replaced key"
+	}
+	fmt.Printf("SNAPSHOT: %s signed these checkpoints on %s UTC, as %s. They show no verdict.\n",
+		signer, s.Made.Format(time.DateTime), s.Root())
 	for i, site := range s.Roster.Latest().Sites {
 		if signed := s.Sites[i].Cosignatures; len(signed) > 0 {
 			fmt.Printf("%s  epoch %d  %s\n", site.Name, signed[0].Epoch, signed[0].LogRoot)

@@ -320,6 +320,7 @@ func (c rosterEnactCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%w: send the operator your %s, to propose again", err, path)
 		}
 		fmt.Printf("%s has this edition already.\n", path)
+		c.announceKey(ctx, roster)
 		return nil
 	}
 	if err := roster.CheckNext(&e); err != nil {
@@ -353,7 +354,20 @@ func (c rosterEnactCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Wrote %s, whose identity is %s. Send the operator a copy.\n", path, next.ID())
+	c.announceKey(ctx, next)
 	return nil
+}
+
+// announceKey tells every site if the latest edition replaces the office's key. Only then do the old key's new dossiers fail.
+func (c rosterEnactCmd) announceKey(ctx context.Context, roster evidence.Roster) {
+	if n := len(roster); n < 2 || roster[n-1].Office == roster[n-2].Office {
+		return
+	}
+	untold := register.Tell(ctx, ClientFlags{Dir: c.Dir}.registerConfig(slog.New(slog.DiscardHandler), nil), roster)
+	if len(untold) > 0 {
+		fmt.Printf("The replicas of %s have not heard of the new key, so the old one can still sign for their evidence. "+
+			"Run this again, or let the register run.\n", evidence.ListNames(untold))
+	}
 }
 
 type rosterCheckCmd struct {

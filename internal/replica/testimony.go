@@ -67,6 +67,9 @@ func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Fact
 			return err
 		}
 	}
+	if _, err := send(s.Roster, new(pb.Cursor)); err != nil { // It dates the key that signs a dossier of many sites.
+		return err
+	}
 	s.self.Sign(t)
 	return toStatus(out.Send(&pb.Facts{Facts: [][]byte{wire.Marshal(withoutFacts(t))}}))
 }

@@ -9,7 +9,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Each amendment cost in proportion to all before it (open in part)](amendments-got-ever-dearer.md)
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [A roster took a new key that its party did not hold (partly open)](roster-takes-a-key-that-nobody-holds.md)
 - [A lying replica can hide a second genesis](liar-hides-a-second-genesis.md)
 - [Reading a short period verifies every finding](short-period-reads-every-finding.md)
 
@@ -89,6 +88,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One lying replica with a tap's replaced key convicted the operator](replaced-key-frames-the-operator.md)
 - [Clients passed new answers under a tap's key that had been replaced](replaced-key-passes-for-new-answers.md)
 - [A replaced key still signed dossiers for the office](replaced-key-signs-dossiers.md)
+- [A roster took a new key that its party did not hold](roster-takes-a-key-that-nobody-holds.md)
 - [A replica that was replaced stopped before the others had the amendment](replaced-replica-took-its-amendment-with-it.md)
 - [Once a vault had been retired, a replica on an empty disk could not start](replica-panics-after-a-retired-vault.md)
 - [After an amendment had retired every tap, a gateway or a vault that restarted stopped the old links](restart-admits-no-retiring-tap.md)

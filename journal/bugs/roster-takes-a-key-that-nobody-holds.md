@@ -1,4 +1,4 @@
-# A roster took a new key that its party did not hold (partly open)
+# A roster took a new key that its party did not hold
 
 **Found by** an independent reading of the roster's commands.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `propose` takes an operator's key only if `keys new --replacing` made it, or its secret lies beside it. `enact` refuses an office's key other than the one that `keys new --replacing` last made. Both refuse a key that the roster has had.
 
-**What is left.** An office that made its key without `--replacing`, as the released guide allowed, has nothing to compare with, and must read the key that `enact` prints.
+At first, an office that had made its key without `--replacing`, as the released guide allowed, had nothing to compare with. It must now name the new secret key with `--new-key`, and `enact` otherwise refuses.
 
-**Test.** `TestARosterTakesNoKeyThatItsPartyDidNotMake`, in `test/sites`.
+**Test.** `TestARosterTakesNoKeyThatItsPartyDidNotMake` and `TestAnOfficeThatHasMadeNoNewKeyEnactsNone`, in `test/sites`.

@@ -30,6 +30,8 @@ type Dossier struct {
 	Replicas []string     // that testified
 	Signer   string       // who exported it
 	Sum      wire.Hash    // which the signer signed, and which fixes the whole content
+
+	Rosters []evidence.Roster // one for each of Replicas that had been given any
 }
 
 // A Span is a period as it was asked for: between two dates, either of which may be zero, or else the Last stretch.
@@ -277,7 +279,7 @@ func (t *testified) dossier(a *wire.Accord, span Span, counts []*evidence.Summar
 	if err != nil {
 		return nil, err
 	}
-	d := &Dossier{Span: span, Accord: a, Reading: reading, Signer: end.Signer, Sum: end.Sum}
+	d := &Dossier{Span: span, Accord: a, Reading: reading, Signer: end.Signer, Sum: end.Sum, Rosters: t.rosters}
 	for _, l := range t.listings {
 		d.Replicas = append(d.Replicas, l.replica)
 	}

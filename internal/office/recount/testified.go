@@ -23,6 +23,7 @@ import (
 type witnessed struct {
 	*evidence.Testimony
 	*listing
+	roster evidence.Roster // the latest that the replica had, or nil
 }
 
 // A factPool verifies each fact once, although every testimony lists it. It is safe for concurrent use.
@@ -30,7 +31,7 @@ type factPool struct{ verified sync.Map }
 
 // witness verifies a testimony and its facts, which are given in its order.
 func (p *factPool) witness(a *wire.Accord, t *evidence.Testimony, encoded [][]byte) (witnessed, error) {
-	w := witnessed{t, &listing{replica: t.Signer}}
+	w := witnessed{Testimony: t, listing: &listing{replica: t.Signer}}
 	if err := t.Verify(a); err != nil {
 		return w, err
 	}
@@ -55,6 +56,9 @@ func (p *factPool) witness(a *wire.Accord, t *evidence.Testimony, encoded [][]by
 			if next := t.Skip + uint64(len(w.epochs)); s.Epoch != next {
 				return w, fmt.Errorf("%s lacks the record of epoch %d, which the period needs", t.Signer, next)
 			}
+		}
+		if n, ok := f.(*evidence.RosterNotice); ok {
+			w.roster = n.Roster
 		}
 		w.observations.Add(f)
 		if ledger.IsIncident(f) {
@@ -85,6 +89,7 @@ type testified struct {
 	sealed   uint64 // the last epoch that a majority of them reach
 	archived uint64 // the last that two say is archived
 	listings []*listing
+	rosters  []evidence.Roster
 	hints    [][]hint // for each epoch after Skip
 }
 
@@ -116,6 +121,9 @@ func agree(a *wire.Accord, all []witnessed) (*testified, error) {
 			func(s *evidence.Watch) bool { return s.Epoch > t.sealed+1 })
 		w.epochs = slices.DeleteFunc(w.epochs, func(s evidence.Summary) bool { return s.Epoch > t.sealed })
 		t.listings = append(t.listings, w.listing)
+		if w.roster != nil {
+			t.rosters = append(t.rosters, w.roster)
+		}
 	}
 	t.hints = hintsIn(t.listings)
 	return t, nil

@@ -58,6 +58,9 @@ func (r *Register) WriteDossier(ctx context.Context, to io.Writer, span recount.
 	if err := errors.Join(append(errs, ctx.Err())...); err != nil {
 		return nil, err
 	}
+	if err := d.checkKeyInForce(d.Roster); err != nil {
+		return nil, fmt.Errorf("the dossier would not verify, since %w: export with the latest roster.toml and its key", err)
+	}
 	_, err := to.Write(d.Sign(office))
 	for i, f := range followers {
 		if err == nil && d.parts[i] != nil {
@@ -118,6 +121,9 @@ func (s *Snapshot) ReadDossier(from io.Reader) (*Dossier, error) {
 		}
 		d.parts[i] = part
 	}
+	if err := d.checkKeyInForce(s.trusted); err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
@@ -173,7 +179,7 @@ func (d *Dossier) Judge(trusted evidence.Roster) *Judgement {
 	}
 	if key := d.Roster.Latest().Office; key != roster.Latest().Office {
 		j.Cautions = append(j.Cautions, fmt.Sprintf("It is signed with the office's key of edition %d, which has been "+
-			"replaced. Whoever holds that old key may have chosen the period and the moment.", len(d.Roster)))
+			"replaced since. Its evidence is from before the sites' replicas heard of that.", len(d.Roster)))
 	}
 	return j
 }

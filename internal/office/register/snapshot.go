@@ -32,6 +32,8 @@ type Snapshot struct {
 	Made   time.Time
 	Span   *recount.Span // set if the sites' dossiers follow: see dossier.go
 	Sites  []Checkpoint  // one for each in the roster's latest edition
+
+	trusted evidence.Roster // with which it was read
 }
 
 // A Checkpoint is one site's part of a snapshot. It is zero if the register knows nothing of the site.
@@ -174,7 +176,7 @@ func ReadSnapshot(trusted evidence.Roster, from io.Reader) (*Snapshot, error) {
 	if err != nil || int64(len(body)) < length {
 		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	s, signature := new(Snapshot), make([]byte, ed25519.SignatureSize)
+	s, signature := &Snapshot{trusted: trusted}, make([]byte, ed25519.SignatureSize)
 	if err := canon.Decode(body, func(c *canon.Coder) { s.code(c); c.Fixed(signature) }); err != nil {
 		return nil, err
 	}
