@@ -106,3 +106,15 @@ func TestATapRefusesWhileItSeesNoSealButNotForAnOutage(t *testing.T) {
 		t.Errorf("after the seal: %v", err)
 	}
 }
+
+// Replicas that hide every seal could also say for ever that they are waiting.
+func TestATapServesWithoutASealForNoMoreThanThePatience(t *testing.T) {
+	check, size := sealCheck{patience: 20 * sealCheckInterval}, uint64(0)
+	check.add(&releasedLane{id: testLane, committed: func() uint64 { return size }})
+	for size = 1; check.err() == nil && size < 100; size++ {
+		check.round(t.Context(), publishedSeals{}, 5*sealCheckInterval)
+	}
+	if rounds := size - 1; rounds != 26 {
+		t.Errorf("it stopped in round %d", rounds)
+	}
+}

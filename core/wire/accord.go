@@ -83,6 +83,9 @@ type Policy struct {
 	// Overdue is how late a stage of the audit may be. A seal or openings that are later than this stop
 	// the operator's service. A draw or a verdict that is later than this is reported in an [evidence.Finding].
 	Overdue Duration `toml:"overdue"`
+	// Patience is for how much longer the links serve while the audit waits for an absent node, for the office's draws
+	// or for the checkers' engines. Zero means a day.
+	Patience Duration `toml:"patience,omitempty"`
 	// Grace is how long the replicas wait for the third checker's votes after an epoch's last verdict.
 	Grace Duration `toml:"grace"`
 	// ReceiptWindow is how long the replicas keep a finished epoch's records, so that receipts can be
@@ -223,6 +226,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 		want(d.Duration > 0, "policy.%s is missing, or is not a positive length of time", durationKeys[i])
 	}
 	want(p.GiveUp.Duration >= 0 && p.KeepFailed.Duration >= 0, "give_up and keep_failed must not be negative")
+	want(p.Patience.Duration >= 0, "patience must not be negative")
 	want(p.BudgetWindow.Duration >= 0 && p.CrashBudget >= 0, "budget_window and crash_budget must not be negative")
 	want(min(p.Hold, p.FollowUps) >= 0 && max(p.Hold, p.FollowUps) <= 1000, "hold and follow_ups must be 0 to 1000")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)

@@ -22,6 +22,7 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 		"hold":            &p.Hold,
 		"idle_bands":      &p.Compute.Idle.Bands,
 		"keep_failed":     (*int64)(&p.KeepFailed.Duration),
+		"patience":        (*int64)(&p.Patience.Duration),
 		"quiet_percent":   &p.Compute.QuietPercent,
 		"request_width":   &p.Compute.RequestWidth,
 		"serving_percent": &p.Compute.ServingPercent,

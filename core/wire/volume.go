@@ -16,9 +16,14 @@ import (
 // DeclaresVolume reports whether the samples grow with the traffic.
 func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
 
-// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Service
-// stops for an overdue seal well before an epoch gets that long.
+// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Only a wait for
+// one of the inspection's nodes keeps the links in service for longer.
 const maxSampleMultiple = 64
+
+// LongestSampled returns the length of an epoch up to which its samples grow in proportion.
+func (p Policy) LongestSampled() time.Duration {
+	return min(p.Epoch.Duration, math.MaxInt64/maxSampleMultiple) * maxSampleMultiple
+}
 
 // SampleCount returns how many samples the epoch gets: those of its answers, of its credit, and of its orders.
 func (s *Seal) SampleCount(a *Accord) int {

@@ -27,8 +27,8 @@ func (c *checker) followAttestations(ctx context.Context) {
 // attest keeps the checker's attestations true until ctx ends.
 //
 // The checker signs "able" as soon as a replayer offers a slot for the profile. It signs "not able" only after its
-// replayers have lacked the profile for longer than Policy.Overdue, so that a quick restart of an engine does not stop
-// the model. While no replayer is connected, it knows nothing about their engines, and leaves its attestations as they are.
+// replayers have lacked the profile for longer than Policy.Overdue, and then for the policy's whole patience. Until then the
+// model is served, and its samples wait. While no replayer is connected, it knows nothing about their engines, and leaves its attestations as they are.
 func (c *checker) attest(ctx context.Context) {
 	lackedSince := map[wire.Hash]time.Time{}
 	for sleep.Beat(ctx, attestEvery) {
@@ -43,7 +43,10 @@ func (c *checker) attest(ctx context.Context) {
 			if !lacks || lackedSince[profile].IsZero() {
 				lackedSince[profile] = time.Now()
 			}
-			unable := time.Since(lackedSince[profile]) > overdue
+			if able {
+				c.terms.end(lackOf(profile))
+			}
+			unable := time.Since(lackedSince[profile]) > overdue && c.patienceIsOver(profile)
 			last := known.Latest(profile, c.self.Name)
 			if able && !last.Able || unable && last.Able {
 				t := &wire.Attestation{Profile: profile, Version: last.Version + 1, Able: able}
@@ -59,6 +62,20 @@ func (c *checker) attest(ctx context.Context) {
 			c.submitAttestations(ctx, due)
 		}
 	}
+}
+
+// lackOf returns the name under which [termStarts] keeps since when a profile's engines are overdue. It is of an epoch that
+// is never archived.
+func lackOf(profile wire.Hash) blobID { return blobID{math.MaxUint64, profile} }
+
+// patienceIsOver begins the wait for a profile's engines, unless it has begun, and reports whether it is over. It goes by
+// the seals, so that neither a restart nor a wrong clock changes it.
+func (c *checker) patienceIsOver(profile wire.Hash) bool {
+	if c.self.Progress() == nil { // It has not heard which epoch is open.
+		return false
+	}
+	open := c.self.Epoch()
+	return evidence.Between(c.self.Accord(), c.terms.begin(lackOf(profile), open), open) >= c.self.Policy().LongestWait()
 }
 
 // submitAttestations makes one attempt to write attestations. If that fails, the next round of attest tries again.

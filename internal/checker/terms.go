@@ -20,7 +20,7 @@ const failingFile = "failing"
 
 // termStarts says, for each blob, in which epoch the checker first failed at it. The policy's term runs from then, or
 // an operator could use it up by revealing late. They are saved so that a checker which often restarts still gives up.
-// To lose them only makes a term start again.
+// To lose them only makes a term start again. The wait for a profile's engines is kept here too: see [lackOf].
 type termStarts struct {
 	mu      sync.Mutex
 	byBlob  map[blobID]termStart
@@ -61,6 +61,16 @@ func (t *termStarts) begin(id blobID, open uint64) uint64 {
 		t.unsaved.Store(true)
 	}
 	return t.byBlob[id].since
+}
+
+// end forgets a term.
+func (t *termStarts) end(id blobID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, begun := t.byBlob[id]; begun {
+		delete(t.byBlob, id)
+		t.unsaved.Store(true)
+	}
 }
 
 // start returns the epoch in which a blob's term began, if it has.

@@ -99,7 +99,7 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--vaults=3", "--policy=overdue=10s")
+		c := start(t, "--vaults=3", "--policy=overdue=10s", "--policy=patience=1s")
 		var broken [2]atomic.Bool
 		for n := range broken {
 			c.replaceReplayer(n, func(x *link.Exchange) bool { return broken[n].Load() && x.Model == "small" })
@@ -133,8 +133,8 @@ func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
 
 func TestCheckersWithdrawAttestationsByThePolicyInForce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := start(t, "--vaults=3", "--samples=4", "--epoch=3s", "--policy=overdue=10s")
-		c.AmendLater(c.SetPolicy("overdue=3h"))
+		c := start(t, "--vaults=3", "--samples=4", "--epoch=3s", "--policy=overdue=10s", "--policy=patience=1s")
+		c.AmendLater(c.SetPolicy("overdue=3h", "patience=3h"))
 		var broken atomic.Bool
 		for n := range 2 {
 			c.replaceReplayer(n, func(x *link.Exchange) bool { return broken.Load() && x.Model == "small" })

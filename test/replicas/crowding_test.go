@@ -12,7 +12,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestOneClientsLargeOpeningsKeepNoOtherClientOut(t *testing.T) {
@@ -92,7 +91,7 @@ func TestOneClientsLongAnswersKeepNoOtherClientOut(t *testing.T) {
 				broken = fmt.Errorf("a small request got status %d", a.Status)
 			}
 		}
-		knownbug.Shows(t, broken, "status 503")
+		c.must(broken)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -57,18 +56,6 @@ func TestAnAmendmentEndsTheWaitForNodesThatAreGoneForGood(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLinksServeWithoutOneVaultAfterEveryNodeHasRestarted(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=5", "--policy=overdue=4s", "--policy=probe=1000h")
-		time.Sleep(3 * time.Second)
-		c.Kill(c.Names()...)
-		c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "vault-4" })...)
-		time.Sleep(15 * time.Second)
-		knownbug.Shows(t, c.Ready("replica-0"), "until they have heard from vault-4")
-	})
 }
 
 func TestThreeSoundReplicasStartThoughEveryLaneWasFenced(t *testing.T) {

@@ -3,7 +3,6 @@ package replicas
 import (
 	"bytes"
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
 func TestASourceThatWithholdsWhatItListsKeepsNoCrashedReplicaOut(t *testing.T) {
@@ -41,15 +39,3 @@ func TestASourceThatWithholdsWhatItListsKeepsNoCrashedReplicaOut(t *testing.T) {
 	})
 }
 
-func TestTheAuditGoesOnWithoutAnyOffice(t *testing.T) {
-	longUnderRace(t)
-	bubble.Test(t, func(t *testing.T) {
-		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--policy=overdue=5s")
-		c.Kill("office")
-		var broken error
-		if !bubble.Within(12*time.Second, func() bool { return c.Progress().Drawn > 1 }) {
-			broken = errors.New("nothing is drawn")
-		}
-		knownbug.Shows(t, broken, "nothing is drawn")
-	})
-}

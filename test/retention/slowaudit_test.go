@@ -2,6 +2,9 @@ package retention
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,11 +14,10 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	vaultrole "github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 )
 
-// The accord asks for more samples than these honest vaults can open.
-func TestLinksServeBesideAnAuditThatIsTooSlow(t *testing.T) {
+// The accord asks for more samples than these honest vaults can open. A cheat that drips its openings looks the same.
+func TestVaultsThatAreTooSlowLoseTheirServiceUntilTheyCatchUp(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, _ := startWithAnswers(t, "--vaults=3", "--samples=12")
 		slow := vaultrole.Options{Reveal: func(ctx context.Context, ch vaultrole.Challenge, o *link.Opening) *link.Opening {
@@ -29,6 +31,36 @@ func TestLinksServeBesideAnAuditThatIsTooSlow(t *testing.T) {
 		}
 		c.Restart("vault", "office")
 		time.Sleep(9 * time.Second)
-		knownbug.Shows(t, c.Ready("replica-0"), "are overdue")
+		if err := c.Ready("replica-0"); !strings.Contains(fmt.Sprint(err), "are overdue") || c.Post("tap-0", greeting).Whole() {
+			t.Errorf("the link serves, and a replica says %v", err)
+		}
+		c.WaitAnswer("tap-0", greeting)
 	})
+}
+
+// After a power cut the seal waits for a checker, which is an excuse. It excuses nothing else.
+func TestAnAbsentCheckerDoesNotExcuseWithheldOpenings(t *testing.T) {
+	for name, withheld := range map[string]bool{"withheld": true, "handed in": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, answers := startWithAnswers(t)
+				c.Kill(c.Names()...)
+				c.Restart("replica", "tap", "gateway", "vault", "replayer", "checker-0", "checker-1")
+				time.Sleep(3 * time.Second)
+				if withheld {
+					failReads(c, syscall.EIO, "vault")
+				}
+				c.Restart("office")
+				time.Sleep(6 * deadline)
+				if c.Post("tap-0", greeting).Whole() == withheld {
+					t.Errorf("a replica says %v", c.Ready("replica-0"))
+				}
+				failReads(c, nil, "vault")
+				answers = append(answers, c.WaitAnswer("tap-0", greeting))
+				c.Restart("checker-2")
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
 }

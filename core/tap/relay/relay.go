@@ -2,7 +2,7 @@
 // reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
 // docs/internals/promises.md). The relay:
 //
-//   - follows the audit, by asking every replica on its own schedule (relay.go, duty.go, room.go);
+//   - follows the audit, by asking every replica on its own schedule (relay.go, duty.go, room.go, extension.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
 //   - hands the vaults back what the gateways have said is stored (stored.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
@@ -78,6 +78,8 @@ type reply struct {
 	*pb.StandByReply
 	asked   time.Time
 	offered uint64 // the last epoch that the standby offered
+
+	extension *wire.Extension // verified, or nil
 }
 
 // New returns a relay that does nothing until Run is called.
@@ -146,7 +148,7 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 		// from a tap that is in touch with a majority.
 		if err == nil && answer.Progress.GetAmendments() <= r.self.Accord().AmendmentCount() {
 			r.update(func() {
-				r.learn(replica, reply{answer, asked, standby.Offered})
+				r.learn(replica, reply{StandByReply: answer, asked: asked, offered: standby.Offered})
 				calm = r.duty.excused || answer.Progress.GetDrawn() <= answer.Progress.GetSettled()
 			})
 			known = proto.CloneOf(cmp.Or(answer.Progress, new(pb.Progress)))
@@ -256,6 +258,7 @@ func (r *Relay) agreed(known uint64, value func(reply) uint64) uint64 {
 // operator miss a reveal: vaults prune an epoch when told that it is settled, and drop an opening when told that it is
 // recorded. The caller holds r.mu.
 func (r *Relay) learn(replica string, latest reply) {
+	latest.extension = r.verifyExtension(replica, latest.Extension)
 	r.replies[replica] = latest
 	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
 		return r.agreed(known, func(a reply) uint64 { return field(a.Progress) })
@@ -363,6 +366,9 @@ func (r *Relay) watch(ctx context.Context) {
 		limit := r.self.Policy().Overdue.Duration
 		r.mu.Lock()
 		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= wire.StandbyWithin })
+		if r.majority(r.extends) { // The replicas may be unable to record openings, and stop service themselves if they can.
+			r.recorded = time.Now()
+		}
 		_, stuck := r.waiting(limit + r.timeToPost())
 		stuck = stuck && time.Since(r.recorded) > limit
 		switch {

@@ -302,7 +302,7 @@ func TestATapTakesNoOpeningBeforeAMajorityHasHeardItsOffer(t *testing.T) {
 	e, tap := newExample(c.Accord), New(c.Self("tap-0"))
 	tap.draws[1] = e.draw
 	hear := func(replica string, offered uint64) {
-		tap.learn(replica, reply{&pb.StandByReply{Progress: &pb.Progress{Drawn: 1}}, time.Now().Add(time.Hour), offered})
+		tap.learn(replica, reply{&pb.StandByReply{Progress: &pb.Progress{Drawn: 1}}, time.Now().Add(time.Hour), offered, nil})
 	}
 	hear("replica-0", 1)
 	for offered := range uint64(2) {

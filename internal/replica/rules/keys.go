@@ -154,6 +154,9 @@ var (
 	lengths    = byEpoch(own+"length/", timestamp)
 	expiredKey = key[uint64]{own + "expired", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
 
+	// extended/EPOCH holds the age up to which a wait for absent nodes has kept the epoch in service.
+	extendedTo = byEpoch(own+"extended/", timestamp)
+
 	// attended/EPOCH holds for how much of that length this replica knows an office to have been up.
 	attended = byEpoch(own+"attended/", timestamp)
 

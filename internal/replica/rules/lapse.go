@@ -222,6 +222,13 @@ func (w *Stopwatch) hasSteadyTap(epoch uint64, now time.Duration) bool {
 	return false
 }
 
+// OpeningIsHeld reports whether some tap has lately held an unrecorded opening of the oldest unsettled epoch.
+func (w *Stopwatch) OpeningIsHeld(now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.openingWaits(w.settled+1, now)
+}
+
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.
 func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	for _, call := range w.taps {

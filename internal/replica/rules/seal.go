@@ -34,7 +34,7 @@ import (
 // SealSlack is how long taking a cut or publishing a seal may take without adding to an epoch's length.
 const SealSlack = time.Second
 
-// ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends.
+// ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends, unless they extend it (extension.go).
 // Without it, an operator who could stall the sealing could serve without being audited.
 func ServiceLimit(p wire.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
 
@@ -175,7 +175,7 @@ func (s State) BeginReport(age, previousAge time.Duration) *wire.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
 	report := &wire.HeadReport{
 		Epoch: epoch, Previous: s.Accord.ID(), UnixMilli: uint64(s.Wall.UnixMilli()),
-		Length: min(age, ServiceLimit(s.policy(epoch))), // nothing was served beyond the limit
+		Length: min(age, s.ServiceLimitOf(epoch)), // nothing was served beyond the limit
 	}
 	if previous != nil {
 		report.Previous = previous.Root()
@@ -257,10 +257,13 @@ func (s State) checkSeal(seal *wire.Seal) error {
 // For example, epoch 5 is cut after 60 s, so its Length is 60 s, but its seal commits only 20 s later. Then
 // previousAge is 80 s, and 20 s are added to the Length of epoch 6.
 func (s State) servedAfterCut(previous *wire.Seal, previousAge time.Duration) time.Duration {
+	if extended := s.timeOf(extendedTo.at(previous.Epoch)); extended > 0 { // A restart forgets previousAge, but not this.
+		previousAge = max(previousAge, extended-s.policy(previous.Epoch).Overdue.Duration)
+	}
 	if previousAge-previous.Length <= SealSlack {
 		return 0
 	}
-	return max(0, min(previousAge, ServiceLimit(s.policy(previous.Epoch)))-previous.Length)
+	return max(0, min(previousAge, s.ServiceLimitOf(previous.Epoch))-previous.Length)
 }
 
 // DueAfter returns the age at which the open epoch is to be sealed: its usual length, unless ended lanes crowd it.

@@ -34,6 +34,13 @@ func (t *trail) add(s State, now time.Duration, sights map[string]Sight) {
 		}
 	}
 	*t = append(*t, look{epoch, now, sights})
+	if n := len(*t); n >= 4*trailLength { // The epoch has been extended, and was cut either on time or lately.
+		kept := (*t)[:trailLength]
+		for i := trailLength; i < n-trailLength; i += 2 {
+			kept = append(kept, (*t)[i])
+		}
+		*t = append(kept, (*t)[n-trailLength:]...)
+	}
 }
 
 // bound narrows a placement to the moments at which the lanes can have reached an epoch's seal, and forgets the epoch.

@@ -31,7 +31,7 @@ func encodeSchedule(number func(field string) uint64) []byte {
 		"request_", "compute.request_", "serving_", "compute.serving_", "engine_", "compute.engine_")
 	for _, key := range []string{
 		"budget_window", "crash_budget", "engine_percent", "follow_ups", "give_up", "headroom", "hold", "idle_bands",
-		"keep_failed", "quiet_percent", "rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8",
+		"keep_failed", "patience", "quiet_percent", "rate_bf16", "rate_fp16", "rate_fp32", "rate_fp4", "rate_fp8",
 		"request_width", "serving_percent", "volume_samples",
 	} {
 		if value := number(inFile.Replace(key)); value != 0 {

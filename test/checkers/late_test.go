@@ -1,0 +1,71 @@
+package checkers
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// stopTwoEngines has two checkers' engines fail at everything, until the result is called.
+func (c *testCluster) stopTwoEngines() (mend func()) {
+	var down atomic.Bool
+	for n := range 2 {
+		c.replaceReplayer(n, func(*link.Exchange) bool { return down.Load() })
+	}
+	c.WaitReady("checker")
+	down.Store(true)
+	return func() { down.Store(false) }
+}
+
+func TestLinksServeWhileTwoCheckersEnginesAreDown(t *testing.T) {
+	for name, cheats := range map[string]bool{"an honest operator": false, "a cheat": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--vaults=3", "--samples=2", "--epoch=1s", "--policy=overdue=3s", "--policy=probe=1000h")
+				mend := c.stopTwoEngines()
+				if cheats {
+					c.RestartWith("gateway", "--cheat=other-model=1")
+					c.WaitAnswer("tap-0", askFor("nano"))
+				}
+				stop := c.StartLoad(bubble.Load{Rate: 2})
+				c.WaitSealed(c.Progress().Sealed + 25)
+				c.WaitSealed(c.Progress().Sealed + 25)
+				if failed := stop().Failed(); len(failed) > 0 {
+					t.Errorf("%d requests failed, the first with %s", len(failed), failed[0].Response)
+				}
+				if s := c.Standing(); s.Overall != standing.ComplianceUnconfirmed || s.Claims.Answers.State != standing.Unconfirmed {
+					t.Errorf("meanwhile the standing is %v, and the answers are %v", s.Overall, s.Claims.Answers.State)
+				}
+				mend()
+				sum, want := c.Settle(), 0
+				if cheats {
+					want = sum.Challenges
+				}
+				if sum.Challenges < 90 || sum.Mismatch != want || sum.Match != sum.Challenges-want {
+					t.Errorf("the audit found %+v", sum)
+				}
+			})
+		})
+	}
+}
+
+func TestRestartsOfTheCheckersDoNotRenewTheirPatience(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=2", "--epoch=1s", "--policy=overdue=2s", "--policy=patience=20s", "--policy=probe=1000h")
+		mend := c.stopTwoEngines()
+		for i := range 4 {
+			if a := c.Post("tap-0", askFor("nano")); a.Whole() == (i == 3) || i == 3 && !strings.Contains(string(a.Response), "model_not_attested") {
+				t.Fatalf("after %d restarts, a request got %d", i, a.Status)
+			}
+			c.Restart("checker")
+			time.Sleep(10 * time.Second)
+		}
+		mend()
+		c.WaitAnswer("tap-0", askFor("nano"))
+	})
+}
