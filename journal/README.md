@@ -104,6 +104,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [pledges](pledges.md) | How can nodes that were cut off show that nothing was sealed? | No replica cosigns a seal until one of them holds its pledge |
 | [kept-lanes](kept-lanes.md) | May a seal close a lane while a replica is absent? | Not for a day, unless the link is over its restart budget |
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
+| [serving-while-late](serving-while-late.md) | May the links serve while a seal, a draw or a verdict waits for somebody else? | Yes, for up to a day, and the audit follows |
 | [sharing-room](sharing-room.md) | How is free space shared out, so that no one client fills it? | Nobody may hold more than a few times what it leaves free |
 | [full-replicas](full-replicas.md) | How does a full replica free its own disk, and outlive a failed write? | It refuses new work first, and writes again from memory |
 | [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs. **Replaced by [small-tap](small-tap.md)** |

@@ -21,4 +21,4 @@
 
 ## What is left
 
-An office can stop the service, once the vaults are full, and it cannot do so unseen: a finding says that the draw is late, though it [no longer names a party](timesheets.md#blame-and-one-outage). The operator chooses how long that takes by the size of its vaults. [The known issues](../docs/known-issues.md) say so. For an office that is down by accident, any machine with a copy of its key makes the same draws, from an empty disk: `TestTheOfficeKilledOrWipedMakesTheSameSingleDraw`.
+An office can stop the service, once the vaults are full or [the policy's patience](serving-while-late.md) is over, and it cannot do so unseen: a finding says that the draw is late, though it [no longer names a party](timesheets.md#blame-and-one-outage). The operator chooses how long that takes by the size of its vaults. [The limits](../docs/limits.md) say so. For an office that is down by accident, any machine with a copy of its key makes the same draws, from an empty disk: `TestTheOfficeKilledOrWipedMakesTheSameSingleDraw`.

@@ -439,6 +439,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One lying replica could spoil an exported bundle](liar-spoils-export.md)
 - [A liar's blobs of a later epoch stopped the links for good](liars-blobs-of-later-epochs.md)
 - [A liar's false bundles stopped the links for good](false-bundles-fill-the-reserve.md)
+- [One absent node, or the checkers' engines, stopped every link within 20 minutes](late-inspection-stops-the-links.md)
 - [An absent office made every link refuse long prompts](absent-office-refuses-long-prompts.md)
 - [A lying replica's false bundles stopped every link on nearly full disks](false-bundles-stop-the-links.md)
 - [One client's long prompts filled the replicas, and stopped every link](long-prompts-fill-the-replicas.md)

@@ -38,4 +38,3 @@ func TestASourceThatWithholdsWhatItListsKeepsNoCrashedReplicaOut(t *testing.T) {
 		}
 	})
 }
-
