@@ -130,6 +130,13 @@ func (in *Incident) Measurements() []Measurement {
 // Corroborated reports whether two replicas have measured the topic, of which at least one is honest.
 func (in *Incident) Corroborated() bool { return in.Signers() >= 2 }
 
+// IsOverBy reports whether the incident, once it has its date, can bear on no period that begins after an epoch. One that
+// has an exhibit always can: concealment counts for ever, and a later receipt may be added to it.
+func (in *Incident) IsOverBy(epoch uint64) bool {
+	later := func(m Measurement) bool { return m.Epoch > epoch }
+	return !in.Cause.NeedsExhibit() && !slices.ContainsFunc(in.Measurements(), later)
+}
+
 // Signers returns how many replicas have measured the topic.
 func (in *Incident) Signers() int { return len(firstOfEach(in.Measurements(), figures[0])) }
 

@@ -88,15 +88,16 @@ func (c *Client) opening(ctx context.Context, reveal *wire.Reveal, limit uint32,
 // cursor for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []wire.Fact, cursor uint64, err error) {
-	all, err := c.IncidentsWhile(ctx, after, always)
+	all, err := c.IncidentsWhile(ctx, 0, after, always)
 	return all.Facts, all.Cursor, err
 }
 
 func always() bool { return true }
 
-// IncidentsWhile is like [Client.Incidents], but stops after any page at which more returns false.
-func (c *Client) IncidentsWhile(ctx context.Context, after uint64, more func() bool) (quorum.Page[wire.Fact], error) {
-	return c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, IsIncident, more)
+// IncidentsWhile is like [Client.Incidents], but stops after any page at which more returns false. It leaves out the
+// dated incidents that were over by the epoch skip: see [evidence.Incident.IsOverBy].
+func (c *Client) IncidentsWhile(ctx context.Context, skip, after uint64, more func() bool) (quorum.Page[wire.Fact], error) {
+	return c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{Skip: skip}, after, IsIncident, more)
 }
 
 // IsIncident reports whether a fact is of a kind that [Client.Incidents] lists.

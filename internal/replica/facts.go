@@ -57,7 +57,9 @@ func (m *measurer) trySaving(ctx context.Context, state rules.State) error {
 
 func (s *service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.evidenceOf(1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
-		return s.page(state, req.After, rules.State.IncidentsPage), nil
+		return s.page(state, req.After, func(state rules.State, after uint64, limit int) ([][]byte, uint64) {
+			return state.IncidentsPageAfter(req.Skip, after, limit)
+		}), nil
 	})
 }
 

@@ -10,7 +10,7 @@ These are among [the known issues](../../docs/known-issues.md).
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A lying replica can hide a second genesis](liar-hides-a-second-genesis.md)
-- [Reading a short period verifies every finding](short-period-reads-every-finding.md)
+- [Reading a short period verified every finding (open for dossiers)](short-period-reads-every-finding.md)
 
 ## Not bugs, but limits
 

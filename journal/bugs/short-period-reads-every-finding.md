@@ -1,15 +1,24 @@
-# Reading a short period verifies every finding
+# Reading a short period verified every finding (open for dossiers)
 
-This bug is open. It costs time, and gives no wrong answer.
+It cost time, and gave no wrong answer.
 
 **Found by** a review of what the documents called limits.
 
-**How it shows.** A reading of the last second verified an outage of many epochs before.
+**How it showed.** A reading of the last second verified an outage of many epochs before.
 
-**Cause.** Replicas list incidents from a cursor, and not by period.
+**Cause.** Replicas listed incidents from a cursor, and not by period.
 
-**The attempt.** We had the coverage claim leave out findings that are dated before its period, as it must if they are not read. Three tests in `standing` failed, two with false greens: `TestAConcealmentCannotBeDatedBeforeTheInspectionBegan` and `TestABypassThatMayStillGoOnKeepsLaterPeriodsFromHolding`.
+**The first attempt** left out every finding that is dated before the period. Three tests in `standing` failed, two with false greens, since the rules for earlier bypasses and receipts read old findings.
 
-Skipping only old outages was not built. The rules for earlier bypasses and for restarts read old findings of other kinds too, so each would need a summary that a liar cannot falsify.
+**Fix.** The reader names the last epoch that it skips. Replicas leave out an incident that has its date, was measured only up to that epoch, and needs no exhibit. So concealment, bypasses and missing receipts are always listed, and those are rare. The reader lists everything after all in two cases:
 
-**Test.** `TestAShortPeriodIsReadWithoutOldOutages` is expected to fail.
+| Case | Why |
+|---|---|
+| There has been a bypass | Any later outage shows that its tap has a new lane |
+| An old incident has no date | A liar may have listed it without its certificate, to raise a doubt |
+
+So a liar can make a reading as slow as it was, and can change nothing in it. It cannot hide an incident either, since honest replicas list every one that is undated or recent.
+
+**What is left.** A dossier still has every finding. Whoever verifies it cannot ask again, so a liar's testimony could leave it unconfirmed. And a replica still parses each incident for a reader's first listing.
+
+**Test.** `TestAShortPeriodIsReadWithoutOldOutages` and `TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod`, in `internal/office/recount`.

@@ -66,3 +66,10 @@ func Doctor(t *testing.T, self *node.Self, file []byte, change func(*DossierPart
 	out.write(wire.Marshal(&end))
 	return doctored.Bytes()
 }
+
+// WithListed returns a reading as it would be had one more replica listed some incidents.
+func WithListed(last *Reading, incidents []wire.Fact) *Reading {
+	next := *last
+	next.deriveFindings(last, []*listing{{replica: "replica-0", incidents: incidents}}, 3)
+	return &next
+}

@@ -1,12 +1,17 @@
 package recount_test
 
 import (
-	"errors"
+	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/support/knownbug"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -25,11 +30,39 @@ func TestAShortPeriodIsReadWithoutOldOutages(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, f := range reading.Findings {
-			if f.Subject == "tap-0" && f.Number() == 1 {
-				err = errors.New("it verified the first lane's outage")
-			}
+		isOutage := func(f *evidence.Finding) bool { return f.Subject == "tap-0" && f.Number() == 1 }
+		if slices.ContainsFunc(reading.Findings, isOutage) {
+			t.Error("it verified the first lane's outage")
 		}
-		knownbug.Shows(t, err, "first lane's outage")
+		reading, err = c.Reader().Earlier(t.Context(), reading, math.MaxUint64)
+		if err != nil || !slices.ContainsFunc(reading.Findings, isOutage) {
+			t.Errorf("the earlier epochs came without their outage: %v", err)
+		}
+	})
+}
+
+// A liar lists an old outage without the certificate of its date, which the honest replicas leave out too.
+func TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, append(smallCluster, "--epoch=5s", "--policy=probe=1000h")...)
+		c.Chat(1)
+		c.Kill("tap-0")
+		time.Sleep(12 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(40 * time.Second)
+		reader := c.Reader()
+		reading, err := reader.Period(t.Context(), time.Now().Add(-time.Second), time.Time{})
+		all, _, listErr := ledger.New(c.Self("office-0")).Incidents(t.Context(), 0)
+		if err != nil || listErr != nil {
+			t.Fatal(err, listErr)
+		}
+		lied := recount.WithListed(reading, slices.DeleteFunc(all, func(f wire.Fact) bool { return evidence.IncidentOf(f) == nil }))
+		inDoubt := func(r *recount.Reading) bool {
+			return strings.Contains(r.Standing(c.Accord(), time.Now().Add(-time.Second), "").Claims.Coverage.Because, "its date")
+		}
+		if !inDoubt(lied) || inDoubt(next(t, reader, lied)) {
+			t.Error("the lie should raise a doubt, which the reader then clears")
+		}
 	})
 }

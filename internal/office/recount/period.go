@@ -3,6 +3,7 @@ package recount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,9 +37,6 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		if err := r.listIncidents(ctx, 0, l, new(relisting)); err != nil {
-			return err
-		}
 		l.archived, err = r.ledger.Pinned(l.replica).LastArchived(ctx)
 		return err
 	})
@@ -47,8 +45,6 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	}
 	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
 	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived
-	dropUnvouched(r.self.Accord(), r.vouching, listings)
-	start.deriveFindings(new(Reading), listings, r.quorum())
 
 	// Guess from the policy how many epochs the period has, and double that until the timesheets reach back far enough.
 	omitted := r.omission(ctx, to, archived)
@@ -77,9 +73,29 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 			start.Range.Through = max(period.Last, 1)
 		}
 		start.Range.Skip = min(verdicts, max(archived, 1)) - 1
+		start.unlisted = start.Range.Skip
 		return start, nil
 	}
 	return nil, err
+}
+
+// needsOldIncidents reports whether the reading leaves out incidents that its standing may depend on after all:
+//
+//   - After a bypass, it matters whether the tap has had a later lane, which any old outage may show.
+//   - An old incident with no date may only lack a certificate that was left out, as when a liar has listed it.
+func (r *Reading) needsOldIncidents() bool {
+	bypass := func(f *evidence.Finding) bool {
+		return f.Cause == evidence.Bypassed || f.Cause == evidence.BypassUnproven
+	}
+	old := func(f *evidence.Finding) bool { return f.Epoch <= r.unlisted }
+	return r.unlisted > 0 && (slices.ContainsFunc(r.Findings, bypass) || slices.ContainsFunc(r.undated, old))
+}
+
+// withOldIncidents returns a copy of the reading, after which the next has every incident.
+func (r *Reading) withOldIncidents() *Reading {
+	all := *r
+	all.unlisted, all.cursors = 0, nil
+	return &all
 }
 
 // leastOmission is the fewest epochs that are worth omitting.
@@ -135,8 +151,15 @@ func (r *Reader) afterNextReports(ctx context.Context, o evidence.Omission) evid
 	return evidence.Omission{}
 }
 
+var errOldIncidents = errors.New("the findings of earlier epochs cannot all be read yet")
+
 // Earlier returns a copy of a reading with up to n more of the epochs before it. Any that it cannot verify are holes.
 func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Reading, err error) {
+	if last.unlisted > 0 && n > 0 {
+		if last, err = r.next(ctx, last.withOldIncidents()); err != nil || last.Trouble != nil {
+			return nil, cmp.Or(err, errOldIncidents)
+		}
+	}
 	r = r.verifyingOnce()
 	next := *last
 	next.Range.Skip -= min(n, last.Range.Skip)

@@ -55,6 +55,7 @@ type Reading struct {
 	mending   mending
 	incidents evidence.Incidents
 	undated   []*evidence.Finding
+	unlisted  uint64            // Findings may lack the incidents that were over by this epoch, which is at most Range.Skip
 	scarce    map[string]bool   // the keys of those incidents and exhibits that a majority of replicas may lack
 	cursors   map[string]uint64 // for each replica, where the next listing of incidents resumes
 }
@@ -157,6 +158,9 @@ func (r *Reader) askMajority(ctx context.Context, list func(context.Context, *li
 // Trouble set.
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	next, err := r.next(ctx, last)
+	if err == nil && next.needsOldIncidents() {
+		next, err = r.next(ctx, next.withOldIncidents())
+	}
 	// A reading is as old as its listings. One that had much to verify is followed at once by another, which has little.
 	for range 2 {
 		if err != nil || !last.Complete.IsZero() || next.Trouble != nil || time.Since(next.Read) < StaleAfter/2 {
@@ -169,9 +173,9 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	return next, err
 }
 
-// listIncidents lists one replica's incidents and statements after a cursor.
-func (r *Reader) listIncidents(ctx context.Context, cursor uint64, l *listing, all *relisting) error {
-	listed, err := r.ledger.Pinned(l.replica).IncidentsWhile(ctx, cursor, all.mustGoOn)
+// listIncidents lists one replica's incidents and statements since a reading.
+func (r *Reader) listIncidents(ctx context.Context, last *Reading, l *listing, all *relisting) error {
+	listed, err := r.ledger.Pinned(l.replica).IncidentsWhile(ctx, last.unlisted, last.cursors[l.replica], all.mustGoOn)
 	l.incidents, l.cursor, l.whole = listed.Facts, listed.Cursor, listed.Last
 	r.cache.noteLate(l)
 	return err
@@ -179,7 +183,7 @@ func (r *Reader) listIncidents(ctx context.Context, cursor uint64, l *listing, a
 
 // listNews lists the incidents and the epochs that may have changed at one replica since a reading.
 func (r *Reader) listNews(ctx context.Context, last *Reading, l *listing, all *relisting) (err error) {
-	if err := r.listIncidents(ctx, last.cursors[l.replica], l, all); err != nil {
+	if err := r.listIncidents(ctx, last, l, all); err != nil {
 		return err
 	}
 	replica, final := r.ledger.Pinned(l.replica), last.Range.Skip+uint64(last.Archived)
@@ -230,7 +234,7 @@ func (r *Reader) next(ctx context.Context, last *Reading) (*Reading, error) {
 	}
 	next := &Reading{
 		Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived,
-		holes: last.holes, mending: last.mending,
+		holes: last.holes, mending: last.mending, unlisted: last.unlisted,
 	}
 	var links [][]quorum.Link
 	for _, l := range listings {

@@ -28,9 +28,14 @@ func isIncident(key string) bool {
 // IncidentsPage is like [State.SavedPage], for the measurements, exhibits, dates and cases. It also has the votes that
 // came too late for their epoch's bundle, since those can give a finding too.
 func (s State) IncidentsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.IncidentsPageAfter(0, after, limit)
+}
+
+// IncidentsPageAfter is like [State.IncidentsPage], but leaves out the dated incidents that were over by an epoch.
+func (s State) IncidentsPageAfter(epoch, after uint64, limit int) (page [][]byte, cursor uint64) {
 	archived := s.LastArchived()
 	return s.page(after, limit, func(e kv.Entry) bool {
-		return isIncident(e.Key) || caseFacts.contains(e.Key) ||
+		return isIncident(e.Key) && !s.isOverBy(e, epoch) || caseFacts.contains(e.Key) ||
 			drawnEpochs.contains(e.Key) && drawnEpochs.numberIn(e.Key) <= archived && strings.Contains(e.Key, "/vote/")
 	})
 }
