@@ -14,7 +14,14 @@ export function utf8(text) {
   return encoder.encode(text);
 }
 
-export const fromUTF8 = (bytes) => decoder.decode(bytes);
+/** Decodes text. Its error has words of its own, since each runtime's differ, and people read them. */
+export function fromUTF8(bytes) {
+  try {
+    return decoder.decode(bytes);
+  } catch (cause) {
+    throw new Error("some text is not valid UTF-8", { cause });
+  }
+}
 
 export const hex = (bytes) => Array.from(bytes, (b) => b.toString(16).padStart(2, "0")).join("");
 

@@ -402,14 +402,22 @@ func describeFollowUps(epochs []*evidence.Summary) string {
 	case 1:
 		return " One was a follow-up, which no share counts."
 	}
-	return fmt.Sprintf(" %d were follow-ups, which no share counts.", failed)
+	return " " + FormatNumber(failed) + " were follow-ups, which no share counts."
 }
 
 func countSamples(n uint64) string {
 	if n == 1 {
 		return "1 random sample"
 	}
-	return fmt.Sprintf("%d random samples", n)
+	return FormatNumber(n) + " random samples"
+}
+
+// FormatNumber writes a whole number with commas between its thousands.
+func FormatNumber(n uint64) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", FormatNumber(n/1000), n%1000)
 }
 
 // Due returns the prefix of epochs that a bound on bad output must cover.

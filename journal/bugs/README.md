@@ -787,6 +787,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The console, reports and the webhook
 
+- [Small faults of the console in a browser](small-faults-in-a-browser.md)
 - [A dossier gave a wrong count of the violations outside its period](dossier-undercounts-violations-outside.md)
 - [A failed download was repeated for ever, and a list with the focus went stale](live-page-repeats-a-download.md)
 - [The Back button flipped a decision, and typed text was lost](back-button-flips-a-decision.md)

@@ -119,7 +119,7 @@ func TestTheFormsRecordWhatTheInspectorMeant(t *testing.T) {
 	})
 	b.step("a note can be deleted", func(*testing.T) {
 		b.script(`$("a[href$=deletion]").click()`)
-		b.sees("It cannot be brought back")
+		b.sees("It cannot be brought back", "Rang them")
 		b.script(`$("#deletion-author").value = "Bo"`)
 		b.resubmit("deletion")
 		b.sees("Deleted the note")

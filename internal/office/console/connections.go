@@ -26,6 +26,9 @@ const (
 	maxStreams     = 8        // on one connection of HTTP/2
 )
 
+// writeTimeout is how long a response may take, or a dossier may make no progress.
+const writeTimeout = 2 * time.Minute
+
 // newServer returns the console's server.
 func newServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	open := &connections{most: maxConnections, held: map[net.Conn]connection{}}
@@ -34,7 +37,7 @@ func newServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	}
 	return &http.Server{
 		Handler: handler, ConnState: open.follow, MaxHeaderBytes: maxHeaderBytes, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		ReadTimeout: 10 * time.Second, WriteTimeout: 2 * time.Minute, IdleTimeout: time.Minute,
+		ReadTimeout: 10 * time.Second, WriteTimeout: writeTimeout, IdleTimeout: time.Minute,
 		ErrorLog: log.New(&serverLog{logger, rate.NewLimiter(rate.Every(10*time.Second), 5)}, "", 0),
 	}
 }

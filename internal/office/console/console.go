@@ -100,6 +100,8 @@ type console struct {
 	bundles  bundleCache
 	public   *publicLimits
 	sessions sessions
+
+	exporting atomic.Bool // a dossier is being made
 }
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
@@ -237,6 +239,7 @@ func (c *console) handler() http.Handler {
 			private.Handle("GET "+apiPrefix+route.api, c.api(route.view))
 		}
 	}
+	private.HandleFunc("GET /downloads/dossier", c.dossier)
 	c.formRoutes(private)
 
 	mux := c.guarded(private)

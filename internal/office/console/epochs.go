@@ -89,7 +89,14 @@ type EpochDetail struct {
 	Next      string                   `json:"next,omitempty"`
 	Listed    int                      `json:"listed"` // how many challenges pass the filter
 	Filter    string                   `json:"-"`      // the only verdict that is listed, or ""
+	Reserve   Reserve                  `json:"-"`      // the only follow-up that is listed, if it has a link
 	Following uint64                   `json:"-"`      // the next epoch, or 0 if it is not published
+}
+
+// A Reserve names one link's further samples of an earlier epoch.
+type Reserve struct {
+	Link  string
+	Epoch uint64
 }
 
 // Preceding returns the epoch before, or 0.
@@ -101,7 +108,7 @@ func (q *query) epoch() (any, error) {
 		return nil, err
 	}
 	d := EpochDetail{Epoch: newEpoch(summary), List: []Challenge{}, Began: q.snapshot.began(summary)}
-	d.Filter = q.FormValue("verdict")
+	d.Filter, d.Reserve = q.FormValue("verdict"), Reserve{q.FormValue("link"), q.number("follows_up", 0)}
 	if summary.Epoch < q.snapshot.Last() {
 		d.Following = summary.Epoch + 1
 	}
@@ -115,6 +122,9 @@ func (q *query) epoch() (any, error) {
 	}
 	var indexes []int
 	for i := range e.Challenges {
+		if s := e.samples[i]; d.Reserve.Link != "" && d.Reserve != (Reserve{s.Lane.Tap, s.FollowsUp}) {
+			continue
+		}
 		if d.Filter == "" || d.Filter == e.Challenges[i].Verdict().Outcome().String() {
 			indexes = append(indexes, i)
 		}

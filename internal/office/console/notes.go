@@ -65,6 +65,17 @@ func (q *query) deleteNote(d draft) (_ any, page string, _ error) {
 	return trace, page + "#notes", q.unconfirmed(err)
 }
 
+// A deletion is the form that deletes a note, with that note.
+type deletion struct {
+	Form form
+	Note cases.Note
+}
+
 func (q *query) deletionForm() (any, error) {
-	return form{Kind: "deletion", Action: q.URL.EscapedPath(), User: q.console.user(q.Request)}, nil
+	notes := q.console.notes.On("")
+	i := slices.IndexFunc(notes, func(n cases.Note) bool { return n.Ref.String() == q.PathValue("ref") })
+	if i < 0 {
+		return nil, notFound("There is no such note. It may have been deleted already.")
+	}
+	return deletion{form{Kind: "deletion", Action: q.URL.EscapedPath(), User: q.console.user(q.Request)}, notes[i]}, nil
 }

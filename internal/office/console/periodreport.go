@@ -269,6 +269,11 @@ func (q *query) datesOr(otherwise string) (from, to time.Time, err error) {
 		date, clock := q.FormValue(name), q.FormValue(name+"_time")
 		return choose(clock == "", date, date+"T"+clock)
 	}
+	for _, name := range []string{"from", "to"} {
+		if q.FormValue(name) == "" && q.FormValue(name+"_time") != "" {
+			return from, to, badRequest("A time needs its date too.")
+		}
+	}
 	if end("from") == "" && end("to") == "" {
 		_, from, err = q.period(otherwise)
 		return from, to, err
@@ -309,6 +314,17 @@ type ReportPage struct {
 	*PeriodReport
 	Form    url.Values `json:"-"`
 	Problem string     `json:"-"` // with the form's dates, in which case there is no report
+}
+
+// Query returns the parameters that ask for the page's period again.
+func (p ReportPage) Query() template.URL { return periodQuery(p.Form, p.PeriodReport) }
+
+// periodQuery keeps a period's name, if it was asked for by one. Its start as a date would count as a chosen one.
+func periodQuery(form url.Values, r *PeriodReport) template.URL {
+	if form.Get("from") == "" && form.Get("to") == "" {
+		return Period{Name: cmp.Or(form.Get("period"), "all")}.Query()
+	}
+	return r.Query()
 }
 
 // Report is for the template, which the register shares.

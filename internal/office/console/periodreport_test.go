@@ -226,3 +226,18 @@ func TestOnlyAStartThatWasFixedInAdvanceGivesASureBound(t *testing.T) {
 	failed.ByByte = evidence.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
 	check("period=month", false)
 }
+
+func TestAReportsFileIsOfThePeriodThatItsPageShows(t *testing.T) {
+	page := newWorld(10).freshConsole(t).do("GET", "/report?period=month", "").Body.String()
+	if !strings.Contains(page, `/report/file?period=month"`) {
+		t.Error("the file would have a chosen start")
+	}
+}
+
+func TestTheBannerWritesEveryNumberAlike(t *testing.T) {
+	w := newWorld(3)
+	w.epochs[1].ByRequest = evidence.Verdicts{Challenges: 1500, Match: 211, Mismatch: 1289}
+	if page := w.freshConsole(t).do("GET", "/", "").Body.String(); strings.Contains(page, "1289 ") {
+		t.Error("1,289 lacks its comma somewhere")
+	}
+}

@@ -122,8 +122,8 @@ func (s RegisterServer) refer(q *query) (any, error) {
 	return nil, badRequest("No tap at any of the roster's sites is known to have signed this receipt.")
 }
 
-// sitesPeriod is like [query.dates], but also takes the length of a period that runs until now, as in last=90m.
-func (q *query) sitesPeriod() (p recount.Span, err error) {
+// span is like [query.dates], but also takes the length of a period that runs until now, as in last=90m.
+func (q *query) span() (p recount.Span, err error) {
 	if last := q.FormValue("last"); last != "" {
 		p.Last, err = time.ParseDuration(last)
 		if err != nil || p.Last <= 0 {
@@ -139,7 +139,7 @@ func (q *query) sitesPeriod() (p recount.Span, err error) {
 }
 
 func (s RegisterServer) standing(q *query, header http.Header) (any, error) {
-	p, err := q.sitesPeriod()
+	p, err := q.span()
 	if err != nil {
 		return nil, err
 	}
@@ -248,7 +248,7 @@ func (r *SitesReport) Span() string { return r.Dates.Span() }
 func (r *SitesReport) File() ([]byte, error) { return reportFile(parseSitesPages(), r) }
 
 func (s RegisterServer) report(q *query) (*SitesReport, error) {
-	p, err := q.sitesPeriod()
+	p, err := q.span()
 	if err != nil {
 		return nil, err
 	}
@@ -260,7 +260,7 @@ func (s RegisterServer) reportPage(q *query) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{"Report": r, "Form": q.Form, "Query": r.Dates.Query()}, nil // as in a ReportPage
+	return map[string]any{"Report": r, "Form": q.Form, "Query": periodQuery(q.Form, r.Dates)}, nil // as in a ReportPage
 }
 
 func (s RegisterServer) reportFile(q *query) (any, error) {

@@ -126,10 +126,10 @@ type integer interface{ int | uint32 | uint64 }
 
 // number writes n with a comma between thousands.
 func number[N integer](n N) string {
-	if n < 1000 {
+	if n < 0 {
 		return fmt.Sprint(n)
 	}
-	return fmt.Sprintf("%s,%03d", number(n/1000), n%1000)
+	return standing.FormatNumber(uint64(n))
 }
 
 // size formats a number of bytes in decimal units, such as "1.5 MB" or "320 kB".
