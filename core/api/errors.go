@@ -20,6 +20,10 @@ var (
 		Status: 415, Code: "invalid_header", Header: [2]string{"Accept-Encoding", "identity"},
 		Message: "The header Content-Encoding is not supported. Send the body without compression.",
 	}
+	errNoWebSocket = &openai.Error{ // Codex falls back on HTTP at once for this status, and only for this.
+		Status: 426, Code: "method_not_allowed", Header: [2]string{"Upgrade", "HTTP/1.1"},
+		Message: "This server has no WebSockets. Send each request by POST.",
+	}
 	errCoding = &openai.Error{Status: 501, Code: "invalid_header", Message: "Transfer-Encoding may only be chunked."}
 
 	errTooLarge  = &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}

@@ -22,6 +22,7 @@ type head struct {
 	agent          string       // User-Agent
 	receipts       string       // ReceiptsHeader
 	usage          string       // UsageHeader
+	upgrades       bool         // the client asks for a WebSocket
 	compressed     bool         // the body has a Content-Encoding
 	coded          bool         // it has some other Transfer-Encoding under its chunks
 	awaitsContinue bool         // the client may not send the body until it gets "100 Continue"
@@ -61,6 +62,8 @@ func (h *head) add(name, value string) bool {
 		h.anthropic = true
 	case is("X-Forwarded-For"), is("X-Forwarded-Proto"), is("X-Real-IP"), is("Forwarded"), is("Via"):
 		h.forwarded = true
+	case is("Upgrade"):
+		h.upgrades = h.upgrades || strings.EqualFold(value, "websocket")
 	case is("Origin"):
 		h.fromPage = true
 	case is("Expect"):
@@ -102,6 +105,8 @@ func (s *server) admit(
 	}
 	switch {
 	case h.fromPage && h.method == http.MethodOptions: // a browser's preflight
+	case h.upgrades && h.method == http.MethodGet:
+		e = errNoWebSocket
 	case h.method != http.MethodPost || openai.DialectAt(h.path, "") == nil:
 		json, e = s.lookUp(h.method, h.path)
 	case h.compressed:

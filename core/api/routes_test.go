@@ -24,6 +24,7 @@ func TestTheServersOwnResponsesAreAsHTTPDemands(t *testing.T) {
 		status        int
 		header, says  string
 	}{
+		{"GET /v1/responses", "Host: a\r\nConnection: Upgrade\r\nUpgrade: WebSocket", 426, "", "no WebSockets"},
 		{"GET /health", "Host: a", 200, "", `"ok"`},
 		{"HEAD /health", "Host: a", 200, "Content-Length: 15", ""},
 		{"HEAD /v1/models", "Host: a", 200, "Content-Type: application/json", ""},

@@ -92,7 +92,7 @@ type Choices struct {
 	Waits  uint64 // an answer was not ready to begin
 	OnTime uint64 // a stream was ready to go on; or a link's tick as a whole was on time
 	Stalls uint64 // a stream was not ready to go on; or a tick was late
-	Errors uint64 // a request was refused, an answer was cut short, or a lane ended
+	Errors uint64 // a request was refused, an answer was cut short, a lane ended, or the gateways changed /health
 
 	SteeringBits uint64 // the tokens, each times its profile's [Profile.SteeringBits]
 	OwnBits      uint64 // the price of those stalls and errors that broke the operator's promise of a pace

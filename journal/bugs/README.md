@@ -652,6 +652,10 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [A tap that could not serve drew most of a site's requests](sick-tap-draws-the-traffic.md)
+- [After a rolling restart, clients stayed on one tap](clients-stay-on-one-tap.md)
+- [One user's header made a drain fail a proxy's requests](proxy-taken-for-python.md)
+- [A stranger could close a draining link that was nearly unused](stranger-closes-a-quiet-link.md)
 - [A flood of abandoned connections left an honest operator unconfirmed](abandoned-connections-hold-up-probes.md)
 - [A gateway behind a router ran out of ports](gateway-runs-out-of-ports.md)
 - [A wrong key with a long prompt got 400, and not 401](refusal-during-an-upload-is-lost.md)

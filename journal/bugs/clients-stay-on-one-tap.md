@@ -1,0 +1,11 @@
+# After a rolling restart, clients stayed on one tap
+
+**Found by** trying other projects' bug reports.
+
+**How it showed.** Two taps at 70% of their `--max-rate` were restarted in turn. A minute later a third of the requests still got 429, all from one tap.
+
+**Cause.** Only a drain, or two idle minutes, ever ended a connection.
+
+**Fix.** [Each connection has a tenure](../health.md#tenures), which a 429 shortens.
+
+**Test.** `TestABusyClientConnectsAgainEveryFewMinutesAndLosesNoRequest` and `TestAClientThatIsRefusedForLoadLeavesSoonButNotAtOnce`.

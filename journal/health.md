@@ -1,0 +1,43 @@
+# Telling a balancer the truth
+
+**The problem.** [One tap that could not serve failed most of a site's requests](bugs/sick-tap-draws-the-traffic.md). `/health` did not follow refusals, because the operator could signal with it.
+
+## What `/health` follows
+
+| Option | Result, on paper but for the last |
+|---|---|
+| Only the causes that the operator does not control | A tap that is cut off from its gateways still draws the traffic |
+| Every cause, all damped alike | One rule. But a tap that is cut off just after it recovered would pass for three more seconds, for no gain |
+| Every cause, changing only on a grid of 3 s | At most a bit in 3 s, but it adds up to 3 s to every detection. A tap needs 2 s to give up a gateway, and a balancer one more, so 6 s would be missed |
+| **Every cause at once, but the gateways at most once in 3 s** | Chosen |
+
+Under a schedule the gateways' state is looked at four times a second. So a change has about 1,200 possible moments in an epoch of five minutes, or 10.2 bits, and it is priced as an error, at 12. This replaces the minute for which `/readyz` hid a lack of gateways, so the number of timers is the same.
+
+Overload does not fail `/health`. Clients cause it, and a flood could then take the taps out of the pool one after another.
+
+## Tenures
+
+A TCP balancer chooses only for new connections, so a true `/health` was not enough. One rule covers three bugs: a connection has a tenure, after which its client is sent away.
+
+| The connection | Its tenure | Why not shorter |
+|---|---|---|
+| Usually | 2 to 4 minutes | 10,000 connections make 55 handshakes a second |
+| After a 429 | 10 to 20 s | Closing at each refusal would feed an overload with handshakes |
+| While `/health` fails | 0.5 to 1 s | When all taps fail, clients come straight back |
+
+Only the last closes an idle HTTP/1.1 connection, since that can lose a request which crosses it. There the request would have been refused anyway.
+httpx is sent away only in that last case and in a drain. Its threads take turns to read, and one that finds a GOAWAY fails, even if its own answer has arrived.
+
+## A frozen tap
+
+It cannot send anybody away, so the balancer must cut its connections. HAProxy's `on-marked-down shutdown-sessions` does that, but for a 503 too, and would cut a draining tap's streams, or every waiting stream when the replicas pause.
+HAProxy has one status that means "no new clients", which is 404. So `/health/haproxy` gives that. It also acts on the first such answer, where a 503 takes three.
+
+A closed port looks like a frozen tap too. So while that path is polled, even `--balanced` closes the port only for a late request under another name.
+
+The price is that a tap which cannot finish a handshake within a second, three times running, loses its open answers.
+
+## The PROXY protocol
+
+A named balancer must send the header, and nobody else may. If it were optional, a client behind a balancer that sends none could choose its own address.
+The parser is our own, in 50 lines. The usual library reads ahead into a buffer, and the server reads from the socket's descriptor. It would also be one more module in the sealed box.
