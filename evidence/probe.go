@@ -3,8 +3,6 @@ package evidence
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-	"net/url"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
@@ -26,16 +24,6 @@ const (
 )
 
 func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven", "odd"}[o] }
-
-// OnLoopback reports whether a link's URL is on the checker's own machine, where nobody is on the path to forge a bypass.
-func OnLoopback(link string) bool {
-	u, err := url.Parse(link)
-	if err != nil {
-		return false
-	}
-	address, _ := netip.ParseAddr(u.Hostname())
-	return address.IsLoopback()
-}
 
 // A Probe is a checker's signed report of one request that it sent to a link as an ordinary client, and
 // that got no valid receipt.

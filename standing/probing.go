@@ -3,6 +3,8 @@ package standing
 import (
 	"cmp"
 	"math"
+	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -82,6 +84,16 @@ func (c *CoverageClaim) probeDoubts(a *wire.Accord, reports []*evidence.ProbeRep
 	return doubts
 }
 
+// OnLoopback reports whether a link's URL is on the checker's own machine, where nobody is on the path to forge a bypass.
+func OnLoopback(link string) bool {
+	u, err := url.Parse(link)
+	if err != nil {
+		return false
+	}
+	address, _ := netip.ParseAddr(u.Hostname())
+	return address.IsLoopback()
+}
+
 // plainLinks returns a sentence if a link was served in the clear in one of the epochs. Anybody on the path could then
 // have forged a bypass, so none could be proved. Epochs under earlier rules passed all the same.
 func plainLinks(a *wire.Accord, sheets Timeline, epochs []*evidence.Summary) []string {
@@ -97,7 +109,7 @@ func plainLinks(a *wire.Accord, sheets Timeline, epochs []*evidence.Summary) []s
 		if terms := a.At(t.Epoch); t.Epoch > lastOld && terms != seen {
 			seen = terms
 			for _, n := range terms.Latest().Nodes {
-				if n.Role == wire.Tap && strings.HasPrefix(n.Public, "http://") && !evidence.OnLoopback(n.Public) {
+				if n.Role == wire.Tap && strings.HasPrefix(n.Public, "http://") && !OnLoopback(n.Public) {
 					plain[n.Name] = true
 				}
 			}

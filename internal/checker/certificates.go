@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file decides whether a link answered under a key of the operator's. A certificate does not show that, since any
@@ -223,7 +224,7 @@ func (t *tapCertificates) blame(link string, key wire.Hash) evidence.ProbeOutcom
 	defer t.mu.Unlock()
 	taps := t.self.Accord().NamesSince(wire.Tap, t.self.Epoch())
 	isATaps := func(s servedKey) bool { return s.key == key && slices.Contains(taps, s.tap) }
-	if slices.ContainsFunc(t.served, isATaps) || evidence.OnLoopback(link) {
+	if slices.ContainsFunc(t.served, isATaps) || standing.OnLoopback(link) {
 		return evidence.ProbeBypass
 	}
 	return evidence.ProbeUnproven
