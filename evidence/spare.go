@@ -2,13 +2,11 @@ package evidence
 
 import "github.com/tapseal/tapseal/core/wire"
 
-// NeedsSpare reports whether nodes of a role keep a copy of a recent fact, in case the replicas are restored to before
-// it. Those are the facts that the role may read, and that nobody would make again.
-func NeedsSpare(f wire.Fact, role wire.Role) bool {
+// NeedsSpare reports whether the offices and the checkers keep a copy of a recent fact, in case the replicas are restored
+// to before it. Nobody would make such a fact again.
+func NeedsSpare(f wire.Fact) bool {
 	switch f := f.(type) {
-	case *wire.Order, *Note, CaseFact:
-		return role == wire.Office
-	case *Probe, *Incident, *Exhibit, *Withdrawal:
+	case *wire.Order, *Note, CaseFact, *Probe, *Incident, *Exhibit, *Withdrawal:
 		return true
 	case *ProbeReport:
 		return len(f.Doubts) > 0

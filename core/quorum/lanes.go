@@ -108,8 +108,8 @@ func (l *LaneSize) Code(c *canon.Coder) {
 }
 
 // RemindOfLane tells a replica how far self, which must be a tap, had committed its lane. If the replicas have all
-// restarted and lack those records, that gives a finding about the link. It is one node's word, and so stops nobody.
-// A replica first asks for whatever the tap has kept.
+// restarted and lack those records, they ask for whatever the tap has kept, and then tell it to leave the lane. It is one
+// node's word, and so stops nobody and gives no finding.
 func (c *Client) RemindOfLane(
 	ctx context.Context, l LaneSize, kept ...*replicapb.KeptLane,
 ) (*replicapb.Reminded, error) {

@@ -20,7 +20,7 @@ import (
 // ReminderFile is the state file that holds a node's [wire.Reminder].
 const ReminderFile = "reminder"
 
-// A Memory keeps a node's [wire.Reminder]. The office, the checkers and the taps send theirs to the replicas, and
+// A Memory keeps a node's [wire.Reminder], and the replicas' bookmarks. The office, the checkers and the taps send theirs to the replicas, and
 // renew it from the answers. A vault gets its own from the taps. A node works without the file.
 // A Memory is safe for concurrent use, but calls of Save must not overlap.
 type Memory struct {
@@ -32,6 +32,9 @@ type Memory struct {
 	heard map[string]wire.Milestone // from each replica that has found nothing missing since the last Adopt
 	era   int                       // counts the calls of Adopt
 	lost  map[string]error          // the replicas whose last answer was ErrHistoryLost
+
+	bookmarks  bookmarks
+	bookmarked chan struct{} // woken when one has changed
 
 	// sure has the replicas that have given this process a milestone while they were in no doubt of their disks. Once
 	// they are a majority, the reminder is known to be no old copy.
@@ -49,6 +52,7 @@ func LoadMemory(self *node.Self) *Memory {
 	return &Memory{
 		self: self, saved: r, kept: r,
 		heard: map[string]wire.Milestone{}, lost: map[string]error{}, sure: map[string]bool{},
+		bookmarked: make(chan struct{}, 1),
 	}
 }
 
@@ -110,20 +114,24 @@ type Reminding func(replica *Client, ctx context.Context, r wire.Reminder, req *
 func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	var reminding sync.WaitGroup
 	defer reminding.Wait()
+	m.loadBookmarks()
+	reminding.Go(func() { m.keepBookmarks(ctx) })
 	for _, name := range m.self.Accord().LatestNames(wire.Replica) {
 		reminding.Go(func() {
-			nonce, pledge, hurried := uint64(0), uint64(0), false
+			var nonce uint64
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {
 				m.mu.Lock()
-				r, era, req := *m.kept, m.era, &pb.Reminder{Nonce: nonce, Pledge: pledge, KeptRunning: m.keptRunning()}
+				r, era, req := *m.kept, m.era, &pb.Reminder{Nonce: nonce, KeptRunning: m.keptRunning()}
+				req.Bookmark = append([]byte{}, m.bookmarks[name]...) // never nil, which would say that it keeps none
 				m.mu.Unlock()
 				reply, err := remind(replica, LongPoll(ctx), r, req)
 				m.hear(name, era, reply, err)
-				nonce, pledge = reply.GetNonce(), max(pledge, reply.GetPledge())
-				hurried = !hurried && pledge > req.Pledge // A seal waits for a new pledge to be repeated.
-				if !hurried {
-					sleep.For(ctx, wire.StandbyEvery-time.Since(began))
+				nonce = reply.GetNonce()
+				pause := wire.StandbyEvery
+				if reply.GetHurry() {
+					pause /= 20
 				}
+				sleep.For(ctx, pause-time.Since(began))
 			}
 		})
 	}
@@ -163,6 +171,10 @@ func (m *Memory) hear(replica string, era int, reply *pb.Reminded, err error) {
 	delete(m.lost, replica)
 	if errors.Is(err, ErrHistoryLost) {
 		m.lost[replica] = err
+	}
+	if latest := reply.GetBookmark(); len(latest) > 0 && len(latest) <= maxBookmark {
+		m.bookmarks[replica] = latest
+		sleep.Wake(m.bookmarked)
 	}
 	if len(reply.GetMilestone()) > 0 && !reply.InDoubt {
 		m.sure[replica] = true

@@ -174,14 +174,14 @@ func (t *tap) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, req
 		}
 	}
 	m.mu.Unlock()
-	if err == nil && reply.Nonce == req.Nonce && !reply.AwaitsVaults && !reply.LacksRecords && reply.Wanted == nil {
+	if err == nil && reply.Nonce == req.Nonce && !reply.AwaitsVaults && !reply.LacksRecords && reply.Wanted == nil && !reply.Hurry {
 		t.relay.AwaitNews(ctx, replica, own, began.Add(-wire.StandbyWithin)) // A milestone comes a little after the news.
 	}
 	return reply, err
 }
 
 // remindMajority returns nil once a majority of the replicas knows how far the last lane was committed. The tap must
-// open no lane before that, or they would make no finding of lost records.
+// open no lane before that, or it would use the numbers of lanes that they have lost, and that it could give back.
 func (m *memory) remindMajority(ctx context.Context, client *quorum.Client) error {
 	if m.latest.Load().Lane == 0 {
 		return nil

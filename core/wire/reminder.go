@@ -29,14 +29,14 @@ type Milestone struct {
 	Released uint64 // see [Progress]
 	Root     Hash   // of epoch Sealed, or zero if that is 0
 	Version  Hash   // of the accord with so many amendments
-	// Founders has the ids of the geneses with which the cluster began, or none if the signer cannot tell. Two honest
-	// replicas' lists may differ, but share an id.
-	Founders []uint64
+	// Origins has the random number that the signer's disk drew when it helped to found the history, or none if it was filled
+	// later. Data formats 4 and 5 added the other founders' numbers.
+	Origins []uint64
 	Signed
 }
 
-// MaxFounders bounds the ids in a milestone, since a liar can add false ones to the other replicas' lists.
-const MaxFounders = 63
+// maxOrigins is the most that those formats listed.
+const maxOrigins = 63
 
 func (*Milestone) Kind() string             { return "milestone" }
 func (m *Milestone) Verify(a *Accord) error { return a.CheckSigned(m, m.Sealed, Replica) }
@@ -48,8 +48,8 @@ func (m *Milestone) Body(c *canon.Coder) {
 	c.U64(&m.Released)
 	m.Root.Code(c)
 	m.Version.Code(c)
-	canon.List(c, &m.Founders, func(id *uint64, c *canon.Coder) { c.U64(id) })
-	c.Require(len(m.Founders) <= MaxFounders, "too many founders")
+	canon.List(c, &m.Origins, func(id *uint64, c *canon.Coder) { c.U64(id) })
+	c.Require(len(m.Origins) <= maxOrigins, "too many origins")
 	c.Require(m.Settled <= m.Sealed, "an epoch is settled before it is sealed")
 }
 
@@ -110,25 +110,25 @@ func (r *Reminder) IsUnder(a *Accord) bool {
 	return !strange && (r.Seal == nil || a.Includes(r.Seal.Seal.Version))
 }
 
-// Disowns reports whether a verified reminder is of a history that began with none of the given founders.
-func (r *Reminder) Disowns(founders []uint64) bool {
-	return len(founders) > 0 && r.twoName(func(own []uint64) bool {
-		return !slices.ContainsFunc(own, func(id uint64) bool { return slices.Contains(founders, id) })
-	})
-}
-
-// IsForeignTo reports whether two verified reminders are of different foundings.
-func (r *Reminder) IsForeignTo(other *Reminder) bool { return other.twoName(r.Disowns) }
-
-// twoName reports whether two milestones, or the only one, name such founders. Of two signers, one is honest.
-func (r *Reminder) twoName(such func(founders []uint64) bool) bool {
-	n := 0
+// IsForeignTo reports whether two verified reminders are of different foundings. That is so if two replicas have each
+// named different origins in them, since one of two is honest. Majorities of three or five may share only one.
+func (r *Reminder) IsForeignTo(other *Reminder) bool {
+	shared, differing := 0, 0
 	for _, m := range r.Milestones {
-		if len(m.Founders) > 0 && such(m.Founders) {
-			n++
+		if i := slices.IndexFunc(other.Milestones, func(o Milestone) bool { return o.Signer == m.Signer }); i >= 0 {
+			shared++
+			if m.Disowns(other.Milestones[i].Origins...) {
+				differing++
+			}
 		}
 	}
-	return n >= 2 || n == 1 && len(r.Milestones) == 1
+	return differing > 0 && differing >= min(2, shared)
+}
+
+// Disowns reports whether the milestone names another founding than some origins of its signer's do.
+func (m *Milestone) Disowns(origins ...uint64) bool {
+	same := func(origin uint64) bool { return slices.Contains(origins, origin) }
+	return len(m.Origins) > 0 && len(origins) > 0 && !slices.ContainsFunc(m.Origins, same)
 }
 
 // Verify checks the signatures, and returns a with those of the reminder's amendments that they needed.

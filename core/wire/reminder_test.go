@@ -36,23 +36,27 @@ func FuzzReminder(f *testing.F) {
 }
 
 func TestOneSignerNeitherMakesNorHidesAnotherFounding(t *testing.T) {
-	naming := func(lists ...[]uint64) *wire.Reminder {
+	naming := func(origins map[string][]uint64) *wire.Reminder {
 		r := new(wire.Reminder)
-		for _, founders := range lists {
-			r.Milestones = append(r.Milestones, wire.Milestone{Founders: founders})
+		for signer, list := range origins {
+			r.Milestones = append(r.Milestones, wire.Milestone{Origins: list, Signed: wire.Signed{Signer: signer}})
 		}
 		return r
 	}
-	ours, alike, theirs := []uint64{1, 3}, []uint64{3, 5}, []uint64{7}
+	type origins = map[string][]uint64
+	ours := naming(origins{"a": {1}, "b": {3}, "c": {5}})
 	for r, foreign := range map[*wire.Reminder]bool{
-		naming():                     false,
-		naming(ours, alike, theirs):  false,
-		naming(nil, nil, theirs):     false,
-		naming(theirs, theirs, ours): true,
-		naming(theirs, theirs, nil):  true,
-		naming(theirs):               true,
+		naming(nil): false,
+		naming(origins{"a": {1}, "b": {3}, "c": {7}}):          false,
+		naming(origins{"b": {3}, "c": {7}, "d": {9}}):          false,
+		naming(origins{"a": nil, "b": nil, "c": {7}}):          false,
+		naming(origins{"a": {1, 3}, "b": {1, 3}, "d": {1, 3}}): false, // as data format 5 has them
+		naming(origins{"a": {7, 9}, "b": {7, 9}, "d": {7, 9}}): true,
+		naming(origins{"a": {1}, "b": {7}, "c": {9}}):          true,
+		naming(origins{"a": nil, "b": {7}, "c": {9}}):          true,
+		naming(origins{"c": {7}, "d": {9}, "e": {11}}):         true, // of five
 	} {
-		if r.Disowns(ours) != foreign || r.IsForeignTo(naming(ours, alike, theirs)) != foreign || r.Disowns(nil) {
+		if r.IsForeignTo(ours) != foreign || ours.IsForeignTo(r) != foreign {
 			t.Errorf("%+v: want foreign to be %v", r.Milestones, foreign)
 		}
 	}

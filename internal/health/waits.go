@@ -29,7 +29,7 @@ const awaitedAdvice = "start each, on an empty folder if its disk is lost; an of
 // awaitedBy returns the nodes from which a replica must still hear, after a cold start.
 func awaitedBy(ctx context.Context, self *node.Self, replica wire.Node) (awaited []string) {
 	for _, n := range self.Accord().LatestNodes {
-		if n.Role != wire.Replica && n.Role != wire.Gateway && ask(ctx, self, replica, ledger.AskAwaits+n.Name) == OK {
+		if n.Role != wire.Gateway && ask(ctx, self, replica, ledger.AskAwaits+n.Name) == OK {
 			awaited = append(awaited, n.Name)
 		}
 	}

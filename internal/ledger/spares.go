@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +27,8 @@ const (
 )
 
 // Spares are an office's or a checker's copies of recent facts, as [evidence.NeedsSpare] chooses them. Replicas that
-// were restored to a moment after their last seal get them back, whoever wrote them. It is safe for concurrent use.
+// were restored to a moment after their last seal get them back, whoever wrote them. A replica confirms an order, a case
+// or a note only once it hears that such copies are synced. It is safe for concurrent use.
 type Spares struct {
 	self    *node.Self
 	changed chan struct{}
@@ -36,6 +37,9 @@ type Spares struct {
 	kept   []spare // in the order in which they came
 	sealed uint64
 	listed map[string]*pb.Spares // each replica's last page
+	dirty  bool                  // kept has a fact that the file may lack
+	synced map[string]uint64     // for each replica, the cursor of the last page whose facts are in the file
+	saved  sleep.Signal          // given when that changes
 }
 
 type spare struct {
@@ -48,7 +52,7 @@ type spare struct {
 
 // RunMemory is [quorum.Memory.Run] for a node that keeps [Spares].
 func RunMemory(ctx context.Context, self *node.Self, memory *quorum.Memory, remind quorum.Reminding) {
-	s := &Spares{self: self, changed: make(chan struct{}, 1), listed: map[string]*pb.Spares{}}
+	s := &Spares{self: self, changed: make(chan struct{}, 1), listed: map[string]*pb.Spares{}, synced: map[string]uint64{}}
 	var facts factList
 	saved, _ := self.Load(sparesFile) // Other nodes have them too.
 	if canon.Decode(saved, facts.code) == nil {
@@ -60,10 +64,10 @@ func RunMemory(ctx context.Context, self *node.Self, memory *quorum.Memory, remi
 	}
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	saving.Go(func() { s.keepSaving(ctx, saved) })
+	saving.Go(func() { s.keepSaving(ctx) })
 	memory.Run(ctx, func(c *quorum.Client, ctx context.Context, r wire.Reminder, req *pb.Reminder) (*pb.Reminded, error) {
 		s.age(r.Reach().Sealed, r.Reach().Settled)
-		return s.exchange(c.Replicas[0], func(sent *pb.Spares) (*pb.Reminded, error) {
+		return s.exchange(ctx, c.Replicas[0], func(sent *pb.Spares) (*pb.Reminded, error) {
 			req.Spares = sent
 			return remind(c, ctx, r, req)
 		})
@@ -76,23 +80,63 @@ func (l *factList) code(c *canon.Coder) {
 	canon.List(c, (*[][]byte)(l), func(data *[]byte, c *canon.Coder) { c.Bytes(data) })
 }
 
-func (s *Spares) keepSaving(ctx context.Context, saved []byte) {
+func (s *Spares) keepSaving(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
 		select {
 		case <-s.changed:
 		case <-ctx.Done():
 			return
 		}
-		facts := s.all()
-		if data := canon.Encode(facts.code); !bytes.Equal(data, saved) {
-			err := s.self.Save(sparesFile, data)
-			if err == nil {
-				saved = data
-			} else if !failing {
-				s.self.Log.Warn("cannot save the copies of recent facts, so only memory has them", "err", err)
-			}
-			failing = err != nil
-			sleep.For(ctx, time.Duration(len(data))*100) // at most 10 MB a second
+		s.mu.Lock()
+		listed, dirty := maps.Clone(s.listed), s.dirty
+		s.dirty = false
+		s.mu.Unlock()
+		var data []byte
+		var err error
+		if dirty {
+			facts := s.all()
+			data = canon.Encode(facts.code)
+			err = s.self.Save(sparesFile, data)
+		}
+		if err != nil && !failing {
+			s.self.Log.Warn("cannot save the copies of recent facts, so only memory has them", "err", err)
+		}
+		failing = err != nil
+		s.noteSaved(listed, failing)
+		sleep.For(ctx, time.Duration(len(data))*100) // at most 10 MB a second
+	}
+}
+
+// noteSaved takes the result of an attempt to save the facts of some pages.
+func (s *Spares) noteSaved(listed map[string]*pb.Spares, failed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if failed {
+		s.dirty = true
+		return
+	}
+	for replica, page := range listed {
+		s.synced[replica] = page.Cursor
+	}
+	s.saved.Broadcast()
+}
+
+// position returns how far a replica's facts have been listed and synced. It first gives the disk a moment to catch up.
+func (s *Spares) position(ctx context.Context, replica string) *pb.Spares {
+	ctx, cancel := context.WithTimeout(ctx, wire.StandbyEvery)
+	defer cancel()
+	for {
+		s.mu.Lock()
+		last, saved := s.listed[replica], s.saved.Next()
+		at := &pb.Spares{Cursor: last.GetCursor(), Failing: last.GetFailing(), Synced: s.synced[replica]}
+		s.mu.Unlock()
+		if at.Synced == at.Cursor {
+			return at
+		}
+		select {
+		case <-saved:
+		case <-ctx.Done():
+			return at
 		}
 	}
 }
@@ -125,11 +169,10 @@ func (s *Spares) age(sealed, settled uint64) {
 }
 
 // exchange reminds a replica, first handing back the facts if its process has not had them, and keeps what it lists.
-func (s *Spares) exchange(replica string, send func(*pb.Spares) (*pb.Reminded, error)) (*pb.Reminded, error) {
-	s.mu.Lock()
-	last := s.listed[replica]
-	s.mu.Unlock()
-	reply, err := send(&pb.Spares{Cursor: last.GetCursor(), Failing: last.GetFailing(), Stamp: last.GetStamp()})
+func (s *Spares) exchange(
+	ctx context.Context, replica string, send func(*pb.Spares) (*pb.Reminded, error),
+) (*pb.Reminded, error) {
+	reply, err := send(s.position(ctx, replica))
 	if asked := reply.GetSpares(); asked.GetOwed() {
 		for facts, owed := s.all(), true; owed && err == nil; {
 			n := 0
@@ -156,13 +199,14 @@ func (s *Spares) take(replica string, listed *pb.Spares) {
 			continue
 		}
 		audited := evidence.AuditedEpoch(f)
-		if (audited > 0 || evidence.NeedsSpare(f, s.self.Node().Role)) && f.Verify(s.self.Accord()) == nil {
+		if (audited > 0 || evidence.NeedsSpare(f)) && f.Verify(s.self.Accord()) == nil {
 			news = append(news, spare{from: replica, key: f.Key(), data: data, audited: audited, leaves: roomLeftBy(f)})
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.listed[replica] = listed
+	defer sleep.Wake(s.changed)
 	room, places := spareBytes, map[string]int{}
 	for i, k := range s.kept {
 		if k.from == replica {
@@ -180,7 +224,7 @@ func (s *Spares) take(replica string, listed *pb.Spares) {
 			places[k.key], s.kept = len(s.kept), append(s.kept, k)
 		}
 		room -= len(k.data)
-		sleep.Wake(s.changed)
+		s.dirty = true
 	}
 }
 

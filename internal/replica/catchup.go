@@ -19,9 +19,21 @@ type companion struct{ *replica }
 
 func (c companion) IsWhole() bool { return c.local().IsWhole() }
 
+func (c companion) HasPast() bool { return c.local().HasPast() }
+
 func (c companion) Digest() wire.Hash { return c.store.Digest() }
 
 func (c companion) Copy(ctx context.Context, sources []string) error {
+	if err := c.copyAndCloseRounds(ctx, sources); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout/3)
+	defer cancel()
+	return c.guard.inheritColdNotes(ctx, sources)
+}
+
+// copyAndCloseRounds takes the sources' facts, and makes harmless whatever ballots this replica has forgotten.
+func (c companion) copyAndCloseRounds(ctx context.Context, sources []string) error {
 	if err := c.copyEach(ctx, sources); err != nil {
 		return err
 	}
@@ -33,10 +45,7 @@ func (c companion) Copy(ctx context.Context, sources []string) error {
 	if err := c.decider.closeOldRounds(ctx, sources); err != nil {
 		return fmt.Errorf("closing the rounds of ballots so far: %w", err)
 	}
-	if err := c.copyEach(ctx, sources); err != nil {
-		return err
-	}
-	return c.guard.inheritColdNotes(ctx, sources)
+	return c.copyEach(ctx, sources)
 }
 
 func (c companion) copyEach(ctx context.Context, sources []string) error {

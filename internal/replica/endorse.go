@@ -27,6 +27,9 @@ func (d *decider) endorse(ctx context.Context, proposer string, request []byte) 
 	if err := wire.Unmarshal(request, f); err != nil {
 		return nil, err
 	}
+	if err := d.guard.checkMayDecide(d.local(), f.Value); err != nil {
+		return nil, err
+	}
 	e := (&evidence.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
 	// The second pass need not check all again. One entry for each proposer and matter is enough for that.
 	memo := fmt.Sprint(proposer, f.Slot.Matter)

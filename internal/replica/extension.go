@@ -46,6 +46,9 @@ func (e *extender) extend() task {
 		if state.DoubtsItsDisk() { // The wait began with the cold start.
 			waited = e.guard.view(state).Waited
 		}
+		if state.LacksAReplica() { // It was awaited for so long before this one caught up.
+			waited = max(waited, replicaWait)
+		}
 		if waited >= recovery.ReminderWait && !state.AwaitsReminders() {
 			e.extendFor(state, recovery.Names(waits))
 		}
@@ -59,7 +62,8 @@ func (e *extender) extendFor(state rules.State, awaited []string) {
 	if change := state.Extend(age, awaited); len(change.Put) > 0 {
 		e.change(func(rules.State) kv.Txn { return change })
 	}
-	if !e.guard.mayReveal(state) && e.stopwatch.OpeningIsHeld(e.uptime()) { // Rule 6 of rules/deadline.go.
+	stuck := !e.guard.mayReveal(state) || e.guard.checkPledgeHeld(state) != nil
+	if stuck && e.stopwatch.OpeningIsHeld(e.uptime()) { // Rule 6 of rules/deadline.go.
 		e.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(0) })
 	}
 	word := signedExtension{Extension: wire.Extension{Epoch: epoch, Awaited: awaited}}

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -56,7 +57,14 @@ func (m *measurer) trySaving(ctx context.Context, state rules.State) error {
 }
 
 func (s *service) Incidents(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, s.evidenceOf(1, math.MaxUint64), func(state rules.State) (*pb.Facts, error) {
+	read := func(ctx context.Context) (rules.State, error) {
+		state, err := s.evidenceOf(1, math.MaxUint64)(ctx)
+		if err == nil && !ledger.AsksForSavedOnly(ctx) {
+			err = s.guard.awaitCopies(ctx, recovery.Show, state.RevisionOfExhibits())
+		}
+		return state, err
+	}
+	return answerQueued(ctx, s, read, func(state rules.State) (*pb.Facts, error) {
 		return s.page(state, req.After, func(state rules.State, after uint64, limit int) ([][]byte, uint64) {
 			return state.IncidentsPageAfter(req.Skip, after, limit)
 		}), nil

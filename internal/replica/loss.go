@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -31,12 +32,14 @@ const lossRemedy = `if the accord is new, stop each replica, empty its data fold
 // A guard says whether this replica's disk can be trusted enough to count in a majority, and to publish.
 type guard struct {
 	*base
-	heard atomic.Pointer[hearing] // replaced at a cold start
+	heard    atomic.Pointer[hearing] // replaced at a cold start
+	bookmark atomic.Pointer[bookmark]
 }
 
 func newGuard(b *base) *guard {
 	g := &guard{base: b}
-	g.heard.Store(new(hearing))
+	g.heard.Store(newHearing())
+	g.bookmark.Store(&bookmark{replaced: make(chan struct{})})
 	return g
 }
 
@@ -77,8 +80,7 @@ func (g *guard) lost() error {
 // halted is like lost, but also returns an error while this replica awaits reminders.
 func (g *guard) halted() error { return cmp.Or(g.lost(), g.checkReminded(g.local())) }
 
-// inheritColdNotes takes over, with its sources' history, what they have noted about that history. Otherwise replacing the disks one
-// at a time would make the replicas forget that it is in doubt.
+// inheritColdNotes takes over what this replica's sources have noted about their history, as it catches up.
 func (g *guard) inheritColdNotes(ctx context.Context, sources []string) error {
 	notes := make([]rules.ColdNotes, len(sources))
 	for i, name := range sources {
@@ -87,7 +89,11 @@ func (g *guard) inheritColdNotes(ctx context.Context, sources []string) error {
 			return fmt.Errorf("copying the notes of %s: %v", name, err)
 		}
 	}
-	g.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+	g.change(
+		func(state rules.State) kv.Txn { return state.JoinFounding(notes, rand.Uint64()|1) },
+		func(state rules.State) kv.Txn { return state.Inherit(notes) },
+		func(state rules.State) kv.Txn { return state.NotePresent(append(sources, g.self.Name)...) },
+	)
 	return nil
 }
 
@@ -97,7 +103,10 @@ func (g *guard) learnColdNotes(ctx context.Context) error {
 		return quorum.Call(ctx, replica, askColdNotes)
 	})
 	if err == nil {
-		g.change(func(state rules.State) kv.Txn { return state.Inherit(notes) })
+		g.change(
+			func(state rules.State) kv.Txn { return state.Inherit(notes) },
+			func(state rules.State) kv.Txn { return state.NotePresent(g.self.Name) },
+		)
 	}
 	return err
 }

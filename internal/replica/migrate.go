@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,13 +12,16 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/proto/ballotpb"
 )
 
 // oldProposalsFile is where data formats 1 to 3 kept the proposals of undecided slots.
 const oldProposalsFile = "raft"
 
 // migrateProposals moves those proposals into the store. A replica that has cosigned one can vote for no other, and
-// the store has only its hash. So without them, a slot that two replicas had cosigned could never be decided.
+// the store has only its hash. If every replica's file is lost, settleCarried frees the slot.
 //
 // Removing the file is the commit point. After a crash before that, the next start does the same again.
 func (b *base) migrateProposals() error {
@@ -39,6 +44,34 @@ func (b *base) migrateProposals() error {
 		return err
 	}
 	return folder.Remove(oldProposalsFile)
+}
+
+// settleCarried is the task that asks every replica for the values which this one had cosigned before an upgrade, and
+// lacks: see rules/carried.go.
+func (d *decider) settleCarried(ctx context.Context, state rules.State) error {
+	for _, slot := range state.CarriedSlots() {
+		if err := d.guard.checkReady(); err != nil {
+			return err
+		}
+		found, err := fromEach(state.Accord.NamesSince(wire.Replica, state.LastSealed()+1), func(name string) (held []*evidence.Certificate, _ error) {
+			reply, err := askVoter(ctx, d, name, voter.Close, ballotpb.BallotsClient.Close, closingOf(slot, 0))
+			if proposal := new(evidence.Certificate); wire.Unmarshal(reply.GetProposal(), proposal) == nil {
+				held = append(held, proposal)
+			}
+			if lock := rules.ParseTally(reply.GetTally()); lock != nil {
+				held = append(held, &lock.Certificate)
+			}
+			if err == nil && name != d.self.Name { // Afterwards, since a certificate takes the place of both.
+				_, err = d.copier.copyPeer(ctx, name, 0)
+			}
+			return held, err
+		})
+		if err != nil {
+			return err
+		}
+		d.change(func(state rules.State) kv.Txn { return state.SettleCarried(slot, slices.Concat(found...)) })
+	}
+	return nil
 }
 
 // oldProposals returns the unverified proposals in that file: first the chosen ones, and then those in its log. A

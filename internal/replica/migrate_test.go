@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
-	"github.com/tapseal/tapseal/test/support/knownbug"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -100,16 +100,49 @@ func FuzzOldProposals(f *testing.F) {
 	})
 }
 
-// The store has only the hash of what was cosigned. A liar may hold its certificate, so no other value is safe.
+// upgradeWithoutProposals has two replicas cosign an opening, and then starts all four on stores from before there were
+// bookmarks. None has the value, unless it is given a file.
+func upgradeWithoutProposals(t *testing.T, withFile ...string) (*cluster, evidence.Slot, []*evidence.Certificate) {
+	c := newClusterOfFour(t)
+	slot, rivals := c.contest()
+	names := c.Accord.LatestNames(wire.Replica)
+	if got := c.cosigners(c.forgedChoice(rivals[0]), names[2:]...); len(got) != 2 {
+		t.Fatalf("%v cosigned", got)
+	}
+	for _, name := range names {
+		c.stops[name]()
+		store := c.replicas[name].store
+		store.Update(func(draft *kv.View) { draft.Apply(kv.Txn{DeletePrefix: []string{"own/count", "own/pledged"}}) })
+		must(t, store.Close())
+	}
+	for _, name := range withFile {
+		must(t, disk.Replace(nodedisk.Of(c.Self(name)), oldProposalsFile, oldFile(rivals[0], true)))
+	}
+	for _, name := range names {
+		c.start(name)
+	}
+	c.awaitReady()
+	return c, slot, rivals
+}
+
+// The stores have only the hash of what was cosigned.
 func TestASlotIsFinishedThoughFormat3sProposalsAreLost(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newClusterOfFour(t)
-		slot, rivals := c.contest()
-		names := c.Accord.LatestNames(wire.Replica)
-		if got := c.cosigners(c.forgedChoice(rivals[0]), names[2:]...); len(got) != 2 {
-			t.Fatalf("%v cosigned", got)
+		c, slot, rivals := upgradeWithoutProposals(t)
+		must(t, c.replicas["replica-1"].decider.decide(c.ctx, slot, rivals[1].Value))
+		c.wantDecided(rivals[1], time.Minute)
+	})
+}
+
+func TestNoCosignatureIsTakenBackWhileOneReplicaHasItsValue(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, _, rivals := upgradeWithoutProposals(t, "replica-1")
+		c.ballotsDown.Store(true)
+		time.Sleep(5 * time.Second)
+		if got := c.cosigners(c.forgedChoice(rivals[1]), "replica-2", "replica-3"); len(got) > 0 {
+			t.Fatalf("%v cosigned a rival", got)
 		}
-		err := c.replicas[names[1]].decider.decide(c.ctx, slot, rivals[1].Value)
-		knownbug.Shows(t, err, "has cosigned another proposal")
+		c.ballotsDown.Store(false)
+		c.wantDecided(rivals[0], time.Minute)
 	})
 }

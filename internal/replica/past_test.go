@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -79,6 +81,9 @@ func (p *Past) state(view *kv.View) rules.State {
 // Write adds the past to the folders of replicas that have just been created, and returns the last seal. Only the first
 // replica gets the chapters' files, which the caller must copy.
 func (p *Past) Write(t *testing.T, replicas ...*node.Self) *wire.Published {
+	for _, self := range replicas {
+		useGenesis(t, self)
+	}
 	h := newChapterFiles(nodedisk.Of(replicas[0], historyFolder), p.Accord)
 	filed := max(p.Epochs/p.ChapterEpochs, 1)*p.ChapterEpochs - p.ChapterEpochs
 	if p.Format3 {
@@ -245,4 +250,12 @@ func (p *Past) Report(checker string, epoch, run uint64) *evidence.ProbeReport {
 	r := &evidence.ProbeReport{Epoch: epoch, Run: run, Links: links}
 	p.Sign(r, checker)
 	return r
+}
+
+// useGenesis makes a genesis look as if its replica had served. Beside a history, an unused one counts as a lost disk.
+func useGenesis(t *testing.T, self *node.Self) {
+	store, _, err := logstore.Open(nodedisk.Of(self, "lanes"), self.Accord().ID(), nil, 16<<20, rand.Uint64())
+	must(t, err)
+	store.NoteUsed()
+	must(t, store.Sync())
 }

@@ -306,12 +306,17 @@ func (r *receipts) noteFork(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f)
 
 // saveForks is the task that makes an exhibit of each fork that this replica's lane store has seen. A fork is a pair
 // of heads, both signed by the tap, that give one lane two different histories.
-func (r *receipts) saveForks(context.Context, rules.State) error {
+func (r *receipts) saveForks(ctx context.Context, state rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(wire.LaneID), value.(*wire.Fork)
 		if state := r.local(); !state.InForce(&fork.Short) || !state.InForce(&fork.Long) { // Whoever stole the key may have made it since.
 			r.forks.Delete(id)
 			continue
+		}
+		for _, name := range state.AbsentReplicas() { // If one history is from there, so is the claim that explains it.
+			asking, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+			_, _ = r.copier.copyPeer(asking, name, 0)
+			cancel()
 		}
 		if err := r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
 			return err

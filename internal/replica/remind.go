@@ -36,7 +36,7 @@ type reminders struct {
 	remindedAt sync.Map // from a node's name to the time of its last reminder that had the latest nonce
 
 	recollections sync.Map      // from a node's name to its last recollection
-	triedVouching time.Duration // in uptime; only vouched uses it
+	triedOmitting time.Duration // in uptime; only mayOmit uses it
 }
 
 func newReminders(b *base, g *guard, c *copier) *reminders {
@@ -48,6 +48,7 @@ func newReminders(b *base, g *guard, c *copier) *reminders {
 func (r *reminders) start(t *tasks) {
 	t.repeat("awaiting reminders", rules.TickEvery, r.timeWait)
 	t.repeat("signing milestones", 0, r.signMilestones())
+	t.repeat("making bookmarks", 0, r.guard.makeBookmark)
 	t.run(r.logLoss)
 	t.run(r.hintOffices)
 }
@@ -81,37 +82,84 @@ func (r *reminders) signMilestones() task {
 			return nil
 		}
 		state, err := r.copier.read(ctx)
-		founders, notReady := r.lanes.Founders()
-		if err := cmp.Or(err, notReady, context.Cause(r.self.Current())); err != nil {
+		if err := cmp.Or(err, context.Cause(r.self.Current())); err != nil {
 			return err
 		}
-		last = state.Milestone(founders)
+		last = state.Milestone()
 		r.renewNotice(wire.Marshal(last))
 		return nil
 	}
 }
 
-// Remind compares the store with what the caller remembers.
+// Remind compares the store with what the caller remembers, and gives it something later to remember.
 func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, error) {
-	caller, wait, came := rpc.Caller(ctx), s.guard.heard.Load(), time.Now()
-	notice, word := s.reminders.notice.Load(), req.Tap
-	reminder, reply := new(wire.Reminder), new(pb.Reminded)
-	if len(req.Data) > 0 && canon.Decode(req.Data, reminder.Code) != nil || word != nil && caller.Role != wire.Tap ||
+	caller, heard, notice := rpc.Caller(ctx), s.guard.heard.Load(), s.reminders.notice.Load()
+	said := recollection{reminder: new(wire.Reminder), bookmark: s.openBookmark(req.Bookmark), at: time.Now()}
+	said.lane, said.size = wire.LaneID{Tap: caller.Name, Number: req.Tap.GetLane()}, req.Tap.GetSize()
+	if len(req.Data) > 0 && canon.Decode(req.Data, said.reminder.Code) != nil || req.Tap != nil && caller.Role != wire.Tap ||
 		req.Spares != nil && caller.Role == wire.Tap {
 		return nil, toStatus(rejected(errors.New("not a reminder that the caller may send")))
 	}
-	err := cmp.Or(s.guard.lost(), s.lanes.Err())
-	if err != nil && len(req.Data) > 0 {
-		s.reminders.recollections.Store(caller.Name, recollection{req, reminder, came})
+	if err := cmp.Or(s.guard.lost(), s.lanes.Err()); err != nil {
+		if len(req.Data) > 0 {
+			s.reminders.recollections.Store(caller.Name, said)
+		}
+		return nil, toStatus(err)
 	}
-	if err == nil {
-		err = s.reminders.checkReminder(ctx, reminder)
+	reply, err := s.takeReminder(ctx, req, said)
+	if err != nil || reply.Wanted != nil || reply.Spares != nil || len(req.Data) == 0 {
+		return reply, toStatus(err)
 	}
+	word := recovery.Word{
+		Remembers: !said.reminder.IsEmpty(), Epoch: said.reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
+		Witnessed: req.Witnessed, Synced: s.revisionAt(req.Spares.GetSynced()),
+		InTouch: req.Spares != nil && req.Spares.Synced == req.Spares.Cursor,
+	}
+	if said.bookmark != nil {
+		word.Holds = said.bookmark.Count
+	}
+	s.guard.noteHeard(heard, caller.Name, word)
+	if req.Nonce == notice.nonce {
+		s.reminders.remindedAt.Store(caller.Name, said.at)
+		for _, vault := range s.self.Accord().LatestNames(wire.Vault) {
+			if slices.Contains(req.Tap.GetVaults(), vault) {
+				s.guard.noteHeard(heard, vault, recovery.Word{})
+			}
+		}
+	}
+	mayHave := req.Bookmark != nil && s.guard.hasTakenBookmark(caller.Name)
+	isNews := func(b *bookmark) bool { return mayHave && b.count > word.Holds }
+	last := s.guard.bookmark.Load()
+	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() || isNews(last) {
+		notice = nil
+	}
+	reply.Spares = s.listSpares(ctx, req.Spares, notice, last)
+	state, notice := s.local(), s.reminders.notice.Load()
+	unknown := func(vault string) bool { return !state.HasReminded(vault) }
+	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
+	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.DoubtsItsDisk()
+	last = s.guard.bookmark.Load()
+	if isNews(last) {
+		reply.Bookmark = last.signed
+		reply.Hurry = (word.Holds < state.Pledged() || word.Holds == 0) && (caller.Role != wire.Tap || !heard.anyInTouch())
+	}
+	reply.Hurry = reply.Hurry || len(reply.Spares.GetFacts()) > 0
+	return reply, nil
+}
+
+// takeReminder checks all that a reminder has, and takes what it brings back. The reminder counts unless the answer asks
+// for more records or facts.
+func (s *service) takeReminder(ctx context.Context, req *pb.Reminder, said recollection) (*pb.Reminded, error) {
+	caller, reply := rpc.Caller(ctx).Name, new(pb.Reminded)
+	err := s.reminders.checkReminder(ctx, said.reminder)
 	if err == nil && len(req.Inclusion) > 0 {
 		err = s.reminders.checkInclusion(ctx, req.Inclusion)
 	}
-	if err == nil && word != nil {
-		reply.Wanted, err = s.reminders.takeBack(caller.Name, word.Kept)
+	if err == nil && req.Bookmark != nil {
+		err = s.guard.takeBookmark(caller, said.bookmark)
+	}
+	if err == nil && req.Tap != nil {
+		reply.Wanted, err = s.reminders.takeBack(caller, req.Tap.Kept)
 	}
 	if errors.Is(err, errUnclaimed) { // The reminder counts, or no claim might be taken. But the records are still awaited.
 		reply.LacksRecords, err = true, nil
@@ -119,46 +167,15 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	if err == nil {
 		reply.Spares, err = s.takeSpares(ctx, req.Spares)
 	}
-	if reply.Wanted != nil || reply.Spares != nil {
-		return reply, toStatus(err)
+	if err != nil || req.Tap == nil || reply.Wanted != nil || reply.LacksRecords {
+		return reply, err
 	}
-	if err == nil && word != nil && !reply.LacksRecords {
-		heard := func(state rules.State) kv.Txn { return state.NoteTakenBack(caller.Name, s.laneSize) }
-		if len(heard(s.local()).DeletePrefix) > 0 {
-			s.change(heard)
-		}
-		reply.LacksRecords, err = s.reminders.checkLane(ctx, wire.LaneID{Tap: caller.Name, Number: word.Lane}, word.Size)
+	takenBack := func(state rules.State) kv.Txn { return state.NoteTakenBack(caller, s.laneSize) }
+	if len(takenBack(s.local()).DeletePrefix) > 0 {
+		s.change(takenBack)
 	}
-	if err != nil || len(req.Data) == 0 {
-		return reply, toStatus(err)
-	}
-	s.guard.noteHeard(wait, caller.Name, recovery.Word{
-		Remembers: !reminder.IsEmpty(), Epoch: reminder.Reach().Sealed, KeptRunning: req.KeptRunning,
-		Witnessed: req.Witnessed, Holds: req.Pledge,
-	})
-	if req.Nonce == notice.nonce {
-		s.reminders.remindedAt.Store(caller.Name, came)
-		for _, vault := range s.self.Accord().LatestNames(wire.Vault) {
-			if slices.Contains(word.GetVaults(), vault) {
-				s.guard.noteHeard(wait, vault, recovery.Word{})
-			}
-		}
-	}
-	if req.Nonce != notice.nonce || s.local().DoubtsItsDisk() {
-		notice = nil
-	}
-	reply.Spares = s.listSpares(ctx, req, notice)
-	if reply.Spares != nil {
-		reply.Spares.Stamp = s.reminders.stamp()
-	}
-	state, notice := s.local(), s.reminders.notice.Load()
-	unknown := func(vault string) bool { return !state.HasReminded(vault) }
-	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
-	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.DoubtsItsDisk()
-	if state.Pledge() > req.Pledge && s.store.Sync() == nil {
-		reply.Pledge = state.Pledge()
-	}
-	return reply, nil
+	reply.LacksRecords, err = s.reminders.checkLane(ctx, said.lane, said.size)
+	return reply, err
 }
 
 // noteHeard notes that a node has found nothing missing.
@@ -166,21 +183,20 @@ func (g *guard) noteHeard(heard *hearing, name string, word recovery.Word) {
 	if first := heard.note(name, word); first {
 		g.change(func(state rules.State) kv.Txn { return state.NoteReminder(name) })
 		g.endWaitIfOver()
+	} else if g.local().AwaitsReminders() {
+		g.endWaitIfOver()
 	}
 }
 
 // checkReminder compares the store with a reminder. If they differ, it marks the store as rolled back, and returns an
 // error that says so. Nobody can stop the replicas on its own word in this way, since a majority of them has signed it.
 func (r *reminders) checkReminder(ctx context.Context, reminder *wire.Reminder) error {
-	founders, err := r.lanes.Founders()
-	if err != nil {
-		return err
-	}
-	state, foreign := r.local(), reminder.Disowns(founders)
+	state, foreign := r.local(), slices.ContainsFunc(reminder.Milestones, r.disowns)
 	if !foreign && reminder.Reach().Sealed <= state.LastSealed() && state.Contradiction(reminder) == "" {
 		return nil
 	}
-	if state, err = r.copier.freshWhileHalted(ctx); err != nil {
+	state, err := r.copier.freshWhileHalted(ctx)
+	if err != nil {
 		return err
 	}
 	if _, err := reminder.Verify(state.Accord); err != nil {
@@ -190,12 +206,23 @@ func (r *reminders) checkReminder(ctx context.Context, reminder *wire.Reminder) 
 		return r.guard.recordRollback(why)
 	}
 	if foreign {
-		return r.guard.recordRollback(`the accord has another history, and "tapseal genesis" was run a second time`)
+		return r.guard.recordRollback(rules.SecondGenesis)
 	}
 	if reminder.Seal != nil && state.Accord.Includes(reminder.Seal.Seal.Version) {
 		r.save(reminder.Seal)
 	}
 	return nil
+}
+
+// disowns reports whether this replica has signed a milestone of another founding. A key that it no longer has does not
+// count, since that may be stolen.
+func (r *reminders) disowns(m wire.Milestone) bool {
+	if origin := r.local().Origin(); m.Signer != r.self.Name || origin == 0 || !m.Disowns(origin) {
+		return false
+	}
+	shown := m.Signed
+	r.sign(&m)
+	return m.Signed == shown
 }
 
 // checkInclusion is like checkReminder, for the cosigned root in a proof of inclusion.
@@ -214,8 +241,8 @@ func (r *reminders) checkInclusion(ctx context.Context, data []byte) error {
 	return nil
 }
 
-// checkLane reports whether a cold start has left a lane without records that its tap says were committed. If so, it
-// measures that for a finding.
+// checkLane reports whether a cold start has left a lane without records that its tap says were committed. The tap
+// must then go on in a new lane. Its word gives no finding: only this replica's own bookmarks do.
 func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uint64) (lost bool, _ error) {
 	// lacks reports whether a state lacks the lane, or has fewer of its records. An open lane has the given size.
 	lacks := func(state rules.State, size uint64) bool {
@@ -239,10 +266,7 @@ func (r *reminders) checkLane(ctx context.Context, id wire.LaneID, committed uin
 			return false, err
 		}
 	}
-	if !lacks(state, highest[0].Size) {
-		return false, nil
-	}
-	return true, r.saveOwn(state.MeasureLostRecords(id, r.self.Name)...)
+	return lacks(state, highest[0].Size), nil
 }
 
 // confirmCurrent returns nil once somebody who would know has found nothing missing, after the call began: every
@@ -273,10 +297,10 @@ func (r *reminders) confirmCurrent(ctx context.Context) error {
 }
 
 // noteColdStart is the hook by which the lane store reports one: see [lanes.Hooks]. The wait is saved, so that no restart ends it.
-func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64) error {
+func (r *reminders) noteColdStart(sizes map[wire.LaneID]uint64, absent []string) error {
 	r.renewNotice(nil)
-	r.guard.heard.Store(new(hearing))
-	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes) })
+	r.guard.heard.Store(newHearing())
+	r.change(func(state rules.State) kv.Txn { return state.NoteColdStart(sizes, absent...) })
 	r.guard.endWaitIfOver()
 	return r.store.Sync()
 }
@@ -293,7 +317,7 @@ func (r *reminders) timeWait(ctx context.Context, state rules.State) error {
 	if due := state.TidyColdNotes(r.laneSize); len(due.DeletePrefix)+len(due.Put) > 0 {
 		r.change(func(state rules.State) kv.Txn { return state.TidyColdNotes(r.laneSize) })
 	}
-	return nil
+	return r.guard.settleOwed()
 }
 
 // logLoss logs an error whenever this replica learns of a loss, until ctx ends.

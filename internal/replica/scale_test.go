@@ -67,6 +67,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 		for _, name := range c.Accord.LatestNames(wire.Replica) {
 			self := c.Self(name)
 			must(t, Create(self))
+			useGenesis(t, self)
 			store := newStore(nodedisk.Of(self), c.Accord)
 			store.Update(func(draft *kv.View) { draft.Apply(kv.Txn{Put: entries}) })
 			must(t, store.Sync())

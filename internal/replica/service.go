@@ -461,11 +461,11 @@ func (s *service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Re
 		}
 		reply := new(pb.ReleaseStatuses)
 		for _, q := range lookups {
-			if tap := q.release.Lane.Tap; q.status.State == ledger.Missing && state.AwaitsRecords(tap) {
+			if tap := q.release.Lane.Tap; q.status.State == ledger.Missing && (state.AwaitsRecords(tap) || state.LacksAReplica()) {
 				if _, closed := state.Closed(q.release.Lane); !closed && req.Partial {
 					q.status.State = ledger.Awaited
 				} else if !closed {
-					return nil, fmt.Errorf("most replicas have restarted, and %s has yet to send its records again", tap)
+					return nil, fmt.Errorf("most replicas have restarted, and %s or an absent replica has yet to send its records again", tap)
 				}
 			}
 			if req.Complain && q.status.State == ledger.Missing {

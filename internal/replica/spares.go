@@ -2,13 +2,18 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // A reminder proves how far the seals had come, and nothing of the facts since. So the offices and the checkers get
@@ -22,7 +27,7 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	if len(given.GetFacts()) > 0 && s.local().DoubtsItsDisk() {
 		facts := slices.DeleteFunc(slices.Clone(given.Facts), func(data []byte) bool {
 			f, err := evidence.ParseFact(data)
-			return err != nil || !s.local().TakesSpare(f, caller.Role, s.guard.mayReveal(s.local()))
+			return err != nil || !s.local().TakesSpare(f, s.guard.mayReveal(s.local()))
 		})
 		if err := s.copier.savePage(ctx, caller.Name, facts); err != nil {
 			return nil, err
@@ -34,30 +39,60 @@ func (s *service) takeSpares(ctx context.Context, given *pb.Spares) (*pb.Spares,
 	return &pb.Spares{Cursor: s.cursorAt(0), Owed: true}, nil
 }
 
-// listSpares returns those that the caller lacks. If there are none, it holds the call for a while, or until a notice
-// is replaced or there is a new pledge. The notice is nil for no wait.
-func (s *service) listSpares(ctx context.Context, req *pb.Reminder, n *notice) (listed *pb.Spares) {
-	known, failing := req.Spares, req.Spares.GetFailing()
-	for revision, over := s.revisionAt(known.GetCursor()), sleep.NextBeat(quorum.PollHold); ; {
+// listSpares returns those that the caller lacks. If there are none, it holds the call until the notice or the bookmark is
+// replaced, or for a little longer than that should take. The notice is nil for no wait.
+func (s *service) listSpares(ctx context.Context, known *pb.Spares, n *notice, b *bookmark) (listed *pb.Spares) {
+	failing := known.GetFailing()
+	for revision, over := s.revisionAt(known.GetCursor()), time.After(quorum.PollHold+rules.TickEvery); ; {
 		var changed <-chan struct{}
 		if state := s.local(); known != nil {
 			if last := state.LastFailing(s.bundler.counts); last > failing {
 				failing, revision = last, 0
 			}
 			listed, changed = &pb.Spares{Failing: failing}, state.View.Changed()
-			listed.Facts, revision = state.SparesPage(rpc.Caller(ctx).Role, revision, failing)
+			listed.Facts, revision = state.SparesPage(revision, failing)
 			listed.Cursor = s.cursorAt(revision)
 		}
-		if n == nil || len(listed.GetFacts()) > 0 || s.local().Pledge() > req.Pledge {
+		if n == nil || len(listed.GetFacts()) > 0 {
 			return listed
 		}
 		select {
 		case <-changed:
 			continue
 		case <-n.replaced:
+		case <-b.replaced:
 		case <-over:
 		case <-ctx.Done():
 		}
 		return listed
 	}
+}
+
+// awaitCopies returns nil once the facts up to a revision have the copies that an action needs.
+func (g *guard) awaitCopies(ctx context.Context, a recovery.Action, revision uint64) error {
+	if revision == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recovery.ReminderWait+2*rules.TickEvery)
+	defer cancel()
+	waits := g.awaitWords(ctx, a, func(v *recovery.View) { v.Revision = revision })
+	// A node that stays in touch, and yet takes no copy, holds nothing up for longer than a dead one.
+	waits = slices.DeleteFunc(waits, func(w recovery.Wait) bool { return w.Reason == recovery.LacksACopy })
+	if len(waits) > 0 {
+		return fmt.Errorf("it is saved, but not confirmed until an office or a checker has a copy: start one of %s, or mend its disk",
+			strings.Join(recovery.Names(waits), ", "))
+	}
+	return nil
+}
+
+// confirm returns nil once some encoded facts that a caller has had saved are safe from a restore of the replicas.
+func (g *guard) confirm(ctx context.Context, encoded [][]byte) error {
+	var filed []wire.Fact
+	for _, data := range encoded {
+		switch f, _ := evidence.ParseFact(data); f.(type) {
+		case *wire.Order, *evidence.Note, evidence.CaseFact:
+			filed = append(filed, f)
+		}
+	}
+	return g.awaitCopies(ctx, recovery.Confirm, g.local().RevisionOf(filed...))
 }

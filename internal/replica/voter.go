@@ -116,7 +116,11 @@ func (v voter) close(ctx context.Context, req *ballotpb.Closing) (*ballotpb.Tall
 		}
 	}
 	v.change(func(state rules.State) kv.Txn { return state.Close(slot, before) })
-	return &ballotpb.Tally{Tally: v.local().Lock(slot).Marshal()}, nil
+	reply := &ballotpb.Tally{Tally: v.local().Lock(slot).Marshal()}
+	if proposal := v.local().Proposal(slot); proposal != nil && req.Before == 0 {
+		reply.Proposal = wire.Marshal(proposal)
+	}
+	return reply, nil
 }
 
 // Vote waits for the round to begin here too. Its commit point is the sync: a ballot that a crash loses was never sent.

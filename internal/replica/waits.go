@@ -2,7 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,28 +20,55 @@ import (
 
 // A hearing is what a replica has heard since its cold start, or since the process began. It is safe for concurrent use.
 type hearing struct {
-	mu    sync.Mutex
-	words map[string]recovery.Word
-	since time.Time // when the replica could first take reminders, or zero
+	mu      sync.Mutex
+	words   map[string]recovery.Word
+	copied  map[string]time.Time // when each office's and checker's copies of recent facts were last up to date
+	changed sleep.Signal
+	since   time.Time // when the replica could first take reminders, or zero
+}
+
+func newHearing() *hearing {
+	return &hearing{words: map[string]recovery.Word{}, copied: map[string]time.Time{}}
 }
 
 // said returns what a node's last reminder has shown.
 func (h *hearing) said(name string) recovery.Word {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.words[name]
+	word := h.words[name]
+	word.InTouch = isRecent(h.copied[name])
+	return word
+}
+
+// isRecent reports whether a running node could have sent its last reminder at that time.
+func isRecent(at time.Time) bool { return time.Since(at) < recovery.ReminderWait }
+
+// anyInTouch reports whether some office or checker is [recovery.Word.InTouch].
+func (h *hearing) anyInTouch() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.copied)), isRecent)
 }
 
 // note keeps the word of a node that has found nothing missing, and reports whether that is its first.
 func (h *hearing) note(name string, word recovery.Word) (first bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.words == nil {
-		h.words = map[string]recovery.Word{}
-	}
-	first, word.Heard = !h.words[name].Heard, true
+	last := h.words[name]
+	word.Heard, word.Synced = true, max(word.Synced, last.Synced) // A listing may begin again.
 	h.words[name] = word
-	return first
+	if word.InTouch {
+		h.copied[name] = time.Now()
+	}
+	h.changed.Broadcast()
+	return !last.Heard
+}
+
+// next returns a channel that is closed at the next note.
+func (h *hearing) next() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.changed.Next()
 }
 
 // begin starts the clock of [hearing.waited].
@@ -65,6 +95,23 @@ func (g *guard) view(state rules.State) *recovery.View {
 	return v
 }
 
+// awaitWords returns nil once nothing holds up an action, or else what still does when ctx ends. adjust may change each view.
+func (g *guard) awaitWords(ctx context.Context, a recovery.Action, adjust func(*recovery.View)) []recovery.Wait {
+	for {
+		heard, v := g.heard.Load().next(), g.view(g.local())
+		adjust(v)
+		waits := v.Waits(a)
+		if len(waits) == 0 || ctx.Err() != nil {
+			return waits
+		}
+		select {
+		case <-heard:
+		case <-time.After(rules.TickEvery / 4): // Some waits end with time.
+		case <-ctx.Done():
+		}
+	}
+}
+
 // sealWaits returns the nodes without which this replica publishes no seal, or none. It is cheap while there are none.
 // The replica may be serving meanwhile.
 func (g *guard) sealWaits(state rules.State) []recovery.Wait {
@@ -73,7 +120,7 @@ func (g *guard) sealWaits(state rules.State) []recovery.Wait {
 		return g.view(state).Waits(recovery.Serve)
 	case state.DoubtsItsDisk():
 		return g.view(state).Waits(recovery.Seal)
-	case state.IsPledging():
+	case state.IsPledging() && !g.heard.Load().anyInTouch(): // Otherwise that takes only a moment.
 		return g.view(state).Waits(recovery.Cosign)
 	}
 	return nil
@@ -134,8 +181,8 @@ func (g *guard) endWaitIfOver() {
 	if state := g.local(); state.AwaitsReminders() && len(g.view(state).Waits(recovery.Serve)) == 0 {
 		g.change(func(rules.State) kv.Txn { return rules.EndWait() })
 	}
-	if state := g.local(); state.DoubtsItsDisk() && len(g.view(state).Waits(recovery.Seal)) == 0 {
-		g.change(func(rules.State) kv.Txn { return rules.EndDoubt() })
+	if state := g.local(); state.DoubtsItsDisk() && len(g.view(state).Waits(recovery.Seal)) == 0 && g.settleOwed() == nil {
+		g.change(rules.State.EndDoubt) // A loss is measured first, so that its epoch cannot pass.
 	}
 }
 
@@ -146,10 +193,8 @@ func (g *guard) mayReveal(state rules.State) bool {
 
 // awaitOffices returns nil once the offices have had their chance to show that the disks are old copies.
 func (g *guard) awaitOffices(ctx context.Context) error {
-	for len(g.view(g.local()).Waits(recovery.Extend)) > 0 {
-		if !sleep.For(ctx, rules.TickEvery/20) {
-			return fmt.Errorf("waiting for the office's reminder: %w", ctx.Err())
-		}
+	if len(g.awaitWords(ctx, recovery.Extend, func(*recovery.View) {})) > 0 {
+		return errors.New("waiting for the office's reminder")
 	}
 	return nil
 }

@@ -487,7 +487,8 @@ func (x *Cosignatures) GetSignatures() [][]byte {
 
 type Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tally         []byte                 `protobuf:"bytes,1,opt,name=tally,proto3" json:"tally,omitempty"` // a rules.Tally, or nothing
+	Tally         []byte                 `protobuf:"bytes,1,opt,name=tally,proto3" json:"tally,omitempty"`       // a rules.Tally, or nothing
+	Proposal      []byte                 `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"` // in the answer to a Close before round 0: the slot's first proposal, if there is one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +530,13 @@ func (x *Tally) GetTally() []byte {
 	return nil
 }
 
+func (x *Tally) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
 var File_proto_ballotpb_ballot_proto protoreflect.FileDescriptor
 
 const file_proto_ballotpb_ballot_proto_rawDesc = "" +
@@ -558,9 +566,10 @@ const file_proto_ballotpb_ballot_proto_rawDesc = "" +
 	"\fCosignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signatures\"\x1d\n" +
+	"signatures\"9\n" +
 	"\x05Tally\x12\x14\n" +
-	"\x05tally\x18\x01 \x01(\fR\x05tally2\xf1\x02\n" +
+	"\x05tally\x18\x01 \x01(\fR\x05tally\x12\x1a\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal2\xf1\x02\n" +
 	"\aBallots\x126\n" +
 	"\x06Latest\x12\x15.tapseal.ballot.Empty\x1a\x15.tapseal.ballot.Round\x127\n" +
 	"\x05Close\x12\x17.tapseal.ballot.Closing\x1a\x15.tapseal.ballot.Tally\x12=\n" +

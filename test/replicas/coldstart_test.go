@@ -1,10 +1,13 @@
 package replicas
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -98,8 +101,14 @@ func TestThreeOldCopiesWaitForTheFourthReplica(t *testing.T) {
 				restore()
 				c.Restart(old...)
 				time.Sleep(15 * time.Second)
-				if err := c.Ready("replica-0"); err == nil || !strings.Contains(err.Error(), "waiting for all other replicas") {
+				if err := c.Ready("replica-0"); restarted == nil && !strings.Contains(fmt.Sprint(err), "waiting for all other replicas") {
 					t.Fatalf("an old copy says %v", err)
+				}
+				// If nobody knows better, they cannot tell this from a power cut. They then serve, and decide nothing.
+				release, _ := evidence.ParseReceipt(answers[1].Receipt)
+				found, err := c.Ledger().Releases(t.Context(), []wire.Release{release.Release})
+				if sealed := c.Metric("replica-0", "replica_published_epoch"); sealed > 0 || err == nil {
+					t.Fatalf("epoch %v is sealed, and a receipt reads %v", sealed, found)
 				}
 				c.Restart("replica-3")
 				c.WaitClosed(1)

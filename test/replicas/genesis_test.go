@@ -68,7 +68,7 @@ func TestASecondGenesisOnAMinorityLosesNothing(t *testing.T) {
 	})
 }
 
-// No replica remembers the first genesis, and there is no seal. Only the founders in a reminder show the loss.
+// No replica remembers the first genesis, and there is no seal. Only the origins in a bookmark or a reminder show the loss.
 func TestASecondGenesisOnEveryReplicaHidesNoLossInTheFirstEpoch(t *testing.T) {
 	for name, test := range map[string]struct {
 		after         time.Duration // from the last answer to the loss
@@ -99,26 +99,21 @@ func TestASecondGenesisOnEveryReplicaHidesNoLossInTheFirstEpoch(t *testing.T) {
 				c.Wipe(append(test.wiped, "tap-0")...)
 				c.Restart(down...)
 				time.Sleep(15 * time.Second)
+				stopped := 0
 				for _, name := range c.Names("replica") {
-					if err := c.Ready(name); !strings.Contains(fmt.Sprint(err), "was run a second time") {
-						t.Fatalf("%s has not stopped: %v", name, err)
+					if err := c.Ready(name); err == nil {
+						t.Fatalf("%s has not stopped", name)
+					} else if strings.Contains(err.Error(), "was run a second time") {
+						stopped++
 					}
+				}
+				// A vault keeps no bookmarks, and only a majority's milestones. The other replica is then left alone.
+				if stopped < 3 || stopped < 4 && !slices.Contains(test.killed, "vault-0") {
+					t.Fatalf("only %d replicas say why they have stopped", stopped)
 				}
 			})
 		})
 	}
-}
-
-// inventFounders puts so many random ids in place of the founders in a replica's answers.
-func inventFounders(n int) rpc.Hooks {
-	return editAnswers(func(answer *lanepb.Answer) {
-		if len(answer.GetFounders()) > 0 {
-			answer.Founders = nil
-			for range n {
-				answer.Founders = append(answer.Founders, uint64(rand.Uint32())) // These sort first.
-			}
-		}
-	})
 }
 
 func editAnswers(edit func(*lanepb.Answer)) rpc.Hooks {
@@ -140,17 +135,20 @@ func editAnswers(edit func(*lanepb.Answer)) rpc.Hooks {
 	}}
 }
 
-// A replica names false founders in its milestones, and to each other replica as that fills an empty disk.
+// A replica names false origins in its milestones, and once the history has begun, it says that its disk is a genesis.
 func TestFalseFoundersStopNoReplica(t *testing.T) {
-	for _, n := range []int{1, 2 * wire.MaxFounders} {
+	for _, n := range []int{1, 63} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.New(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=20s", "--policy=probe=1000h")
-				c.SetHooks("replica-0", inventFounders(n))
+				c.SetHooks("replica-0", editAnswers(func(answer *lanepb.Answer) { answer.Unused = true }))
 				c.Wrap("replica-0", func(daemon.Role) daemon.Role {
 					return replica.Options{BeforeSigning: func(s wire.Statement) {
 						if m, ok := s.(*wire.Milestone); ok {
-							m.Founders = []uint64{7}
+							m.Origins = nil
+							for range n {
+								m.Origins = append(m.Origins, rand.Uint64())
+							}
 						}
 					}}.Run
 				})

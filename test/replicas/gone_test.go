@@ -82,9 +82,8 @@ func TestThreeOldCopiesWaitThoughNoTapHasServedSince(t *testing.T) {
 		cutOff    []string
 		untilCopy time.Duration
 	}{
-		"before the fence":     {[]string{"tap"}, time.Second},
-		"after the fence":      {[]string{"tap"}, 4 * time.Second},
-		"nobody was listening": {[]string{"tap", "office", "checker"}, 4 * time.Second},
+		"before the fence": {[]string{"tap"}, time.Second},
+		"after the fence":  {[]string{"tap"}, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -97,6 +96,22 @@ func TestThreeOldCopiesWaitThoughNoTapHasServedSince(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nothing was decided or committed after the cut, so sound disks and copies from after it are as good as each other.
+func TestThreeReplicasGoOnWithoutTheFourthAfterATotalCut(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, sealed := restoreThreeAfterACut(t, "--epoch=8s", 4*time.Second, "tap", "office", "checker")
+		if sealed > 0 {
+			t.Fatal("an epoch was sealed with nobody's knowledge")
+		}
+		answer := c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		c.WaitSealed(1)
+		c.Restart("replica-3")
+		c.WantClean()
+		c.WantSealed(answer)
+	})
 }
 
 // But for the pledges, this would look just like a crash of the replicas at the moment of the cut.

@@ -60,7 +60,7 @@ func (c *testCluster) wantStopped(why string) {
 
 func TestLinksServeWithoutOneNodeAfterEveryNodeHasRestarted(t *testing.T) {
 	longUnderRace(t)
-	for _, absent := range []string{"vault-4", "tap-1", "checker-2", "office-0"} {
+	for _, absent := range []string{"vault-4", "tap-1", "checker-2", "office-0", "replica-3"} {
 		t.Run(absent, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := startImpatient(t)

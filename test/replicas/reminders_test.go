@@ -39,7 +39,7 @@ func (c *testCluster) vouchForVaults(tap string) {
 	}
 }
 
-func TestATapsWordAloneEndsNoAccord(t *testing.T) {
+func TestATapsWordAloneEndsNoAccordAndGivesNoFinding(t *testing.T) {
 	longUnderRace(t)
 	for _, when := range []string{"before its first lane", "after the replicas restarted"} {
 		t.Run(when, func(t *testing.T) {
@@ -64,7 +64,7 @@ func TestATapsWordAloneEndsNoAccord(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				c.must(c.Ready("replica-0"))
 				c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
-				c.waitRecordsLost(tap)
+				c.wantNoRecordsLost("only a tap's key says so")
 			})
 		})
 	}

@@ -590,7 +590,7 @@ func (x *Hello) GetIncarnations() []uint64 {
 }
 
 // Inventory asks for a list of all that the replica holds.
-// It is answered with lanes, retired, blob_summaries, dropped, genesis, genesis_id and founders.
+// It is answered with lanes, retired, blob_summaries, dropped and genesis.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cold          bool                   `protobuf:"varint,1,opt,name=cold,proto3" json:"cold,omitempty"` // the caller is catching up, and too few replicas have kept running to vouch for the disks
@@ -1137,12 +1137,11 @@ type Answer struct {
 	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
 	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
 	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
-	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"`                         // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
-	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`                              // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
-	Unreadable    bool           `protobuf:"varint,34,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                 // a blob that is left out may be in a file that the replica cannot read now
-	Withheld      uint32         `protobuf:"varint,42,opt,name=withheld,proto3" json:"withheld,omitempty"`                     // the bytes of blobs that were over the limit
-	GenesisId     uint64         `protobuf:"fixed64,40,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"` // of the genesis on the disk, until the replica has first caught up; otherwise 0
-	Founders      []uint64       `protobuf:"fixed64,41,rep,packed,name=founders,proto3" json:"founders,omitempty"`             // the ids of the geneses with which the replica knows the cluster to have begun
+	Halted        bool           `protobuf:"varint,32,opt,name=halted,proto3" json:"halted,omitempty"`         // in the answer to a Hello: the replica doubts that the disks are current, and so vouches for nothing
+	Stop          *Stop          `protobuf:"bytes,33,opt,name=stop,proto3" json:"stop,omitempty"`              // in the answer to a Hello, from a starting replica, once one holder has redeemed its token
+	Unreadable    bool           `protobuf:"varint,34,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // a blob that is left out may be in a file that the replica cannot read now
+	Withheld      uint32         `protobuf:"varint,42,opt,name=withheld,proto3" json:"withheld,omitempty"`     // the bytes of blobs that were over the limit
+	Unused        bool           `protobuf:"varint,43,opt,name=unused,proto3" json:"unused,omitempty"`         // in the answer to a Hello: the disk holds a genesis, and its replica has never caught up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,18 +1330,11 @@ func (x *Answer) GetWithheld() uint32 {
 	return 0
 }
 
-func (x *Answer) GetGenesisId() uint64 {
+func (x *Answer) GetUnused() bool {
 	if x != nil {
-		return x.GenesisId
+		return x.Unused
 	}
-	return 0
-}
-
-func (x *Answer) GetFounders() []uint64 {
-	if x != nil {
-		return x.Founders
-	}
-	return nil
+	return false
 }
 
 // A Stop describes the clean stop that left a replica's disk.
@@ -1923,7 +1915,7 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\x95\x06\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\xfe\x05\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1949,10 +1941,8 @@ const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\" \x01(\bR\n" +
 	"unreadable\x12\x1a\n" +
-	"\bwithheld\x18* \x01(\rR\bwithheld\x12\x1d\n" +
-	"\n" +
-	"genesis_id\x18( \x01(\x06R\tgenesisId\x12\x1a\n" +
-	"\bfounders\x18) \x03(\x06R\bfoundersJ\x04\b\x10\x10\x11\"B\n" +
+	"\bwithheld\x18* \x01(\rR\bwithheld\x12\x16\n" +
+	"\x06unused\x18+ \x01(\bR\x06unusedJ\x04\b\x10\x10\x11J\x04\b(\x10)J\x04\b)\x10*\"B\n" +
 	"\x04Stop\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"2\n" +

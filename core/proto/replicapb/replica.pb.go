@@ -572,7 +572,7 @@ type Reminder struct {
 	KeptRunning   bool                   `protobuf:"varint,7,opt,name=kept_running,json=keptRunning,proto3" json:"kept_running,omitempty"` // since a majority that was in no doubt answered it, so that it rests on no disk
 	Witnessed     uint64                 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                        // the most epochs that an office's outside witnesses hold, or the highest number while it asks them
 	Spares        *Spares                `protobuf:"bytes,9,opt,name=spares,proto3" json:"spares,omitempty"`
-	Pledge        uint64                 `protobuf:"varint,10,opt,name=pledge,proto3" json:"pledge,omitempty"` // the highest that this process has had from the replica
+	Bookmark      []byte                 `protobuf:"bytes,11,opt,name=bookmark,proto3,oneof" json:"bookmark,omitempty"` // the last that the replica gave the caller, or empty; absent if the caller keeps none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,11 +656,11 @@ func (x *Reminder) GetSpares() *Spares {
 	return nil
 }
 
-func (x *Reminder) GetPledge() uint64 {
+func (x *Reminder) GetBookmark() []byte {
 	if x != nil {
-		return x.Pledge
+		return x.Bookmark
 	}
-	return 0
+	return nil
 }
 
 // Spares are recent facts of which an office or a checker keeps copies.
@@ -670,7 +670,7 @@ type Spares struct {
 	Cursor        uint64                 `protobuf:"fixed64,2,opt,name=cursor,proto3" json:"cursor,omitempty"`  // how far the replica has listed them
 	Owed          bool                   `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`       // the caller has yet to hand some back, so the reminder does not count
 	Failing       uint64                 `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"` // the listing includes the audit of the unsettled epochs up to this one
-	Stamp         []byte                 `protobuf:"bytes,5,opt,name=stamp,proto3" json:"stamp,omitempty"`      // the replica's latest rules.Stamp, which the caller hands back
+	Synced        uint64                 `protobuf:"fixed64,6,opt,name=synced,proto3" json:"synced,omitempty"`  // the cursor up to which the caller has them on its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,11 +733,11 @@ func (x *Spares) GetFailing() uint64 {
 	return 0
 }
 
-func (x *Spares) GetStamp() []byte {
+func (x *Spares) GetSynced() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Synced
 	}
-	return nil
+	return 0
 }
 
 // A TapsWord is what a tap adds to its reminder, and cannot prove.
@@ -965,7 +965,8 @@ type Reminded struct {
 	Wanted        *WantedRecords         `protobuf:"bytes,5,opt,name=wanted,proto3" json:"wanted,omitempty"`                                  // if set, the reminder has not counted, and the other fields are empty
 	InDoubt       bool                   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`                // since a cold start, it has not heard enough nodes to seal an epoch
 	Spares        *Spares                `protobuf:"bytes,7,opt,name=spares,proto3" json:"spares,omitempty"`
-	Pledge        uint64                 `protobuf:"varint,8,opt,name=pledge,proto3" json:"pledge,omitempty"` // see rules.State.Pledge
+	Bookmark      []byte                 `protobuf:"bytes,9,opt,name=bookmark,proto3" json:"bookmark,omitempty"` // a later one than the caller has, if any: see recovery.Bookmark
+	Hurry         bool                   `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`     // something waits for the caller's next reminder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,11 +1050,18 @@ func (x *Reminded) GetSpares() *Spares {
 	return nil
 }
 
-func (x *Reminded) GetPledge() uint64 {
+func (x *Reminded) GetBookmark() []byte {
 	if x != nil {
-		return x.Pledge
+		return x.Bookmark
 	}
-	return 0
+	return nil
+}
+
+func (x *Reminded) GetHurry() bool {
+	if x != nil {
+		return x.Hurry
+	}
+	return false
 }
 
 // A Booking holds places in the quota of follow-ups, for orders that an office is about to sign.
@@ -1378,7 +1386,7 @@ type Progress struct {
 	Amendments    uint64                 `protobuf:"varint,7,opt,name=amendments,proto3" json:"amendments,omitempty"`
 	Released      uint64                 `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`  // see wire.Progress
 	Reminder      []byte                 `protobuf:"bytes,9,opt,name=reminder,proto3" json:"reminder,omitempty"`   // the tap's wire.Reminder, if the caller asked for proof
-	Pledging      bool                   `protobuf:"varint,10,opt,name=pledging,proto3" json:"pledging,omitempty"` // in a StandByReply: a seal awaits reminders, which a tap sends soon after any progress
+	Pledging      bool                   `protobuf:"varint,10,opt,name=pledging,proto3" json:"pledging,omitempty"` // in a StandByReply: a slot awaits reminders, which a tap sends soon after any progress
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,7 +2239,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x89\x02\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xa5\x02\n" +
 	"\bReminder\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
@@ -2239,15 +2247,16 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tinclusion\x18\x06 \x01(\fR\tinclusion\x12!\n" +
 	"\fkept_running\x18\a \x01(\bR\vkeptRunning\x12\x1c\n" +
 	"\twitnessed\x18\b \x01(\x04R\twitnessed\x12/\n" +
-	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x16\n" +
-	"\x06pledge\x18\n" +
-	" \x01(\x04R\x06pledge\"z\n" +
+	"\x06spares\x18\t \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x1f\n" +
+	"\bbookmark\x18\v \x01(\fH\x00R\bbookmark\x88\x01\x01B\v\n" +
+	"\t_bookmarkJ\x04\b\n" +
+	"\x10\v\"\x82\x01\n" +
 	"\x06Spares\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04owed\x18\x03 \x01(\bR\x04owed\x12\x18\n" +
-	"\afailing\x18\x04 \x01(\x04R\afailing\x12\x14\n" +
-	"\x05stamp\x18\x05 \x01(\fR\x05stamp\"y\n" +
+	"\afailing\x18\x04 \x01(\x04R\afailing\x12\x16\n" +
+	"\x06synced\x18\x06 \x01(\x06R\x06syncedJ\x04\b\x05\x10\x06\"y\n" +
 	"\bTapsWord\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -2263,7 +2272,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\rWantedRecords\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\x04R\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xa4\x02\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xc4\x02\n" +
 	"\bReminded\x12\x1c\n" +
 	"\tmilestone\x18\x01 \x01(\fR\tmilestone\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
@@ -2271,8 +2280,10 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\rlacks_records\x18\x04 \x01(\bR\flacksRecords\x126\n" +
 	"\x06wanted\x18\x05 \x01(\v2\x1e.tapseal.replica.WantedRecordsR\x06wanted\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12/\n" +
-	"\x06spares\x18\a \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x16\n" +
-	"\x06pledge\x18\b \x01(\x04R\x06pledge\"G\n" +
+	"\x06spares\x18\a \x01(\v2\x17.tapseal.replica.SparesR\x06spares\x12\x1a\n" +
+	"\bbookmark\x18\t \x01(\fR\bbookmark\x12\x14\n" +
+	"\x05hurry\x18\n" +
+	" \x01(\bR\x05hurryJ\x04\b\b\x10\t\"G\n" +
 	"\aBooking\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -2562,6 +2573,7 @@ func file_core_proto_replicapb_replica_proto_init() {
 	if File_core_proto_replicapb_replica_proto != nil {
 		return
 	}
+	file_core_proto_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
 	file_core_proto_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

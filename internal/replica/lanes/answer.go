@@ -109,7 +109,7 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 	switch q := q.Kind.(type) {
 	case *pb.Question_Hello:
 		inc.serveHello(from, q.Hello, a)
-		a.Halted = inc.Halted != nil && inc.Halted()
+		a.Halted, a.Unused = inc.Halted != nil && inc.Halted(), inc.logStore.IsUnused()
 		if !a.CaughtUp {
 			a.Stop = inc.redeemed.Load()
 		}
@@ -146,8 +146,7 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 func (inc *incarnation) serveInventory(a *pb.Answer) {
 	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
 	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
-	founding := inc.logStore.Founding()
-	a.Genesis, a.GenesisId, a.Founders = inc.isWhole(), founding.GenesisID, founding.Founders
+	a.Genesis = inc.isWhole()
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))

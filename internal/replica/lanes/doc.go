@@ -66,8 +66,9 @@
 //     cluster. Every quorum includes one of them, so the argument for catching up holds as it is, however old the disk. But
 //     that one source may be a liar. So this way is only for a disk that shows no loss, as after a crash.
 //
-//   - Those sources may themselves be starting, if none of their disks shows a loss either, and other nodes vouch that
-//     together they are current (see [Hooks]).
+//   - Those sources may themselves be starting, if none of their disks shows a loss either, and no other node knows of
+//     anything that they lack. A write may then be on the absent replica alone, so that is a cold start, and the ledger
+//     decides nothing until it has ruled that out (see [Hooks]).
 //
 // Otherwise the replica waits, and [Store.Err] says for what. In particular it refuses to catch up, with
 // [ErrDisksLost], while a majority of disks are empty or damaged, because a confirmed write may have been

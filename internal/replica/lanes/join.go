@@ -56,7 +56,7 @@ const sourceTries = 3
 // even cluster will do for a disk that shows no loss: see "How a replica comes back" in doc.go.
 func (inc *incarnation) join(ctx context.Context) error {
 	sources, err := inc.findSources(ctx)
-	tooFew, needsVouching := err, false
+	tooFew, omits := err, false
 	if err != nil {
 		answering := sources
 		sources = slices.DeleteFunc(slices.Clone(answering), func(r reply) bool { return !r.CaughtUp })
@@ -64,8 +64,8 @@ func (inc *incarnation) join(ctx context.Context) error {
 		if resuming == nil || handover.Pairs(inc.replicas) && len(sources) == 1 && inc.resumeInPair(ctx, sources[0].from) {
 			return nil
 		}
-		if !inc.meetEveryQuorum(len(sources)) && inc.Vouched != nil && inc.Vouched(nil) {
-			sources, needsVouching = answering, true
+		if !inc.meetEveryQuorum(len(sources)) && inc.meetEveryQuorum(len(answering)) && inc.MayOmit != nil && inc.MayOmit(nil) {
+			sources, omits = answering, true
 		}
 		if !inc.meetEveryQuorum(len(sources)) || !inc.isWhole() || len(inc.damagedTiles()) > 0 {
 			clear(inc.failedJoins)
@@ -85,29 +85,36 @@ func (inc *incarnation) join(ctx context.Context) error {
 	if sources, err = inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{Cold: cold}}}); err != nil {
 		return err
 	}
-	if inc.isMajority(inc.lostDisks(sources)) {
-		return ErrDisksLost
+	checkDisks := func(unused map[int]bool) error {
+		lost := inc.lostDisks(sources, unused)
+		if inc.isMajority(len(lost)) {
+			return ErrDisksLost
+		}
+		if tooFew != nil && slices.Contains(lost, inc.me) || omits && len(lost) > 0 {
+			clear(inc.failedJoins)
+			return tooFew
+		}
+		return nil
 	}
-	if tooFew != nil && inc.isLost(inc.ownDisk(), sources) || needsVouching && inc.lostDisks(sources) > 0 {
-		clear(inc.failedJoins)
-		return tooFew
+	if err := checkDisks(nil); err != nil {
+		return err
 	}
 	inc.learnNumbers(sources)
-	if err := inc.copyFacts(ctx, sources); err != nil { // They come first, since they prove what has expired.
+	if err := inc.copyFacts(ctx, sources, checkDisks); err != nil { // They come first, since they prove what has expired.
 		return err
 	}
 	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
 	}
-	if needsVouching && !inc.Vouched(inc.sizes()) {
-		return handover.Explain(tooFew, errors.New("the other nodes do not vouch for these disks"))
+	if omits && !inc.MayOmit(inc.sizes()) {
+		return handover.Explain(tooFew, errors.New("another node knows of something that these disks lack"))
 	}
 	if cold || inc.cold.Load() {
-		if err := inc.noteColdStart(); err != nil {
+		if err := inc.noteColdStart(sources, omits); err != nil {
 			return err
 		}
 	}
-	inc.rememberFounders(sources)
+	inc.logStore.NoteUsed()
 	inc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})
 	if err := inc.logStore.Sync(); err != nil {
 		return err
@@ -131,11 +138,17 @@ func countVouching(replies []reply) (n int) {
 }
 
 // noteColdStart tells the ledger that something confirmed may be in no running replica's memory, so that only the disks vouch for it.
-func (inc *incarnation) noteColdStart() error {
+func (inc *incarnation) noteColdStart(sources []reply, omits bool) error {
 	if inc.ColdStart == nil {
 		return nil
 	}
-	return inc.ColdStart(inc.sizes())
+	var absent []string
+	for _, i := range inc.others() {
+		if omits && !slices.ContainsFunc(sources, func(r reply) bool { return r.from == i }) {
+			absent = append(absent, inc.accord().LatestNames(wire.Replica)[i])
+		}
+	}
+	return inc.ColdStart(inc.sizes(), absent)
 }
 
 func (inc *incarnation) sizes() map[wire.LaneID]uint64 {
@@ -148,7 +161,11 @@ func (inc *incarnation) sizes() map[wire.LaneID]uint64 {
 }
 
 // copyFacts makes the companion store catch up. It fails if a source restarts meanwhile.
-func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
+//
+// If the facts show that the cluster has been in use, a genesis that is still unused was made later, in place of a lost disk.
+// checkDisks is told which those are. The sources are asked after the copying, since at the first start of all they may
+// have caught up, and begun the history, in the meantime.
+func (inc *incarnation) copyFacts(ctx context.Context, sources []reply, checkDisks func(unused map[int]bool) error) error {
 	if inc.Facts == nil {
 		return nil
 	}
@@ -162,8 +179,18 @@ func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
 		}
 		return err
 	}
-	if _, err := inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}); err != nil {
+	hellos, err := inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}})
+	if err != nil {
 		return err
+	}
+	if inc.Facts.HasPast() {
+		unused := map[int]bool{inc.me: inc.logStore.IsUnused()}
+		for _, r := range hellos {
+			unused[r.from] = r.Unused
+		}
+		if err := checkDisks(unused); err != nil {
+			return err
+		}
 	}
 	return inc.Facts.MarkWhole()
 }
@@ -215,22 +242,16 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 	return all, nil
 }
 
-// lostDisks counts the disks that are lost, among this replica's and those that the inventories describe.
+// lostDisks returns the replicas whose disks are lost or unused, among this one and those that the inventories describe.
 // An empty or damaged disk has no Genesis flag, and regains it only at the very end of a successful join. So a disk
 // that has copied only part of the data still counts as lost, even if its replica has restarted since.
-func (inc *incarnation) lostDisks(inventories []reply) int {
-	lost := inc.countLost(inventories)
-	if inc.isLost(inc.ownDisk(), inventories) {
-		lost++
+func (inc *incarnation) lostDisks(inventories []reply, unused map[int]bool) (lost []int) {
+	if !inc.isWhole() || unused[inc.me] {
+		lost = append(lost, inc.me)
 	}
-	return lost
-}
-
-// countLost counts the inventories whose disks are lost.
-func (inc *incarnation) countLost(inventories []reply) (lost int) {
 	for _, r := range inventories {
-		if inc.isLost(r.Answer, inventories) {
-			lost++
+		if !r.Genesis || unused[r.from] {
+			lost = append(lost, r.from)
 		}
 	}
 	return lost
@@ -314,7 +335,7 @@ func (inc *incarnation) forgetUnconfirmed(damage tile.Damage, sources []reply) e
 	if !proven {
 		return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
 	}
-	if inc.isMajority(inc.countLost(sources) + 1) {
+	if inc.isMajority(len(inc.lostDisks(sources, map[int]bool{inc.me: true}))) {
 		return fmt.Errorf("%w: no other replica has tile %d of lane %s", ErrDisksLost, damage.Tile, damage.Lane)
 	}
 	inc.logStore.Forget(damage.Lane, loss)

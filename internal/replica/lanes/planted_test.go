@@ -29,7 +29,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 			}`},
 		{"catch up from any majority", "join.go", "if r.CaughtUp {", "if true {"},
 		{"count oneself when catching up", "join.go", "inc.isMajority(len(caughtUp))", "inc.isMajority(len(caughtUp) + 1)"},
-		{"refuse only if all disks are lost", "join.go", "inc.isMajority(inc.lostDisks(sources))", "inc.lostDisks(sources) == inc.replicas"},
+		{"refuse only if all disks are lost", "join.go", "inc.isMajority(len(lost))", "len(lost) == inc.replicas"},
 		{"count as sound before copying", "join.go", "inc.raiseNumber(inc.me, number)", "inc.raiseNumber(inc.me, number)\ninc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})"},
 		{"take a damaged journal for a sound one", "logstore/snapshot.go", "s.metadata.Genesis = false", "_ = s.metadata"},
 		{"register no incarnation number", "numbers.go", "inc.raiseNumber(from, q.Incarnations[from])", "inc.raiseNumber(from, 0)"},

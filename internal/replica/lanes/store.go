@@ -78,11 +78,12 @@ type Hooks struct {
 	MayGiveUp func(ctx context.Context, err error, since time.Time) bool
 
 	// ColdStart is called just before the store becomes ready, if so few replicas have kept running that all the disks could
-	// be old copies. It is given the size of each lane. It may wait, and the attempt to catch up fails if it does.
-	ColdStart func(sizes map[wire.LaneID]uint64) error
-	// Vouched reports whether nodes that kept running know of nothing that the facts, and lanes of these sizes, lack. With
-	// nil it reports whether to make an attempt that rests on that. The hook may be nil.
-	Vouched func(sizes map[wire.LaneID]uint64) bool
+	// be old copies. It is given the size of each lane, and the replicas that were no sources. It may wait, and the attempt to catch
+	// up fails if it does.
+	ColdStart func(sizes map[wire.LaneID]uint64, absent []string) error
+	// MayOmit reports whether to catch up without some replicas, from sources that are starting too. It is asked with nil
+	// before the attempt, and with the size of each lane at its end. The hook may be nil.
+	MayOmit func(sizes map[wire.LaneID]uint64) bool
 	// Halted reports whether the doubt from a cold start still stands. This replica then does not count as having kept running.
 	Halted func() bool
 
@@ -100,6 +101,8 @@ type Companion interface {
 	MarkWhole() error
 	// IsWhole reports false if the store was found missing or damaged, and has not been marked since.
 	IsWhole() bool
+	// HasPast reports whether the store shows that the cluster has been in use.
+	HasPast() bool
 	// Digest returns a hash of the store as it was when it was opened or, once it has been closed, as it is.
 	Digest() wire.Hash
 }
@@ -258,6 +261,24 @@ func (s *Store) Head(id wire.LaneID) (wire.Head, error) {
 	}
 	state, _ := inc.logStore.Lane(id)
 	return state.Head, nil
+}
+
+// Sizes returns how many records this replica has of each lane, or nil if it is not ready. Some may not be synced yet.
+func (s *Store) Sizes() map[wire.LaneID]uint64 {
+	inc, err := s.ready()
+	if err != nil {
+		return nil
+	}
+	return inc.sizes()
+}
+
+// Sync makes all those records durable.
+func (s *Store) Sync() error {
+	inc, err := s.ready()
+	if err != nil {
+		return err
+	}
+	return inc.logStore.Sync()
 }
 
 // FencedHead returns this replica's head of a lane, if it has fenced the lane on grounds that it checked for itself.

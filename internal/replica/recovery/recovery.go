@@ -18,8 +18,14 @@ import (
 type Action uint8
 
 const (
+	// JoinWithoutAReplica is to catch up from replicas that are starting too, while another is absent.
+	JoinWithoutAReplica Action = iota
+	// GiveBookmark is to give other nodes a [Bookmark] to keep.
+	GiveBookmark
 	// Serve is to count in majorities, so that taps can commit.
-	Serve Action = iota
+	Serve
+	// Decide is to endorse or cosign a value for any slot.
+	Decide
 	// Reveal is to endorse a batch of reveals.
 	Reveal
 	// Seal is to propose or cosign a seal. Once nothing holds that up, the doubt from a cold start is over.
@@ -30,6 +36,10 @@ const (
 	Extend
 	// Cosign is to let a cosignature leave the replica.
 	Cosign
+	// Show is to show a reader an exhibit.
+	Show
+	// Confirm is to tell an office that its order, case or note is saved.
+	Confirm
 )
 
 // A Wait is one node that holds up an action.
@@ -45,6 +55,8 @@ type View struct {
 
 	// Waited is for how long the replica could have taken reminders, since its cold start or else since its start.
 	Waited time.Duration
+	// Revision is that of the replica's store at which the fact to show or confirm was saved.
+	Revision uint64
 }
 
 // Notes are what the replica's disk says.
@@ -54,10 +66,11 @@ type Notes struct {
 	InDoubt  bool // it has had a cold start, and a rollback is not ruled out
 	HasPast  bool // the ledger had a lane or a seal at that start
 
-	DoubtedFor time.Duration // in ledger time
-	Sealed     uint64        // the last epoch
-	Pledged    uint64        // what a node must hold before a cosignature leaves
-	Behind     bool          // a node has shown that the disk lacks something which the replica had synced
+	DoubtedFor  time.Duration // in ledger time
+	Sealed      uint64        // the last epoch
+	Pledged     uint64        // the count of the bookmark that a node must hold before a cosignature leaves
+	Behind      bool          // a bookmark has shown that the disk lacks something which the replica had synced
+	ForgotChain bool          // and that this includes a pledge to a seal or an amendment, which no source had either
 }
 
 // A Node is one member of the accord, with what the replica knows of it.
@@ -70,6 +83,7 @@ type Node struct {
 	Retiring bool // a tap that is retired, but only from a later epoch
 	Serving  bool // a tap whose lane was live at the cold start
 	Resumed  bool // a tap that has written since then, or has no need to
+	Omitted  bool // a replica without which this one has caught up, and from which it has not copied since
 
 	Word
 }
@@ -79,10 +93,15 @@ type Word struct {
 	Heard     bool   // it has found nothing missing
 	Remembers bool   // it has not lost its disk
 	Epoch     uint64 // of the last seal that it knows
-	Holds     uint64 // the highest pledge that it has from this replica
+	Holds     uint64 // the count of the bookmark that it has from this replica
+	Synced    uint64 // the revision up to which its copies of recent facts are on its disk
 
 	// KeptRunning says that its process has heard from replicas that were in no doubt, so that this comes from no old disk.
 	KeptRunning bool
+	// InTouch says that those copies were up to date a moment ago.
+	InTouch bool
+	// KnowsMore says that it remembers something which the disks lack. Only a replica that has yet to catch up notes that.
+	KnowsMore bool
 	// Fresh says that it was heard after the action was begun.
 	Fresh bool
 	// Witnessed is the most epochs that an office's outside witnesses hold, or the highest number while it asks them.

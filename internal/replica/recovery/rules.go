@@ -13,9 +13,13 @@ type Reason uint8
 
 // Each is described at the method that applies its rule.
 const (
-	MayKnowAHistory Reason = iota + 1
+	MayKnowOfOldDisks Reason = iota + 1
+	KnowsMore
+	MayKnowAHistory
+	LacksAnOrigin
 	MayKnowOfLaterEpochs
 	MayKeepRecords
+	MayRememberASlot
 	MayKeepVerdicts
 	MayRememberASeal
 	MayKeepASeal
@@ -24,10 +28,12 @@ const (
 	MayKnowOfASnapshot
 	OfficeComesFirst
 	LacksThePledge
+	LacksACopy
+	NobodyHasACopy
 )
 
 // IsAbsence reports whether the wait would end if the node merely ran, and could reach the replica.
-func (r Reason) IsAbsence() bool { return r != AsksWitnesses && r != WitnessIsAhead }
+func (r Reason) IsAbsence() bool { return r != KnowsMore && r != AsksWitnesses && r != WitnessIsAhead }
 
 type rule struct {
 	reason  Reason
@@ -36,9 +42,13 @@ type rule struct {
 }
 
 var rules = []rule{
-	{MayKnowAHistory, []Action{Serve}, (*View).founders},
+	{MayKnowOfOldDisks, []Action{JoinWithoutAReplica}, (*View).twoCurrentParties},
+	{KnowsMore, []Action{JoinWithoutAReplica}, (*View).betterInformed},
+	{MayKnowAHistory, []Action{GiveBookmark}, (*View).founders},
+	{LacksAnOrigin, []Action{Serve}, (*View).keepersOfTheOrigin},
 	{MayKnowOfLaterEpochs, []Action{Serve}, (*View).inspectors},
 	{MayKeepRecords, []Action{Serve}, (*View).firstTap},
+	{MayRememberASlot, []Action{Decide, Reveal, Seal}, (*View).omittedReplicas},
 	{MayKeepVerdicts, []Action{Reveal}, (*View).voters},
 	{MayRememberASeal, []Action{Seal}, (*View).everybody},
 	{MayKeepASeal, []Action{Seal}, (*View).mostVaults},
@@ -47,6 +57,8 @@ var rules = []rule{
 	{MayKnowOfASnapshot, []Action{SealWithoutAReplica}, (*View).twoParties},
 	{OfficeComesFirst, []Action{Extend}, (*View).offices},
 	{LacksThePledge, []Action{Cosign}, (*View).holders},
+	{LacksACopy, []Action{Show, Confirm}, (*View).copiers},
+	{NobodyHasACopy, []Action{Confirm}, (*View).firstCopier},
 }
 
 const (
@@ -56,27 +68,46 @@ const (
 	TapWait = 10 * time.Second
 )
 
-// founders makes a genesis wait for the office and the checkers, of whom it has never heard. If the accord has a history
-// already, a second must not begin before they can say so. After a while three parties will do, as for an audit.
-func (v *View) founders() []string {
-	heard := func(n *Node) bool { return n.Heard }
-	if !v.Halted || !v.Founding || v.Waited >= ReminderWait && v.parties(heard) >= 3 {
-		return nil
-	}
-	return v.names(func(n *Node) bool { return n.inspects() && !n.Heard })
-}
-
-// inspectors makes a replica wait briefly for every office and checker. It then goes on without some, but only on the
+// twoCurrentParties makes a replica wait briefly for every office and checker. It then goes on without some, but only on the
 // word of two parties that remember something, since a node that has lost its disk finds nothing missing from any copy.
 // Nor does one that was off when the copy was made. So if only two answer, neither may lack more than the last seal,
 // which may have come just before the stop.
-func (v *View) inspectors() []string {
+func (v *View) twoCurrentParties() []string {
 	remembers := func(n *Node) bool { return n.Known && n.Heard && n.Remembers }
 	current := func(n *Node) bool { return remembers(n) && n.Epoch+1 >= v.Sealed }
-	if !v.Halted || v.Founding || v.Waited >= ReminderWait && (v.parties(current) >= 2 || v.parties(remembers) > 2) {
+	if v.Waited >= ReminderWait && (v.parties(current) >= 2 || v.parties(remembers) > 2) {
 		return nil
 	}
 	return v.names(func(n *Node) bool { return n.inspects() && n.isSilent() })
+}
+
+// betterInformed keeps a replica from doing without another if the disks are known to be old. The absent one may have
+// all that they lack, and then nothing is lost.
+func (v *View) betterInformed() []string { return v.names(func(n *Node) bool { return n.KnowsMore }) }
+
+// founders makes a genesis wait for the office and the checkers, of whom it has never heard. If the accord has a history
+// already, no node may be given a bookmark of a second before they can say so. It would later stop the first one's disks.
+func (v *View) founders() []string { return v.threeParties(func(n *Node) bool { return n.Heard }) }
+
+// keepersOfTheOrigin makes a genesis serve only once they hold its bookmarks, so that any later genesis is noticed.
+func (v *View) keepersOfTheOrigin() []string {
+	return v.threeParties(func(n *Node) bool { return n.Holds > 0 })
+}
+
+// threeParties makes a genesis wait for every office and checker. After a while three parties will do, as for an audit.
+func (v *View) threeParties(done test) []string {
+	if !v.Halted || !v.Founding || v.Waited >= ReminderWait && v.parties(done) >= 3 {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.inspects() && !done(n) })
+}
+
+// inspectors makes any other replica serve only on the word of [View.twoCurrentParties], after a cold start.
+func (v *View) inspectors() []string {
+	if !v.Halted || v.Founding {
+		return nil
+	}
+	return v.twoCurrentParties()
 }
 
 // firstTap makes a replica wait briefly for the taps that were serving, and longer for one of them. Only they know what
@@ -88,6 +119,15 @@ func (v *View) firstTap() []string {
 		return nil
 	}
 	return v.names(func(n *Node) bool { return isTap(n) && !heard(n) && n.Serving })
+}
+
+// omittedReplicas makes every slot wait for the replicas without which this one has caught up. They may be the only
+// nodes that remember its certificate. They are spared if no cosignature is forgotten, and no tap can have forgotten a record.
+func (v *View) omittedReplicas() []string {
+	if !v.Behind && v.heardEveryPledge() && v.everyTapRan() {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.Omitted })
 }
 
 // voters makes reveals wait for every checker, or for two that kept running. Any verdict that the replicas have forgotten
@@ -103,32 +143,35 @@ func (v *View) voters() []string {
 // everybody makes a seal wait for every node, for ever. Any may be the only one that remembers a seal, since even those
 // that kept running may have been cut off from it. One that has lost its disk is heard once it starts on an empty folder.
 //
-// Taps and vaults are spared if no cosignature is forgotten. Vaults hear only through taps, so they are also spared if
+// Taps and vaults are spared if no seal is forgotten. Vaults hear only through taps, so they are also spared if
 // every tap has kept running.
 func (v *View) everybody() []string {
 	if !v.InDoubt {
 		return nil
 	}
-	sparesTaps, sparesVaults := v.forgotNothing(), v.sparesVaults()
+	sparesTaps, sparesVaults := v.forgotNoSeal(), v.sparesVaults()
 	return v.names(func(n *Node) bool {
 		spared := n.Role == wire.Tap && sparesTaps || n.Role == wire.Vault && sparesVaults
 		return n.isSilent() && !n.Retiring && !spared
 	})
 }
 
-// forgotNothing reports whether the replica is sure to remember all that it has cosigned. Each pledge is held by an
+// forgotNoSeal reports whether the replica is sure to remember each seal and amendment that it has cosigned.
+func (v *View) forgotNoSeal() bool { return !v.ForgotChain && v.heardEveryPledge() }
+
+// heardEveryPledge reports whether the latest pledge is sure to be in a bookmark that has come back. Each is held by an
 // office or a checker, or else by every tap. So all offices and checkers and one tap know of each, if they kept running.
-func (v *View) forgotNothing() bool {
+func (v *View) heardEveryPledge() bool {
 	unsure := func(n *Node) bool { return n.inspects() && (!n.KeptRunning || n.Epoch+1 < v.Sealed) }
 	tapRan := func(n *Node) bool { return n.Role == wire.Tap && !n.Retiring && n.KeptRunning }
-	return !v.Behind && v.any(tapRan) && !v.any(unsure)
+	return v.any(tapRan) && !v.any(unsure)
 }
 
 func (v *View) everyTapRan() bool {
 	return !v.any(func(n *Node) bool { return n.Role == wire.Tap && !n.KeptRunning })
 }
 
-func (v *View) sparesVaults() bool { return v.forgotNothing() || v.everyTapRan() }
+func (v *View) sparesVaults() bool { return v.forgotNoSeal() || v.everyTapRan() }
 
 // VaultsToHear returns for how many of so many vaults a seal waits: a majority, or as many as can confirm a write, if
 // that is fewer. Six of nine confirm nothing, but they can open what was served before, so its audit must go on.
@@ -197,7 +240,7 @@ func (v *View) offices() []string {
 }
 
 // holders makes a cosignature wait until an office or a checker holds the replica's pledge, or else every tap does. A node
-// that is cut off from the replicas cannot tell that from their outage. Without pledges it could therefore never say that
+// that is cut off from the replicas cannot tell that from their outage. Without this it could therefore never say that
 // they had decided nothing.
 //
 // If no office or checker was ever heard, none could vouch for this replica without first getting the pledge.
@@ -209,4 +252,18 @@ func (v *View) holders() []string {
 		return nil
 	}
 	return v.names(func(n *Node) bool { return (n.inspects() || n.Role == wire.Tap) && lacks(n) })
+}
+
+// copiers makes a fact that nobody would make again wait until it is on the disk of each office and checker that is in
+// touch. Any one of them then brings it back after a restore. One that dies, or whose disk hangs, is soon out of touch.
+func (v *View) copiers() []string {
+	return v.names(func(n *Node) bool { return n.inspects() && n.InTouch && n.Synced < v.Revision })
+}
+
+// firstCopier makes a confirmation wait for at least one copy. An exhibit does not, or their absence would hide a violation.
+func (v *View) firstCopier() []string {
+	if v.any(func(n *Node) bool { return n.inspects() && n.Synced >= v.Revision }) {
+		return nil
+	}
+	return v.names(func(n *Node) bool { return n.inspects() && n.Known })
 }

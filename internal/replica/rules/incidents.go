@@ -134,6 +134,9 @@ func (s State) mayDate(e *evidence.Exhibit) bool {
 	if len(e.Votes) > 0 { // Its finding has its epoch's date.
 		return false
 	}
+	if e.Cause == evidence.LaneForked && s.wasUsedTwice(wire.LaneID{Tap: e.Subject, Number: e.Number}) {
+		return false
+	}
 	return !s.reusesProbes(e) && (e.Cause != evidence.ReceiptMissing || !s.InDoubt(e.NonInclusion))
 }
 

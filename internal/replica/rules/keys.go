@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 // This file lists all that a replica keeps in its store of facts. Each declaration fixes a key's name, the type of its
@@ -110,7 +111,7 @@ var (
 	// lost is there if the replicas' disks were found to be old copies, and says how. It stops this replica for good.
 	lostKey = key[string]{own + "lost", text}
 
-	// founding is there from a genesis until the first wait for reminders is over.
+	// founding is empty from a genesis until the first wait for reminders is over, and then says so.
 	foundingKey = key[string]{own + "founding", text}
 
 	// began holds the date, in Unix milliseconds, by which a tap had claimed a lane in the first epoch.
@@ -128,8 +129,29 @@ var (
 	// cold-epoch/TAP/LANE holds the epoch that was open at that cold start, or a later one.
 	coldEpochs = byLane(own+"cold-epoch/", expiredKey.codec)
 
+	// origin, count and pledged are for bookmarks: see [recovery.Bookmark] and [State.Pledged].
+	originKey  = key[uint64]{own + "origin", expiredKey.codec}
+	countKey   = key[uint64]{own + "count", expiredKey.codec}
+	pledgedKey = key[uint64]{own + "pledged", expiredKey.codec}
+
+	// unchecked/NODE holds the first count that the disk had not reached at a cold start, until the node has handed its
+	// bookmark back, and then 0. behind is "yes" if some node's had reached it, and forgot if it had more of the chain.
+	unchecked = prefix[uint64]{own + "unchecked/", expiredKey.codec}
+	behindKey = key[string]{own + "behind", text}
+	forgotKey = key[string]{own + "forgot", text}
+
+	// owed/TAP/LANE says what a bookmark had of a lane that now has less. The size is 0 once that is settled.
+	owed = byLane(own+"owed/", record((*recovery.LaneEnd).Code))
+
+	// absent/REPLICA is "yes" while that replica is awaited, and reopened/TAP/LANE is there if the lane was claimed meanwhile.
+	absent   = prefix[string]{own + "absent/", text}
+	reopened = byLane(own+"reopened/", text)
+
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
 	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
+
+	// carried/SLOT holds a copy of that note, if it is from an earlier data format, until its value is known to be here.
+	carried = prefix[*evidence.Endorsement]{own + "carried/", statement[evidence.Endorsement]()}
 
 	// proposal/SLOT holds the first proposal that this replica was shown, and stance/SLOT what it has signed and
 	// promised in ballots, until the slot is decided.
@@ -188,7 +210,7 @@ var (
 	times = prefix[time.Duration]{own + "time/", timestamp}
 
 	sealedAt  = key[time.Duration]{times.name + "sealed", timestamp} // when the last seal came
-	coldAt    = key[time.Duration]{times.name + "cold", timestamp}   // of a cold start, until the vaults are heard
+	coldAt    = key[time.Duration]{times.name + "cold", timestamp}   // of a cold start, until a rollback is ruled out
 	coldTaps  = times.under("unheard")                               // TAP/: of a cold start, until the tap is heard
 	claimedAt = times.under("claimed")                               // TAP: when its latest claim came
 	gaps      = byLane(times.name+"gap/", timestamp)                 // when a fenced lane fell silent, until that is measured

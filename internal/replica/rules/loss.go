@@ -2,10 +2,8 @@ package rules
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -21,26 +19,16 @@ func (s State) Reach() wire.Reach {
 }
 
 // Milestone returns this replica's signed milestone. A majority must have saved all of s.
-func (s State) Milestone(founders []uint64) *wire.Milestone {
+func (s State) Milestone() *wire.Milestone {
 	m := &wire.Milestone{Reach: s.Reach(), Released: s.Released(), Version: s.certifiedAccord().Version()}
-	m.Founders = founders
+	if origin := s.Origin(); origin != 0 {
+		m.Origins = []uint64{origin}
+	}
 	if seal := s.Seal(m.Sealed); seal != nil {
 		m.Root = seal.Root()
 	}
 	s.Sign(m)
 	return m
-}
-
-// MeasureLostRecords returns the named replica's measurement that a lane lacks records which its tap says were
-// committed, unless it has made one. For a lane that was never claimed, that is about the tap's next.
-func (s State) MeasureLostRecords(id wire.LaneID, replica string) []wire.Fact {
-	id.Number = min(id.Number, s.LatestLane(id.Tap)+1)
-	m := &evidence.Measurement{Topic: laneTopic(evidence.RecordsLost, id), Epoch: s.LastSealed() + 1, Time: s.Wall}
-	if s.measured(m.Topic, replica) != nil {
-		return nil
-	}
-	s.Sign(m)
-	return []wire.Fact{m}
 }
 
 // Contradiction says how the store differs from a reminder, or returns "" if it does not. If the reminder is sound, and
@@ -115,9 +103,10 @@ func RecordRollback(why string) kv.Txn { return put(lostKey.entry(why)) }
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }
 
 // NoteColdStart returns the change that makes this replica wait for reminders, and notes how far each tap's lanes then reached.
-func (s State) NoteColdStart(sizes map[wire.LaneID]uint64) kv.Txn {
+// It has caught up without the absent replicas.
+func (s State) NoteColdStart(sizes map[wire.LaneID]uint64, absent ...string) kv.Txn {
 	change, lanes := put(waitingKey.entry("yes")), s.OpenLanes()
-	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitRecords())
+	change.Put = slices.Concat(change.Put, s.beginDoubt(), s.awaitBookmarks(), s.awaitRecords(), noteAbsent(absent...))
 	for _, tap := range s.Accord.LatestNames(wire.Tap) {
 		if latest := s.LatestLane(tap); latest > 0 || s.LastSealed() > 0 { // The first start of all is cold too, and puts no lane in doubt.
 			lanes = append(lanes, wire.LaneID{Tap: tap, Number: latest})
@@ -143,13 +132,7 @@ func (s State) coldEpoch() uint64 {
 func (s State) AwaitsReminders() bool { return waitingKey.get(s) != "" }
 
 // EndWait returns the change after which it no longer does.
-func EndWait() kv.Txn {
-	return kv.Txn{Put: []kv.Entry{waitingKey.entry("")}, DeletePrefix: []string{foundingKey.name}}
-}
-
-// AwaitFounders returns the change that makes a genesis wait for the office and the checkers, of whom it has never
-// heard. If the accord has a history already, a second must not begin, and be remembered, before they can say so.
-func AwaitFounders() kv.Txn { return put(foundingKey.entry("")) }
+func EndWait() kv.Txn { return put(waitingKey.entry(""), foundingKey.entry("over")) }
 
 // NoteReminder returns the change after which this replica waits for the named node at a cold start.
 func (s State) NoteReminder(name string) kv.Txn {
@@ -162,19 +145,8 @@ func (s State) NoteReminder(name string) kv.Txn {
 // HasReminded reports whether a node has ever sent this replica a reminder, or for a vault, shown a tap one.
 func (s State) HasReminded(name string) bool { return reminders.named(name).exists(s) }
 
-// Parties counts some offices and checkers. The offices count as one, since one party runs them all.
-func (s State) Parties(names []string) int {
-	offices := 0
-	for _, name := range names {
-		if n, _ := s.Accord.LatestNode(name); n.Role == wire.Office {
-			offices++
-		}
-	}
-	return len(names) - offices + min(offices, 1)
-}
-
-// UnheardSinceColdStart reports whether a tap has no lane, or has neither opened one nor added a record since the last cold start. Only
-// then may its word give a finding that records were lost, so that its key cannot make any number of those.
+// UnheardSinceColdStart reports whether a tap has no lane, or has neither opened one nor added a record since the last cold start.
+// Only then can the replicas lack records that it knows to be committed.
 func (s State) UnheardSinceColdStart(tap string, size func(wire.LaneID) uint64) bool {
 	id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 	was, noted := coldSizes.at(id).lookup(s)
@@ -230,100 +202,6 @@ func (s State) TidyColdNotes(size func(wire.LaneID) uint64) (change kv.Txn) {
 			change.DeletePrefix = append(change.DeletePrefix, coldSizes.at(id).name, coldEpochs.at(id).name)
 		} else if !coldEpochs.at(id).exists(s) {
 			change.Put = append(change.Put, coldEpochs.at(id).entry(s.coldEpoch()))
-		}
-	}
-	return change
-}
-
-// ColdNotes are what a replica has noted about cold starts.
-type ColdNotes struct {
-	rolledBack   bool
-	awaitsVaults bool
-	began        uint64 // see [State.noteBegan]; 0 if there is no such note
-	reminders    []string
-	awaitedTaps  []string     // see [State.AwaitsRecords]
-	lanes        []ClosedLane // each with its size at a cold start, and the date of that or 0
-}
-
-func (n *ColdNotes) Code(c *canon.Coder) {
-	c.Bool(&n.rolledBack)
-	c.Bool(&n.awaitsVaults)
-	c.U64(&n.began)
-	canon.List(c, &n.reminders, func(name *string, c *canon.Coder) { c.Name(name) })
-	canon.List(c, &n.awaitedTaps, func(name *string, c *canon.Coder) { c.Name(name) })
-	canon.List(c, &n.lanes, (*ClosedLane).code)
-}
-
-// ColdNotes returns this replica's.
-func (s State) ColdNotes() *ColdNotes {
-	n := &ColdNotes{rolledBack: lostKey.exists(s), awaitsVaults: s.DoubtsItsDisk(), began: beganKey.get(s)}
-	for _, node := range s.Accord.LatestNodes {
-		if reminders.named(node.Name).exists(s) {
-			n.reminders = append(n.reminders, node.Name)
-		}
-	}
-	n.awaitedTaps = slices.DeleteFunc(s.tapsInService(), func(tap string) bool { return !s.AwaitsRecords(tap) })
-	for _, id := range coldSizes.lanes(s) {
-		n.lanes = append(n.lanes, ClosedLane{Lane: id, Epoch: coldEpochs.at(id).get(s), Size: coldSizes.at(id).get(s)})
-	}
-	return n
-}
-
-// Inherit returns the change that adds what other replicas have noted. It takes the word of as many as two majorities share, so
-// that one of four or six cannot put a history in doubt. A sound disk is not marked as rolled back, since it may be the one that is not.
-func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
-	enough, rolledBack := s.Accord.Overlap(), 0
-	sizes, epochs := map[wire.LaneID][]uint64{}, map[wire.LaneID][]uint64{}
-	var began []uint64
-	for _, n := range sources {
-		if n.began > 0 {
-			began = append(began, n.began)
-		}
-		if n.rolledBack {
-			rolledBack++
-		}
-		own := map[wire.LaneID]ClosedLane{}
-		for _, l := range n.lanes {
-			own[l.Lane] = l
-		}
-		for id, l := range own {
-			sizes[id], epochs[id] = append(sizes[id], l.Size), append(epochs[id], l.Epoch)
-		}
-	}
-	if rolledBack >= enough && !s.IsWhole() {
-		change = RecordRollback("the replicas from which this one was filled had found so")
-	}
-	slices.Sort(began)
-	if len(began) >= enough {
-		change.Put = append(change.Put, s.noteBegan(began[enough-1])...)
-	}
-	if len(slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !n.awaitsVaults })) >= enough {
-		change.Put = append(change.Put, s.beginDoubt()...)
-	}
-	for _, node := range s.Accord.LatestNodes {
-		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
-		if len(others) >= enough {
-			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
-		}
-	}
-	for _, tap := range s.tapsInService() {
-		heard := func(n ColdNotes) bool { return !slices.Contains(n.awaitedTaps, tap) }
-		if since := coldTap(tap); len(slices.DeleteFunc(slices.Clone(sources), heard)) >= enough && !since.exists(s) {
-			change.Put = append(change.Put, s.stamp(since))
-		}
-	}
-	for _, id := range slices.SortedFunc(maps.Keys(sizes), wire.LaneID.Compare) {
-		if n, _ := s.Accord.LastListed(id.Tap); len(sizes[id]) < enough || n.Role != wire.Tap || id.Number > s.LatestLane(id.Tap) {
-			continue
-		}
-		slices.Sort(sizes[id])
-		size := sizes[id][len(sizes[id])-enough]
-		if was, noted := coldSizes.at(id).lookup(s); !noted || size > was {
-			change.Put = append(change.Put, coldSizes.at(id).entry(size))
-		}
-		slices.Sort(epochs[id])
-		if epoch := epochs[id][len(epochs[id])-enough]; epoch > coldEpochs.at(id).get(s) {
-			change.Put = append(change.Put, coldEpochs.at(id).entry(epoch))
 		}
 	}
 	return change

@@ -88,6 +88,9 @@ func (s State) HasClaim(claim *wire.LaneClaim) bool {
 // While the lane is kept open, its end may also be on the absent replica alone: see closing.go.
 func (s State) InDoubt(p *evidence.NonInclusionProof) bool {
 	r := &p.Release
+	if s.wasUsedTwice(r.Lane) { // See absent.go.
+		return true
+	}
 	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.LatestNames(wire.Replica)) {
 		if closed, ok := s.Closed(r.Lane); s.IsOpen(r.Lane) || ok && p.Index() < closed.Size {
 			return true

@@ -52,12 +52,17 @@ func (s State) ByLanesKey(id wire.LaneID, st wire.Statement) bool {
 // claimByKeyOf returns a claim to a lane that is signed with the same key as a statement, or nil. The first claim need not be the
 // one that opened the lane: it may have reached only one replica before the tap's key was replaced.
 func (s State) claimByKeyOf(id wire.LaneID, st wire.Statement) *wire.LaneClaim {
-	for _, claim := range slices.AppendSeq([]*wire.LaneClaim{s.LaneClaim(id), rivalClaims.at(id).get(s)}, rivalClaims.below(id).values(s)) {
+	for _, claim := range s.claims(id) {
 		if claim != nil && s.Accord.SignedWithOneKey(claim, st, wire.Tap) {
 			return claim
 		}
 	}
 	return nil
+}
+
+// claims returns a lane's first claim, its first rival and any others. The first two may be nil.
+func (s State) claims(id wire.LaneID) []*wire.LaneClaim {
+	return slices.AppendSeq([]*wire.LaneClaim{s.LaneClaim(id), rivalClaims.at(id).get(s)}, rivalClaims.below(id).values(s))
 }
 
 // MaskingClaim returns the claim that has the mask of a release, or nil. Each key has a mask of its own.

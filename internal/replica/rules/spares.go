@@ -10,10 +10,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// SparesPage is like [State.SavedPage], for the facts of which a role keeps copies. It leaves out those from before the
+// SparesPage is like [State.SavedPage], for the facts of which the offices and the checkers keep copies. It leaves out those from before the
 // last seal but one, since a reminder shows if the replicas go back so far.
 // It also has the audit of the unsettled epochs up to failing.
-func (s State) SparesPage(role wire.Role, after, failing uint64) (page [][]byte, cursor uint64) {
+func (s State) SparesPage(after, failing uint64) (page [][]byte, cursor uint64) {
 	seal, _ := s.View.Get(publishedSeals.at(max(s.LastSealed(), 1) - 1).name)
 	settled := s.LastSettled()
 	if failing <= settled {
@@ -25,7 +25,7 @@ func (s State) SparesPage(role wire.Role, after, failing uint64) (page [][]byte,
 			return false
 		}
 		f, err := evidence.ParseFact(e.Value)
-		return err == nil && (evidence.NeedsSpare(f, role) || settled < evidence.AuditedEpoch(f) && evidence.AuditedEpoch(f) <= failing)
+		return err == nil && (evidence.NeedsSpare(f) || settled < evidence.AuditedEpoch(f) && evidence.AuditedEpoch(f) <= failing)
 	})
 }
 
@@ -45,13 +45,13 @@ func (s State) LastFailing(counts *VoteCountCache) uint64 {
 	return 0
 }
 
-// TakesSpare reports whether a replica should take a copy back from a node of a role, after a cold start.
+// TakesSpare reports whether a replica should take a copy back, after a cold start.
 // mayReveal says that it may be deciding batches of reveals again.
-func (s State) TakesSpare(f wire.Fact, role wire.Role, mayReveal bool) bool {
+func (s State) TakesSpare(f wire.Fact, mayReveal bool) bool {
 	c, _ := f.(*evidence.Certificate)
 	switch {
 	case evidence.AuditedEpoch(f) == 0: // A later timesheet would pass for that of another seal.
-		return evidence.NeedsSpare(f, role) && (c == nil || !c.IsTimesheet() || c.Slot.Epoch <= s.LastSealed())
+		return evidence.NeedsSpare(f) && (c == nil || !c.IsTimesheet() || c.Slot.Epoch <= s.LastSealed())
 	case mayReveal:
 		return false
 	case c == nil:
@@ -59,4 +59,21 @@ func (s State) TakesSpare(f wire.Fact, role wire.Role, mayReveal bool) bool {
 	}
 	batch, err := evidence.ParseBatch(c.Value)
 	return err == nil && !slices.ContainsFunc(batch, func(r wire.Reveal) bool { return s.Reveal(r.Epoch, r.Index) != nil })
+}
+
+// RevisionOf returns the last revision at which one of some facts was saved, or 0 if the store has none of them.
+func (s State) RevisionOf(facts ...wire.Fact) (last uint64) {
+	for _, f := range facts {
+		e, _ := s.View.Get(s.keyFor(f))
+		last = max(last, e.Revision)
+	}
+	return last
+}
+
+// RevisionOfExhibits is like [State.RevisionOf], for all the exhibits.
+func (s State) RevisionOfExhibits() (last uint64) {
+	for e := range s.View.Range(exhibits.name, "") {
+		last = max(last, e.Revision)
+	}
+	return last
 }

@@ -16,9 +16,9 @@ import (
 // for it, and no epoch ends before that.
 func (s State) Recovery(said func(name string) recovery.Word, size func(wire.LaneID) uint64) *recovery.View {
 	v := &recovery.View{Notes: recovery.Notes{
-		Founding: foundingKey.exists(s) && s.LastSealed() == 0 && len(s.OpenLanes()) == 0,
-		Halted:   s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
-		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(), Pledged: s.Pledge(),
+		Founding: s.isFounding(), Behind: behindKey.get(s) != "", ForgotChain: forgotKey.get(s) != "",
+		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
+		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(), Pledged: s.Pledged(),
 	}}
 	for _, n := range s.Accord.LatestNodes {
 		node := recovery.Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Known: s.HasReminded(n.Name), Word: said(n.Name)}
@@ -26,7 +26,8 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 			id := wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}
 			node.Serving, node.Resumed = s.IsOpen(id) && !s.HasGap(id), !s.UnheardSinceColdStart(n.Name, size)
 		}
-		v.Nodes, v.Behind = append(v.Nodes, node), v.Behind || node.Holds > v.Pledged
+		node.Omitted = n.Role == wire.Replica && absent.named(n.Name).get(s) != ""
+		v.Nodes = append(v.Nodes, node)
 	}
 	for _, tap := range s.tapsInService() {
 		if !slices.ContainsFunc(v.Nodes, func(n recovery.Node) bool { return n.Name == tap }) {
@@ -45,8 +46,10 @@ func (s State) beginDoubt() []kv.Entry {
 	if s.DoubtsItsDisk() {
 		return nil
 	}
-	return []kv.Entry{s.stamp(coldAt)}
+	return []kv.Entry{s.stamp(coldAt), behindKey.entry(""), forgotKey.entry("")}
 }
 
 // EndDoubt returns the change that ends it.
-func EndDoubt() kv.Txn { return kv.Txn{DeletePrefix: []string{coldAt.name}} }
+func (s State) EndDoubt() kv.Txn {
+	return kv.Txn{Put: s.NotePresent(s.AbsentReplicas()...).Put, DeletePrefix: []string{coldAt.name}}
+}

@@ -15,7 +15,7 @@ type entry struct {
 	head     *wire.Head // in a recordsEntry or tailEntry, the lane's new head, or nil if it is unchanged
 	flags    Flags
 	metadata Metadata
-	founding Founding
+	unused   bool
 }
 
 type kind uint8
@@ -26,15 +26,20 @@ const (
 	flagsEntry                // the lane has these flags
 	retireEntry               // this lane and all its tap's earlier ones are forgotten
 	metadataEntry             // the store has this metadata
-	foundingEntry             // the store knows this of the cluster's founding
+	unusedEntry               // the store is an unused genesis, or is not
 )
 
 // code encodes or decodes an entry, depending on the direction of c (see package canon).
 func (e *entry) code(c *canon.Coder) {
-	canon.Enum(c, &e.kind, foundingEntry)
-	if e.kind == foundingEntry {
-		c.U64(&e.founding.GenesisID)
-		canon.List(c, &e.founding.Founders, func(id *uint64, c *canon.Coder) { c.U64(id) })
+	canon.Enum(c, &e.kind, unusedEntry)
+	if e.kind == unusedEntry { // Data formats 4 and 5 have any number but 0 for "unused", and a list that is no longer needed.
+		var unused uint64
+		if e.unused {
+			unused = 1
+		}
+		c.U64(&unused)
+		e.unused = unused != 0
+		canon.List(c, new([]uint64), func(id *uint64, c *canon.Coder) { c.U64(id) })
 		return
 	}
 	if e.kind == metadataEntry {

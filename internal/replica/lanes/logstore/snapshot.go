@@ -84,9 +84,6 @@ func Open(
 			return nil, nil, err
 		}
 	}
-	if s.unused { // Create draws no id, or every copy of its folder would pass for the same genesis.
-		s.founding.GenesisID = random | 1
-	}
 	// With a random generation, no group from an earlier start can pass for one of this start,
 	// even on a disk that was pieced together from several backups.
 	generation := random >> 1 // halved, so that counting up from it cannot overflow
@@ -134,7 +131,6 @@ func load(d disk.Disk, verify Verifier, journalSize int64) (s *Store, problems [
 		return nil, nil, err
 	}
 	s.accord = snap.accord
-	s.unused = snap.generation == unusedGeneration
 	journalled, problems, err := readJournal(d, snap.generation, journalSize)
 	if err != nil {
 		return nil, nil, err
@@ -151,6 +147,7 @@ func load(d disk.Disk, verify Verifier, journalSize int64) (s *Store, problems [
 			}
 		}
 	}
+	s.unused = s.unused || snap.generation == unusedGeneration
 	for _, id := range s.Lanes() {
 		l := s.lanes[id]
 		back, err := l.verifyHead(verify)
@@ -260,8 +257,8 @@ func (s *Store) replay(e *entry) error {
 	switch e.kind {
 	case metadataEntry:
 		s.metadata = e.metadata
-	case foundingEntry:
-		s.founding = e.founding
+	case unusedEntry:
+		s.unused = e.unused
 	case retireEntry:
 		s.Retire(e.lane)
 	default:
@@ -320,7 +317,7 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 		add(entry{kind: retireEntry, lane: last})
 	}
 	add(entry{kind: metadataEntry, metadata: s.Metadata()})
-	add(entry{kind: foundingEntry, founding: s.Founding()})
+	add(entry{kind: unusedEntry, unused: s.IsUnused()})
 
 	for _, file := range slices.Sorted(maps.Keys(dirty)) {
 		if err := s.disk.Sync(file); err != nil && disk.Classify(err) != disk.Absent { // Sweep may have deleted it

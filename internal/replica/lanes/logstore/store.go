@@ -43,14 +43,6 @@ type Metadata struct {
 	Dropped uint64
 }
 
-// Founding is what a store remembers of how the cluster began. See founding.go in package lanes.
-type Founding struct {
-	// GenesisID is drawn at random when a genesis is first opened. It is 0 once the replica has caught up.
-	GenesisID uint64
-	// Founders has the ids of the geneses with which the cluster began. The slice is never changed in place.
-	Founders []uint64
-}
-
 // Flags are what has been decided about a lane. Each field only ever rises, so flags from different
 // replicas can be merged in any order.
 type Flags struct {
@@ -77,7 +69,6 @@ type Store struct {
 	journal *journal // nil while load replays the entries on the disk
 
 	openedAs wire.Hash // see OpenedAs
-	unused   bool      // load found the disk as Create had left it
 
 	snapshotting sleep.Mutex
 	written      wire.Hash // the digest of the last snapshot; guarded by snapshotting
@@ -86,7 +77,7 @@ type Store struct {
 	lanes    map[wire.LaneID]*lane
 	retired  map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
 	metadata Metadata
-	founding Founding
+	unused   bool // see IsUnused
 }
 
 // A lane is the store's copy of one lane. Its mutex guards every field but id.
@@ -170,19 +161,21 @@ func (s *Store) Metadata() Metadata {
 	return s.metadata
 }
 
-// Founding returns what the store remembers of how the cluster began.
-func (s *Store) Founding() Founding {
+// IsUnused reports whether the store is a genesis whose replica has never caught up.
+func (s *Store) IsUnused() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.founding
+	return s.unused
 }
 
-// NoteFounders ends the store's time as a genesis, and remembers the founders.
-func (s *Store) NoteFounders(founders []uint64) {
+// NoteUsed ends that.
+func (s *Store) NoteUsed() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.founding = Founding{Founders: founders}
-	s.journal.add(&entry{kind: foundingEntry, founding: s.founding})
+	if s.unused {
+		s.unused = false
+		s.journal.add(&entry{kind: unusedEntry})
+	}
 }
 
 // RaiseMetadata raises Genesis and Dropped to at least those of n.

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// This file makes the bookmarks that other nodes keep for this replica, checks those that come back, and holds each
+// cosignature until its pledge is in one. rules/bookmarks.go has the rules.
+
+// A bookmark is the latest that may go out. It is never changed.
+type bookmark struct {
+	count    uint64
+	signed   []byte        // nil until this process has made one
+	replaced chan struct{} // closed once there is another
+}
+
+// makeBookmark is the task that makes one every second, and at once after a pledge. Its commit point is the sync of the
+// facts: a bookmark that a crash loses was never shown.
+func (g *guard) makeBookmark(ctx context.Context, state rules.State) error {
+	last := g.bookmark.Load()
+	for due := sleep.NextBeat(quorum.PollHold); due != nil && last.signed != nil && state.Pledged() <= last.count; state = g.local() {
+		select {
+		case <-state.View.Changed():
+		case <-due:
+			due = nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if cmp.Or(g.lanes.Err(), g.lost()) != nil || last.signed == nil && len(g.view(state).Waits(recovery.GiveBookmark)) > 0 {
+		sleep.For(ctx, rules.TickEvery/10)
+		return nil
+	}
+	var next *recovery.Bookmark
+	sizes := g.lanes.Sizes()
+	g.change(func(state rules.State) (change kv.Txn) {
+		next, change = state.NextBookmark(func(id wire.LaneID) uint64 { return sizes[id] })
+		return change
+	})
+	if err := cmp.Or(g.lanes.Sync(), g.store.Sync()); err != nil {
+		return err
+	}
+	g.bookmark.Store(&bookmark{next.Count, next.Sign(g.self.Accord(), g.self.Secrets.Signing), make(chan struct{})})
+	close(last.replaced)
+	return nil
+}
+
+func (b *base) openBookmark(signed []byte) *recovery.Bookmark {
+	return recovery.OpenBookmark(b.self.Accord(), b.self.Secrets.Signing, signed)
+}
+
+// takeBookmark compares the store with the bookmark that a node holds, which may be nil.
+func (g *guard) takeBookmark(holder string, held *recovery.Bookmark) error {
+	if len(g.local().TakeBookmark(holder, held, g.laneSize).Put) == 0 {
+		return nil
+	}
+	size, failure := g.sureSizes()
+	if failure != nil {
+		return failure
+	}
+	if state := g.local(); state.DoubtsItsDisk() && state.IsBehind(holder, held) {
+		g.self.Log.Warn("this disk is older than a bookmark that the replica had given out", "holder", holder)
+	}
+	g.change(func(state rules.State) kv.Txn { return state.TakeBookmark(holder, held, size) })
+	_ = g.store.Sync() // The task copying logs the failure, and tries again.
+	return g.lost()
+}
+
+// hasTakenBookmark reports whether that is synced, so that the node may be given another. After a crash, a later bookmark would
+// otherwise pass for one from before the cold start.
+func (g *guard) hasTakenBookmark(holder string) bool {
+	synced := rules.State{View: g.store.Synced()}
+	return synced.View != nil && !synced.AwaitsBookmark(holder)
+}
+
+// sureSizes returns the size of each lane, or an error if the lanes cannot tell.
+func (b *base) sureSizes() (func(wire.LaneID) uint64, error) {
+	sizes := b.lanes.Sizes()
+	if sizes == nil {
+		return nil, cmp.Or(b.lanes.Err(), lanes.ErrCatchingUp)
+	}
+	return func(id wire.LaneID) uint64 { return sizes[id] }, nil
+}
+
+// settleOwed measures the records that a bookmark has named, and that nobody can bring back any more.
+func (g *guard) settleOwed() error {
+	if !g.local().MayOweRecords() {
+		return nil
+	}
+	state := g.local() // before the sizes, which then include all that a tap had sent by the time it was heard
+	size, err := g.sureSizes()
+	if err != nil {
+		return err
+	}
+	lost, settled := state.SettleOwed(g.self.Name, size)
+	if err := g.saveOwn(lost...); err != nil {
+		return err
+	}
+	g.change(func(rules.State) kv.Txn { return settled })
+	return nil
+}
+
+// pledge binds this replica to the value that was chosen for a slot, and returns nil once its cosignature may leave.
+func (g *guard) pledge(ctx context.Context, chosen *evidence.Certificate) (err error) {
+	g.change(func(state rules.State) (change kv.Txn) {
+		change, err = state.PledgeTo(chosen)
+		return change
+	})
+	if err != nil {
+		return err
+	}
+	pledged := g.local().Pledged() // Later pledges do not hold this one up.
+	if waits := g.awaitWords(ctx, recovery.Cosign, func(v *recovery.View) { v.Pledged = pledged }); len(waits) > 0 {
+		return fmt.Errorf("no office or checker holds this replica's pledge, and not every tap does: see to %s",
+			strings.Join(recovery.Names(waits), ", "))
+	}
+	return nil
+}
+
+// checkPledgeHeld returns an error while a slot waits for taps to hold this replica's pledge, since no office or checker
+// is in touch.
+func (g *guard) checkPledgeHeld(state rules.State) error {
+	if !state.IsPledging() || g.heard.Load().anyInTouch() {
+		return nil
+	}
+	taps := slices.DeleteFunc(recovery.Names(g.view(state).Waits(recovery.Cosign)), func(name string) bool {
+		n, _ := state.Accord.LastListed(name)
+		return n.Role != wire.Tap
+	})
+	if len(taps) > 0 {
+		return fmt.Errorf("the seal waits to hear from an office or a checker, or else from %s", strings.Join(taps, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Three of four replicas may start together while the fourth is dead. They then serve, but their disks could be old
+// copies, with the fourth's the only current one. This file keeps what follows from that.
+//
+//   - They decide no slot until they have copied from the fourth, or a rollback is ruled out: see package recovery.
+//   - If the fourth brings a seal that they have forgotten, they stop for good, as they would for any other node. They may
+//     have taken records for a lane which that seal has closed.
+//   - A tap that was restored with them may open a lane whose number the fourth has seen used. That is no fork.
+
+// AbsentReplicas names those without which this replica has caught up, and from which it has not copied since.
+func (s State) AbsentReplicas() []string {
+	if !absent.any(s) {
+		return nil
+	}
+	present := func(name string) bool { return absent.named(name).get(s) == "" }
+	return slices.DeleteFunc(s.Accord.NamesSince(wire.Replica, s.LastSealed()+1), present)
+}
+
+// LacksAReplica reports whether there are any.
+func (s State) LacksAReplica() bool { return len(s.AbsentReplicas()) > 0 }
+
+func noteAbsent(replicas ...string) (notes []kv.Entry) {
+	for _, name := range replicas {
+		notes = append(notes, absent.named(name).entry("yes"))
+	}
+	return notes
+}
+
+// NotePresent returns the change after which some replicas are no longer awaited.
+func (s State) NotePresent(replicas ...string) (change kv.Txn) {
+	for _, name := range replicas {
+		if absent.named(name).get(s) != "" {
+			change.Put = append(change.Put, absent.named(name).entry(""))
+		}
+	}
+	return change
+}
+
+// ReplacesAnAbsentReplica reports whether a slot's value is an amendment that gives one of them a new key. Nothing else
+// ends the wait for a replica whose key is gone. Both parties have then signed that what it remembers is given up.
+func (s State) ReplacesAnAbsentReplica(value []byte) bool {
+	m, before := new(wire.Amendment), s.certifiedAccord()
+	if wire.Unmarshal(value, m) != nil {
+		return false
+	}
+	after, err := before.Amend(m)
+	return err == nil && slices.ContainsFunc(s.AbsentReplicas(), func(name string) bool {
+		was, _ := before.LastListed(name)
+		is, _ := after.LastListed(name)
+		return is.Key != was.Key
+	})
+}
+
+// ForgottenSeal says how a published seal shows that the named replica has served on an old copy, or returns "".
+func (s State) ForgottenSeal(p *wire.Published, replica string) (why string) {
+	own := func(co wire.Cosignature) bool { return co.Signer == replica }
+	if p.Seal.Epoch <= s.LastSealed() || !s.LacksAReplica() || !slices.ContainsFunc(p.Cosignatures, own) {
+		return ""
+	}
+	return s.ContradictsCosigned(p.Seal.Epoch, p.Seal.Root(), p.Seal.LogRoot())
+}
+
+// IsReopened reports whether a lane was claimed while a replica was awaited.
+func (s State) IsReopened(id wire.LaneID) bool { return reopened.at(id).exists(s) }
+
+// wasUsedTwice reports whether such a lane has a second claim, so that an honest tap may have written two histories of it.
+func (s State) wasUsedTwice(id wire.LaneID) bool {
+	return s.IsReopened(id) && rivalClaims.at(id).exists(s)
+}

@@ -1,0 +1,168 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/recovery"
+)
+
+// This file makes a replica's bookmarks, and compares its store with those that come back: see [recovery.Bookmark].
+// After a cold start, the first bookmark from each node can show three things.
+//
+//  1. Another origin. The replica has founded this accord's history before, so it stops for good.
+//  2. A count that the disk had not reached. The replica may have forgotten a cosignature, so it waits for any replica
+//     that is absent. If the bookmark has a later seal or amendment, it waits for every tap and vault too.
+//  3. Records that the replica lacks. They are owed. Any that the other replicas and the tap do not bring back are lost,
+//     which gives a finding.
+//
+// For example, every replica and a tap are put back by two seconds. The checkers' bookmarks say that its lane had 510
+// records, and the disks have 500. The tap has no more either, so each replica measures that records are lost.
+
+// NextBookmark returns the change that raises the count, and the bookmark that may go out once that is synced, with the
+// lanes. The count is no lower than ledger time, so that it does not start again on a disk that was empty.
+func (s State) NextBookmark(size func(wire.LaneID) uint64) (*recovery.Bookmark, kv.Txn) {
+	b := &recovery.Bookmark{Origin: s.Origin(), Count: max(countKey.get(s)+1, uint64(s.Now())), Chain: s.chainPledged()}
+	for _, id := range s.OpenLanes() {
+		if claim, records := s.LaneClaim(id), size(id); claim != nil && records > 0 {
+			b.Lanes = append(b.Lanes, recovery.LaneEnd{Lane: id, Tag: claim.Tag(), Size: records})
+		}
+	}
+	return b, put(countKey.entry(b.Count))
+}
+
+// chainPledged returns a [recovery.Bookmark.Chain].
+func (s State) chainPledged() uint64 {
+	decided := s.LastSealed() + s.AmendmentCount()
+	if cosigned.named(s.NextSlot(evidence.Chain, 0).String()).exists(s) {
+		return decided + 1
+	}
+	return decided
+}
+
+// PledgeTo returns the part of [State.Cosign]'s change that no other replica can read. It is called the pledge: any
+// later bookmark comes from a disk that can cosign no rival.
+func (s State) PledgeTo(chosen *evidence.Certificate) (kv.Txn, error) {
+	_, change, err := s.Cosign(chosen.Slot, chosen)
+	if err != nil || s.Cosigned(chosen) {
+		return kv.Txn{}, err
+	}
+	change.Put = slices.DeleteFunc(change.Put, func(e kv.Entry) bool { return !cosigned.contains(e.Key) })
+	return put(append(change.Put, pledgedKey.entry(countKey.get(s)+1))...), nil
+}
+
+// Pledged returns the least count of a bookmark that has every pledge.
+func (s State) Pledged() uint64 { return pledgedKey.get(s) }
+
+// IsPledging reports whether a slot with a pledge has no certificate yet.
+func (s State) IsPledging() bool { return cosigned.any(s) }
+
+// awaitBookmarks returns the notes by which each node's next bookmark is compared with the disk as it is now. They keep
+// the count of an earlier cold start, for a node that has been silent since.
+func (s State) awaitBookmarks() (notes []kv.Entry) {
+	for _, role := range []wire.Role{wire.Office, wire.Checker, wire.Tap} {
+		for _, name := range s.Accord.NamesSince(role, s.LastSealed()+1) {
+			if !s.AwaitsBookmark(name) {
+				notes = append(notes, unchecked.named(name).entry(countKey.get(s)+1))
+			}
+		}
+	}
+	return notes
+}
+
+// AwaitsBookmark reports whether a node has yet to hand its bookmark back, since a cold start.
+func (s State) AwaitsBookmark(holder string) bool { return unchecked.named(holder).get(s) > 0 }
+
+// IsBehind reports whether a node's bookmark shows that the disk has gone back since it was given.
+func (s State) IsBehind(holder string, b *recovery.Bookmark) bool {
+	unreached := unchecked.named(holder).get(s)
+	return b != nil && (b.Count > countKey.get(s) || unreached > 0 && b.Count >= unreached)
+}
+
+// TakeBookmark returns the change that follows from the bookmark which a node holds, or from its holding none. The node
+// may be given another once that is synced.
+func (s State) TakeBookmark(holder string, b *recovery.Bookmark, size func(wire.LaneID) uint64) (change kv.Txn) {
+	if b != nil && b.Count > countKey.get(s) { // Later bookmarks must be later than this one.
+		change = put(countKey.entry(b.Count))
+	}
+	if !s.AwaitsBookmark(holder) {
+		return change
+	}
+	change.Put = append(change.Put, unchecked.named(holder).entry(0))
+	if b == nil {
+		return change
+	}
+	if s.FoundedBefore(b.Origin) {
+		return RecordRollback(SecondGenesis)
+	}
+	if s.IsBehind(holder, b) {
+		change.Put = append(change.Put, behindKey.entry("yes"))
+	}
+	if b.Chain > s.chainPledged() {
+		change.Put = append(change.Put, forgotKey.entry("yes"))
+	}
+	for _, end := range b.Lanes {
+		// A seal may close a lane below records that were never committed.
+		if _, closed := s.Closed(end.Lane); closed || !s.lacksRecords(end, size) || end.Size <= owed.at(end.Lane).get(s).Size {
+			continue
+		}
+		change.Put = append(change.Put, owed.at(end.Lane).entry(end))
+		if !s.HasReminded(end.Lane.Tap) { // The copy is from before this replica had heard of the tap.
+			change.Put = append(change.Put, s.AwaitRecordsOf(end.Lane.Tap).Put...)
+		}
+	}
+	return change
+}
+
+func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64) bool {
+	held := size(end.Lane)
+	if closed, ok := s.Closed(end.Lane); ok {
+		held = closed.Size
+	}
+	tagged := func(claim *wire.LaneClaim) bool { return claim != nil && claim.Tag() == end.Tag }
+	return held < end.Size || !slices.ContainsFunc(s.claims(end.Lane), tagged)
+}
+
+// MayOweRecords reports false if [State.SettleOwed] would have nothing to do.
+func (s State) MayOweRecords() bool {
+	for end := range owed.values(s) {
+		if end.Size > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(reopened.lanes(s), s.wasUsedTwice)
+}
+
+// SettleOwed returns the named replica's measurements of the records that nobody can bring back any more, and the change
+// after which they are owed no longer.
+func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost []wire.Fact, change kv.Txn) {
+	for end := range owed.values(s) {
+		if end.Size == 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
+			continue
+		}
+		if s.lacksRecords(end, size) {
+			lost = append(lost, s.measureLostRecords(end.Lane, replica)...)
+		}
+		change.Put = append(change.Put, owed.at(end.Lane).entry(recovery.LaneEnd{Lane: end.Lane}))
+	}
+	for _, id := range reopened.lanes(s) {
+		if s.wasUsedTwice(id) && s.HasExhibit(id, evidence.LaneForked) {
+			lost = append(lost, s.measureLostRecords(id, replica)...)
+		}
+	}
+	return lost, change
+}
+
+// measureLostRecords returns the named replica's measurement that a lane lacks records, unless it has made one. For a lane
+// that was never claimed, that is about the tap's next.
+func (s State) measureLostRecords(id wire.LaneID, replica string) []wire.Fact {
+	id.Number = min(id.Number, s.LatestLane(id.Tap)+1)
+	m := &evidence.Measurement{Topic: laneTopic(evidence.RecordsLost, id), Epoch: s.LastSealed() + 1, Time: s.Wall}
+	if s.measured(m.Topic, replica) != nil {
+		return nil
+	}
+	s.Sign(m)
+	return []wire.Fact{m}
+}

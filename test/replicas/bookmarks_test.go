@@ -1,0 +1,317 @@
+package replicas
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/followup"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+func (c *testCluster) wantNoRecordsLost(why string) {
+	c.t.Helper()
+	c.wantNoFinding(why, func(f *evidence.Finding) bool { return f.Cause == evidence.RecordsLost })
+}
+
+// No probe or complaint shows the loss. The disks are just what a power cut two seconds earlier would have left.
+func TestRestoringEveryReplicaAndTapByTwoSecondsGivesAFinding(t *testing.T) {
+	longUnderRace(t)
+	for name, test := range map[string]struct {
+		restarted, restored []string // besides the replicas and the taps
+		newLane             bool     // in the lost time
+	}{
+		"the others keep running":       {},
+		"only one checker's disk does":  {restarted: []string{"checker-2"}, restored: []string{"office", "checker-0", "checker-1"}},
+		"a lane's number is used again": {newLane: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=12s", "--policy=probe=1000h")
+				time.Sleep(2 * time.Second)
+				restored := append(test.restored, "replica", "tap")
+				restore := c.backUpAll(restored...)
+				if test.newLane {
+					c.Restart("tap")
+				}
+				c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				time.Sleep(2 * time.Second)
+				restore()
+				for _, name := range test.restarted {
+					c.Crash(name)
+				}
+				c.Restart(append(restored, test.restarted...)...)
+				c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+				c.WaitClosed(1)
+				if !slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.RecordsLost && f.Epoch == 1 }) {
+					t.Error("epoch 1 has no finding that records are lost")
+				}
+				if s := c.Standing(); s.Claims.Coverage.State != standing.Unconfirmed {
+					t.Errorf("coverage is %s: %s", s.Claims.Coverage.State, s.Because)
+				}
+				c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+			})
+		})
+	}
+}
+
+// The replicas' disks are slow, so that much is written and not yet synced whenever the power goes.
+func TestAPowerCutNeverLooksLikeARestore(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		c.SlowDisk(30*time.Millisecond, "replica", "tap")
+		stop := c.StartLoad(bubble.Load{Rate: 20})
+		for i := range 8 {
+			c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+			time.Sleep(time.Until(time.Now().Add(1200*time.Millisecond).Truncate(time.Second)) + time.Duration(i)*15*time.Millisecond)
+			c.Crash("replica", "tap") // while the bookmarks are being made
+			c.Restart("replica", "tap")
+			if i%2 == 1 { // and again, as the nodes hand theirs back
+				time.Sleep(time.Duration(i) * 150 * time.Millisecond)
+				c.Crash("replica")
+				c.Restart("replica")
+			}
+		}
+		stop()
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		time.Sleep(3 * time.Second)
+		c.wantNoRecordsLost("no disk went back")
+		if strings.Contains(c.Log("replica"), "older than a bookmark") {
+			t.Error("a replica has taken its disk for an old one")
+		}
+	})
+}
+
+// The replicas are restored in the very moment of the confirmation, and one node alone has a current disk.
+func TestNoRestoreLosesAConfirmedOrderOrNote(t *testing.T) {
+	longUnderRace(t)
+	for _, keeper := range []string{"office-0", "checker-1"} {
+		t.Run(keeper, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=8s", "--policy=hold=1", "--policy=probe=1000h")
+				c.Chat(4)
+				c.WaitClosed(1)
+				time.Sleep(time.Second)
+				inspection := c.Names("replica", "office", "checker")
+				restore := c.backUpAll(slices.DeleteFunc(slices.Clone(inspection), func(name string) bool { return name == keeper })...)
+				c.SlowDisk(100*time.Millisecond, keeper)
+				note := &evidence.Note{Ciphertext: []byte("a note")}
+				c.As("office-0").Sign(note)
+				_, err := followup.NewDesk(c.Ledger()).Open(t.Context(), "tap-0", 1)
+				c.must(err)
+				c.must(c.Ledger().Save(t.Context(), note))
+				c.Crash(inspection...)
+				restore()
+				c.Restart(inspection...)
+				c.WaitSealed(2)
+				p, err := c.Ledger().Seal(t.Context(), 2)
+				c.must(err)
+				notes, _ := quorum.Fetch[evidence.Note](t.Context(), c.Ledger().Client, pb.ReplicaClient.Notes, 0)
+				if len(p.Seal.Orders) != 1 || len(notes.Facts) != 1 {
+					t.Errorf("there are %d orders and %d notes", len(p.Seal.Orders), len(notes.Facts))
+				}
+			})
+		})
+	}
+}
+
+func TestNoRestoreLosesAnExhibitThatAReaderWasShown(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		forged := c.forge()
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll("replica")
+		c.SlowDisk(300*time.Millisecond, "office", "checker")
+		hasExhibit := func() bool {
+			facts, _, _ := c.Ledger().Incidents(t.Context(), 0)
+			return slices.ContainsFunc(facts, func(f wire.Fact) bool { _, is := f.(*evidence.Exhibit); return is })
+		}
+		_, err := c.Ledger().Complain(t.Context(), forged)
+		c.must(err)
+		bubble.Eventually(t, "the exhibit", hasExhibit)
+		c.Crash("replica", "office", "checker")
+		restore()
+		c.Restart("replica", "office", "checker")
+		c.WaitReady("replica")
+		if !bubble.Within(5*time.Second, hasExhibit) {
+			t.Error("it is gone")
+		}
+	})
+}
+
+func TestANoteIsConfirmedBesideHungDisksAndNotWithoutAnyCopy(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1m", "--policy=probe=1000h")
+		write := func(text string) error {
+			note := &evidence.Note{Ciphertext: []byte(text)}
+			c.As("office-0").Sign(note)
+			return c.Ledger().Save(t.Context(), note)
+		}
+		time.Sleep(time.Second)
+		c.HangDisk("office", "checker-0")
+		c.Kill("checker-1")
+		began := time.Now()
+		if err := write("one"); err != nil || time.Since(began) > 3*time.Second {
+			t.Errorf("with one sound checker, it gives %v after %v", err, time.Since(began))
+		}
+		c.Kill("checker-2")
+		if err := write("two"); err == nil || !strings.Contains(err.Error(), "not confirmed until an office or a checker has a copy") {
+			t.Errorf("with none, it gives %v", err)
+		}
+	})
+}
+
+// An amendment stands for any slot. The fourth replica is dead, and may have the only certificate.
+func TestThreeReplicasOnCopiesOfTheirLastSecondsDecideNoSlotAgain(t *testing.T) {
+	longUnderRace(t)
+	for name, cutOff := range map[string]bool{"the other nodes are in touch": false, "they are cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--epoch=1h", "--policy=probe=1000h")
+				three := c.Names("replica")[:3]
+				time.Sleep(3 * time.Second)
+				if cutOff {
+					c.Isolate("replica")
+				}
+				restoreDisks, restoreAccord := c.backUpAll(three...), c.BackupAccord()
+				_, first := c.ForceAmend(c.SetPolicy("samples=5"))
+				c.Kill("replica")
+				restoreDisks()
+				restoreAccord(three...)
+				c.Heal()
+				c.Restart(three...)
+				time.Sleep(12 * time.Second)
+				if _, second := c.ForceAmend(c.SetPolicy("samples=7")); first == nil && second == nil {
+					t.Fatal("two amendments have the number 1")
+				}
+				c.Restart("replica-3")
+				c.WaitReady("replica")
+			})
+		})
+	}
+}
+
+// startThreeAfterAPowerCut leaves the fourth replica dead, and returns an answer that the others have served since.
+func (c *testCluster) startThreeAfterAPowerCut() bubble.Answer {
+	c.Restart(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
+	time.Sleep(8 * time.Second)
+	return c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+}
+
+func TestThreeSoundReplicasServeAfterAPowerCutAndDecideNothingWithoutTheFourth(t *testing.T) {
+	longUnderRace(t)
+	for name, end := range map[string]func(*testCluster){
+		"it returns":                 func(*testCluster) {},
+		"it starts on an empty disk": func(c *testCluster) { c.Wipe("replica-3") },
+		"its key is replaced": func(c *testCluster) {
+			c.Wipe("replica-3")
+			if _, err := c.ForceAmend(c.SetPolicy("samples=5")); err == nil {
+				c.t.Fatal("another amendment is decided")
+			}
+			_, err := c.ForceAmend(c.NewKey("replica-3"))
+			c.must(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=6s", "--policy=overdue=2m", "--policy=probe=1000h")
+				answers := c.Chat(2)
+				time.Sleep(2 * time.Second)
+				c.Crash(c.Names()...)
+				answers = append(answers, c.startThreeAfterAPowerCut())
+				for _, name := range c.Names("replica")[:3] { // The wait must outlast the processes that first noted it.
+					c.Restart(name)
+					c.WaitReady(name)
+				}
+				time.Sleep(8 * time.Second)
+				answers = append(answers, c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false)))
+				if sealed := c.Progress().Sealed; sealed > 0 {
+					t.Fatalf("epoch %d is sealed", sealed)
+				}
+				end(c)
+				c.Restart("replica-3")
+				c.WaitSealed(1)
+				c.WantClean()
+				c.WantSealed(answers...)
+				c.wantNoRecordsLost("no disk went back")
+			})
+		})
+	}
+}
+
+// Every other node goes back, so that the three cannot tell it from a power cut.
+func TestNoEpochIsSealedAgainWhileTheOneReplicaThatRemembersIsAway(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=4s", "--policy=overdue=2m", "--policy=probe=1000h")
+		c.AllowHalt()
+		c.WaitSealed(1)
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
+		c.WaitSealed(2)
+		time.Sleep(time.Second)
+		c.Kill("replica-3")
+		restore()
+		c.startThreeAfterAPowerCut()
+		if bubble.Within(8*time.Second, func() bool { return c.Progress().Published > 1 }) {
+			t.Fatal("epoch 2 has a second root")
+		}
+		c.Restart("replica-3")
+		bubble.Eventually(t, "the replicas to stop", func() bool {
+			running := func(name string) bool { return !strings.Contains(fmt.Sprint(c.Ready(name)), "went back in time") }
+			return len(slices.DeleteFunc(c.Names("replica"), running)) >= 2
+		})
+	})
+}
+
+// In the lost time the tap had opened its second lane, which only the fourth replica remembers.
+func TestALaneThatARestoredTapOpensAgainIsNoFork(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		restore := c.backUpAll(slices.DeleteFunc(c.Names(), func(name string) bool { return name == "replica-3" })...)
+		c.Restart("tap")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		lost := c.receipt(0).Release
+		c.Kill("replica-3")
+		restore()
+		c.startThreeAfterAPowerCut()
+		later := c.receipt(0).Release
+		if later.Lane != lost.Lane {
+			t.Fatalf("the lanes are %v and %v", lost.Lane, later.Lane)
+		}
+		c.Restart("replica-3")
+		c.waitRecordsLost("tap-0")
+		for _, release := range []wire.Release{lost, later} {
+			_, _ = c.Ledger().Complain(t.Context(), release)
+		}
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		time.Sleep(5 * time.Second)
+		c.wantNoFinding("the operator is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" })
+	})
+}
+
+// Bookmarks could not do this: the dead checker might hold the only one of a cosignature.
+func TestTwoCleanRestartsBesideADeadReplicaAndADeadCheckerHoldUpNoSeal(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=2s", "--policy=probe=1000h")
+		c.WaitSealed(1)
+		c.Kill("replica-3", "checker-2")
+		c.Stop("replica-0", "replica-1")
+		c.Restart("replica-0", "replica-1")
+		c.WaitReady("replica-0", "replica-1")
+		c.WaitSealed(c.Progress().Sealed + 2)
+	})
+}
