@@ -12,4 +12,4 @@
 
 **Why the word needs no proof.** Replicas could sign each acknowledgement, and the tap could show those. That would take nothing from a thief, who can leave the same link unconfirmed by claiming a lane and falling silent. And a tap that had lost its last signatures could no longer report a true loss, which would then pass. For the same reason, [one checker's word](../lone-bypass-report.md) counts.
 
-**Test.** `TestATapsWordAloneEndsNoAccord` and `TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane`, in `test/replicas`.
+**Test.** `TestATapsWordAloneEndsNoAccordAndGivesNoFinding` and `TestRecordsThatOnlyATapRemembersGiveAFindingAndANewLane`, in `test/replicas`.
