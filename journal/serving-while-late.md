@@ -46,6 +46,7 @@ An absent office stopped no link until the vaults were full. That now also ends 
 - **While no reveal may be recorded, no deadline should run.** After a power cut, one absent checker holds up the reveals too. With that rule, vaults that handed in nothing kept their service, which `TestAnAbsentCheckerDoesNotExcuseWithheldOpenings` showed. Deadlines now wait only while a tap holds an opening.
 - **Any wait is an absence.** Every seal waits a moment for its pledge. A node now counts as absent only after the 2 s in which a running one is heard.
 - **Those 2 s can be counted from when the seal begins to wait.** After a cold start the replicas have waited that long already. With an `overdue` of 4 s, the tap gave up first, in three runs of five.
+- **Patience is for every profile.** An amendment could then go back to old weights whose engines the checkers had switched off, and `status` would say that they had them. Only a profile that is in service gets it.
 
 ## What is left
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -27,7 +28,7 @@ func (c *checker) followAttestations(ctx context.Context) {
 // attest keeps the checker's attestations true until ctx ends.
 //
 // The checker signs "able" as soon as a replayer offers a slot for the profile. It signs "not able" only after its
-// replayers have lacked the profile for longer than Policy.Overdue, and then for the policy's whole patience. Until then the
+// replayers have lacked the profile for longer than Policy.Overdue, and, if it is in service, for the policy's whole patience. Until then the
 // model is served, and its samples wait. While no replayer is connected, it knows nothing about their engines, and leaves its attestations as they are.
 func (c *checker) attest(ctx context.Context) {
 	lackedSince := map[wire.Hash]time.Time{}
@@ -74,8 +75,11 @@ func (c *checker) patienceIsOver(profile wire.Hash) bool {
 	if c.self.Progress() == nil { // It has not heard which epoch is open.
 		return false
 	}
-	open := c.self.Epoch()
-	return evidence.Between(c.self.Accord(), c.terms.begin(lackOf(profile), open), open) >= c.self.Policy().LongestWait()
+	a, open := c.self.Accord(), c.self.Epoch()
+	if _, served := maps.Collect(a.At(open).Models())[profile]; !served { // No amendment may bring it in unchecked.
+		return true
+	}
+	return evidence.Between(a, c.terms.begin(lackOf(profile), open), open) >= c.self.Policy().LongestWait()
 }
 
 // submitAttestations makes one attempt to write attestations. If that fails, the next round of attest tries again.

@@ -69,3 +69,21 @@ func TestRestartsOfTheCheckersDoNotRenewTheirPatience(t *testing.T) {
 		c.WaitAnswer("tap-0", askFor("nano"))
 	})
 }
+
+func TestNoModelIsBroughtBackWhileTheCheckersLackItsEngines(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=2", "--epoch=2s", "--policy=overdue=2s", "--policy=probe=1000h")
+		var off atomic.Bool
+		for n := range 2 {
+			c.replaceReplayer(n, func(x *link.Exchange) bool { return off.Load() && x.Model == "small" })
+		}
+		c.WaitReady("checker")
+		c.WaitSealed(c.Amend(c.SetModels("nano")))
+		off.Store(true)
+		time.Sleep(5 * time.Second)
+		c.WaitSealed(c.Amend(c.SetModels("nano", "small")))
+		if a := c.Post("tap-0", askFor("small")); !strings.Contains(string(a.Response), "model_not_attested") {
+			t.Errorf("a request got %d", a.Status)
+		}
+	})
+}
