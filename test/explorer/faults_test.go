@@ -8,10 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	bookmarks "github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 var faults = []func(*action){
@@ -133,7 +135,7 @@ func (a *action) spoilDisk() {
 	}
 }
 
-// blackout cuts the power of every node, for any length of time.
+// blackout cuts the power of every node, for any length of time. Half the time, one replica stays dead for longer.
 func (a *action) blackout() {
 	names := a.Names()
 	if a.rng.IntN(8) > 0 || !a.take(append(slices.Clip(names), vaultData)...) {
@@ -141,16 +143,47 @@ func (a *action) blackout() {
 	}
 	defer a.begin(names, "cut the power of every node")()
 	a.Crash(names...)
-	defer a.away(names, func() { a.Restart(names...) })()
+	late := someOf(a.rng, a.Names("replica"), a.rng.IntN(2))
+	early := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(late, name) })
+	defer a.away(late, func() { a.Restart(late...) })()
+	start := a.away(early, func() { a.Restart(early...) })
 	sleep.For(a.storm, around(a.rng, a.length))
+	start()
+	if len(late) > 0 {
+		sleep.For(a.storm, around(a.rng, 8*time.Second))
+	}
+}
+
+// restoreSome cuts the power of every replica, and puts as many on copies as leave each write on a current disk.
+func (a *action) restoreSome() {
+	replicas := a.Names("replica")
+	if !a.take(append(slices.Clip(replicas), replicaData)...) {
+		return
+	}
+	old := someOf(a.rng, replicas, 1+a.rng.IntN(len(replicas)/2))
+	var restores []func()
+	for _, name := range old {
+		restores = append(restores, a.Backup(name))
+	}
+	sleep.For(a.storm, around(a.rng, time.Second))
+	a.hold("restart the replicas, with old disks on "+list(old), replicas, func() func() {
+		a.Crash(replicas...)
+		for _, restore := range restores {
+			restore()
+		}
+		return a.away(replicas, func() { a.Restart(replicas...) })
+	})
 }
 
 // coldStart restarts every replica while the vaults reach no tap, so that sealing must wait for them. Meanwhile the key
-// of a tap that stays down says that the replicas have lost its lanes, and an epoch.
+// of a tap that stays down says that the replicas have lost its lanes, and an epoch, and makes up a bookmark.
 func (a *action) coldStart() {
 	tap, replicas := a.pick("tap")[0], a.Names("replica")
-	names := append(slices.Clip(replicas), tap)
-	if a.rng.IntN(4) > 0 || !a.take(names...) {
+	names, kind := append(slices.Clip(replicas), tap), a.rng.IntN(4)
+	if kind == 1 {
+		a.restoreSome()
+	}
+	if kind > 0 || !a.take(names...) {
 		return
 	}
 	a.hold("restart the replicas without the vaults, and lie as "+tap, names, func() func() {
@@ -160,13 +193,14 @@ func (a *action) coldStart() {
 		sleep.For(a.storm, time.Second)
 		self, far := a.As(tap), wire.Milestone{Reach: wire.Reach{Sealed: 1e6, Settled: 1e6}}
 		self.Sign(&far)
-		a.checker.TapLies(tap)
 		forged := wire.Reminder{Milestones: slices.Repeat([]wire.Milestone{far}, self.Accord().Majority())}
+		lanes := []bookmarks.LaneEnd{{Lane: wire.LaneID{Tap: tap, Number: 1e6}, Size: 1}}
+		bookmark := (&bookmarks.Bookmark{Origin: 1, Count: 1 << 60, Lanes: lanes}).Sign(self.Accord(), self.Secrets.Signing)
 		ctx, cancel := context.WithTimeout(a.storm, time.Second)
 		defer cancel()
 		for _, name := range replicas {
 			_, _ = quorum.New(self).Pinned(name).RemindOfLane(ctx, quorum.LaneSize{Lane: 1e6, Size: 1})
-			_, _ = quorum.New(self).Pinned(name).Remind(ctx, forged, nil)
+			_, _ = quorum.New(self).Pinned(name).Remind(ctx, forged, &replicapb.Reminder{Bookmark: bookmark})
 		}
 		return func() { heal(); a.Restart(tap) }
 	})

@@ -27,7 +27,7 @@ func TestTheLiarLiesInEveryFieldOfTheBallots(t *testing.T) {
 		&ballotpb.Round{Number: 1}, &ballotpb.Closing{Slot: wire.Marshal(f), Before: 1},
 		&ballotpb.Motion{Step: 3, Proposal: wire.Marshal(f), Shown: tally.Marshal()},
 		&ballotpb.Leading{Round: 1, Proposal: wire.Marshal(f)},
-		&ballotpb.Ballot{Ballot: wire.Marshal(ballot)}, &ballotpb.Tally{Tally: tally.Marshal()},
+		&ballotpb.Ballot{Ballot: wire.Marshal(ballot)}, &ballotpb.Tally{Tally: tally.Marshal(), Proposal: wire.Marshal(f)},
 		&ballotpb.Backlog{End: 9}, &ballotpb.Cosignatures{Signatures: [][]byte{ballot.Signature[:]}},
 	} {
 		for i := range 400 {

@@ -132,12 +132,6 @@ func convert[T any](from any) (to T) {
 	return to
 }
 
-// TapLies notes that a tap's key will say that the replicas have lost records, which gives a finding.
-func (c *Checker) TapLies(tap string) {
-	defer c.r.history.lock()()
-	c.r.history.lyingTaps = append(c.r.history.lyingTaps, tap)
-}
-
 // SawEvidence checks a finding's signed evidence.
 func (c *Checker) SawEvidence(name string, data []byte) {
 	c.r.checkText(name, data)

@@ -28,14 +28,13 @@ type history struct {
 
 	mayGiveUp atomic.Bool // some openings have been destroyed, and their epochs are not yet audited
 
-	mu        sync.Mutex
-	epochs    map[uint64]*epoch
-	logRoots  map[uint64]verify.Hash // by the epoch log's size
-	last      verify.Seal            // of the last bundle that was audited
-	lanes     map[verify.Lane]*lane
-	findings  map[findingName]seenFinding
-	lyingTaps []string    // whose keys have falsely said that records were lost
-	kept      []*exchange // some whole exchanges, to be asked about later
+	mu       sync.Mutex
+	epochs   map[uint64]*epoch
+	logRoots map[uint64]verify.Hash // by the epoch log's size
+	last     verify.Seal            // of the last bundle that was audited
+	lanes    map[verify.Lane]*lane
+	findings map[findingName]seenFinding
+	kept     []*exchange // some whole exchanges, to be asked about later
 
 	opened    map[reserve]uint64 // the epoch that opened each
 	ordered   map[reserve]bool   // those whose orders were confirmed, and that no audited epoch has opened
@@ -532,8 +531,7 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
 			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
-		lost := f.Cause == "records-lost" && !slices.Contains(h.lyingTaps, f.Subject)
-		if f.Cause == "receipt-unproven" || f.Cause == "history-lost" || lost {
+		if f.Cause == "receipt-unproven" || f.Cause == "history-lost" || f.Cause == "records-lost" {
 			h.violate("P9", "a finding that only a lost majority can cause: %+v", f)
 		}
 		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.checkerLies && f.Subject == lyingChecker) {

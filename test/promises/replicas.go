@@ -113,6 +113,35 @@ func (f *fault) coldStart() {
 	sleep(f.ctx, f.between(time.Second, 4*time.Second))
 }
 
+// coldStartShort restarts every replica and a checker, while one replica stays dead. Of four or six, the others then
+// serve without it, though they cannot rule out a rollback.
+func (f *fault) coldStartShort() {
+	replicas := f.shuffled(f.take(f.rig.Role("replica"), 99))
+	if len(replicas) < 2 {
+		return
+	}
+	defer f.stop(replicas[:1], syscall.SIGKILL)()
+	f.kill(slices.Concat(replicas[1:], f.take(f.rig.Role("checker"), 1)), syscall.SIGKILL, nil)
+	sleep(f.ctx, f.between(6*time.Second, 12*time.Second))
+}
+
+// coldStartOld restarts every replica, and up to half of them on copies. Their bookmarks show that, but no record is lost.
+func (f *fault) coldStartOld() {
+	var old nodes
+	replicas := f.take(f.rig.Role("replica"), 99)
+	for _, n := range replicas {
+		if started, ok := f.mayDamage(n); ok {
+			old = append(old, n)
+			defer started()
+		}
+	}
+	f.kill(replicas, syscall.SIGKILL, func(n *rig.Node) {
+		if slices.Contains(old, n) {
+			n.Restore()
+		}
+	})
+}
+
 // keptLane ends a lane while a replica is dead, so that seals keep it open until that returns.
 func (f *fault) keptLane() {
 	taps := f.take(f.rig.Role("tap"), 1)

@@ -48,6 +48,8 @@ var kinds = []kind{
 	{"restart-while-short", 1, func(f *fault) { f.restartWhileShort(false) }},
 	{"damage-while-short", 2, func(f *fault) { f.restartWhileShort(true) }},
 	{"cold-start", 1, (*fault).coldStart},
+	{"cold-start-short", 1, (*fault).coldStartShort},
+	{"cold-start-old", 1, (*fault).coldStartOld},
 	{"kept-lane", 2, (*fault).keptLane},
 	{"last-copy", 2, (*fault).lastCopy},
 	{"zombie-tap", 3, (*fault).zombie},
