@@ -10,6 +10,7 @@ import (
 // A Scope says which epochs a [Testimony] is about. Incidents and cases are listed whatever their epoch.
 type Scope struct {
 	// Summaries are of the epochs after Skip, up to Through, or up to the last if that is 0.
+	// Dated incidents that were over by Skip may be left out, unless there has been a bypass: see [Incident.IsOverBy].
 	Skip, Through uint64
 	// Timesheets, watches and probe reports are of all the epochs after Unobserved, less those that are Omitted.
 	Unobserved uint64

@@ -76,7 +76,7 @@ These are from 10,000 such epochs, first with filing turned off, which leaves th
 ## What still grows
 
 - **The console and the register hold every epoch in memory,** since they judge the whole life. The console reads the newest first, and the rest in the background. It [no longer goes stale](bugs/console-sticks-after-replicas-restart.md) while one or two replicas list everything again. See below.
-- **A dossier has every incident,** though [a short reading does not](bugs/short-period-reads-every-finding.md). Those grow with outages and not with epochs.
+- **A replica parses every incident** for a new reader, though [it lists only those that the period needs](bugs/short-period-reads-every-finding.md). Those grow with outages and not with epochs.
 - **An empty replica verifies every certificate,** and an office that has lost its disk every root, before either is ready.
 - **The office's archive** lists its whole folder in each pass.
 

@@ -59,7 +59,11 @@ func (s *service) Testify(req *pb.Cursor, out grpc.ServerStreamingServer[pb.Fact
 		}
 		return nil
 	}
-	if err := sendAll(s.Incidents, ledger.EpochRange{}); err != nil {
+	incidents := ledger.EpochRange{Skip: t.Skip}
+	if state.HasHadBypass() {
+		incidents.Skip = 0
+	}
+	if err := sendAll(s.Incidents, incidents); err != nil {
 		return err
 	}
 	for _, in := range observed {

@@ -10,7 +10,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
 - [A lying replica can hide a second genesis](liar-hides-a-second-genesis.md)
-- [Reading a short period verified every finding (open for dossiers)](short-period-reads-every-finding.md)
 
 ## Not bugs, but limits
 
@@ -791,6 +790,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The console, reports and the webhook
 
+- [Reading a short period verified every finding](short-period-reads-every-finding.md)
 - [Small faults of the console in a browser](small-faults-in-a-browser.md)
 - [A dossier gave a wrong count of the violations outside its period](dossier-undercounts-violations-outside.md)
 - [A failed download was repeated for ever, and a list with the focus went stale](live-page-repeats-a-download.md)

@@ -1,4 +1,4 @@
-# Reading a short period verified every finding (open for dossiers)
+# Reading a short period verified every finding
 
 It cost time, and gave no wrong answer.
 
@@ -19,6 +19,8 @@ It cost time, and gave no wrong answer.
 
 So a liar can make a reading as slow as it was, and can change nothing in it. It cannot hide an incident either, since honest replicas list every one that is undated or recent.
 
-**What is left.** A dossier still has every finding. Whoever verifies it cannot ask again, so a liar's testimony could leave it unconfirmed. And a replica still parses each incident for a reader's first listing.
+Whoever verifies a dossier cannot ask again. So a replica that knows of a bypass testifies to everything, and an old incident counts as undated only if two testimonies have it.
 
-**Test.** `TestAShortPeriodIsReadWithoutOldOutages` and `TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod`, in `internal/office/recount`.
+**Cost.** A replica still parses each incident for a reader's first listing. It verifies and sends only the recent ones.
+
+**Test.** `TestAShortPeriodIsReadWithoutOldOutages`, `TestAShortPeriodsDossierHasNoOldOutageAndALiarCannotMakeOneLookNew` and `TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod`, in `internal/office/recount`.

@@ -1,6 +1,8 @@
 package recount_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"math"
 	"slices"
 	"strings"
@@ -9,7 +11,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -53,7 +54,7 @@ func TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		reader := c.Reader()
 		reading, err := reader.Period(t.Context(), time.Now().Add(-time.Second), time.Time{})
-		all, _, listErr := ledger.New(c.Self("office-0")).Incidents(t.Context(), 0)
+		all, _, listErr := c.Ledger().Incidents(t.Context(), 0)
 		if err != nil || listErr != nil {
 			t.Fatal(err, listErr)
 		}
@@ -63,6 +64,45 @@ func TestALiarCannotMakeAnOldOutageLookNewToAShortPeriod(t *testing.T) {
 		}
 		if !inDoubt(lied) || inDoubt(next(t, reader, lied)) {
 			t.Error("the lie should raise a doubt, which the reader then clears")
+		}
+	})
+}
+
+func TestAShortPeriodsDossierHasNoOldOutageAndALiarCannotMakeOneLookNew(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, append(smallCluster, "--epoch=5s", "--policy=probe=1000h")...)
+		c.Chat(1)
+		c.Kill("tap-0")
+		time.Sleep(12 * time.Second)
+		c.Restart("tap-0")
+		time.Sleep(40 * time.Second)
+		file, honest := export(t, c, recount.Span{Last: time.Second})
+		if slices.ContainsFunc(honest.Reading.Findings, func(f *evidence.Finding) bool { return f.Subject == "tap-0" }) {
+			t.Error("the dossier has the first lane's outage")
+		}
+		all, _, err := c.Ledger().Incidents(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, witnesses := range []int{1, 2} { // One of two is honest, so the incident would truly have no date.
+			doctored := recount.Doctor(t, c.As("office-0"), file, func(p *recount.DossierParts) {
+				for _, f := range slices.DeleteFunc(slices.Clone(all), func(f wire.Fact) bool { return evidence.IncidentOf(f) == nil }) {
+					*p.Facts = append(*p.Facts, wire.Marshal(f))
+					for i := range witnesses {
+						witness := &(*p.Testimonies)[i]
+						witness.Facts = append(witness.Facts, sha256.Sum256(wire.Marshal(f)))
+						c.As(witness.Signer).Sign(witness)
+					}
+				}
+			})
+			d, err := recount.ReadDossier(c.Accord(), bytes.NewReader(doctored))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if why := d.Standing().Claims.Coverage.Because; strings.Contains(why, "its date") != (witnesses == 2) {
+				t.Errorf("with %d witnesses: %s", witnesses, why)
+			}
 		}
 	})
 }

@@ -183,5 +183,24 @@ func (t *testified) reading(a *wire.Accord, counts []*evidence.Summary) (*Readin
 	r.completeEpochs()
 	dropUnvouched(a, new(evidence.Vouching), t.listings)
 	r.deriveFindings(new(Reading), t.listings, a.Majority())
+	r.undated = slices.DeleteFunc(r.undated, t.onlySeemsUndated)
 	return r, nil
+}
+
+// onlySeemsUndated reports whether an incident from before the dossier's epochs is in just one testimony. That is a
+// liar's, who has left out its date: the others have left out both, and would list one that truly had none.
+func (t *testified) onlySeemsUndated(f *evidence.Finding) bool {
+	if f.Epoch > t.Skip || f.Cause.NeedsExhibit() {
+		return false
+	}
+	witnesses := 0
+	for _, l := range t.listings {
+		if slices.ContainsFunc(l.incidents, func(listed wire.Fact) bool {
+			in := evidence.IncidentOf(listed)
+			return in != nil && in.Topic == f.Topic()
+		}) {
+			witnesses++
+		}
+	}
+	return witnesses < 2
 }

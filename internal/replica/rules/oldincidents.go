@@ -17,7 +17,20 @@ func (s State) isOverBy(e kv.Entry, epoch uint64) bool {
 		in := measurements.parse(e)
 		return in.IsOverBy(epoch) && datedTopics.named(in.Topic.String()).exists(s)
 	case datings.contains(e.Key):
-		return !slices.ContainsFunc(datings.parse(e).Dated(), func(in evidence.Incident) bool { return !in.IsOverBy(epoch) })
+		return !slices.ContainsFunc(datings.parse(e).Dated(), func(in evidence.Incident) bool {
+			return !s.incident(in.Topic).With(&in).IsOverBy(epoch) // An incident that is listed must have its date.
+		})
+	}
+	return false
+}
+
+// HasHadBypass reports whether probes have ever found a way around a tap. Every later outage then matters to a reader,
+// since it shows that the tap has a new lane.
+func (s State) HasHadBypass() bool {
+	for e := range exhibits.values(s) {
+		if e.Cause == evidence.Bypassed || e.Cause == evidence.BypassUnproven {
+			return true
+		}
 	}
 	return false
 }
