@@ -1,44 +1,57 @@
 package evidence
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A Withdrawal is the operator's statement that a tap's key may be stolen. Replicas then end that key's lanes, and let
-// it prove nothing new. It needs no second signature, since the operator can stop any link anyway.
+// A Withdrawal says that a node's key may be stolen. It takes the key out of service, and puts none in its place, so it needs no second
+// party. Whoever could install a key alone could install its own.
+//
+//   - The operator withdraws a tap's key, since it can stop any link anyway. Replicas end that key's lanes, and let it prove nothing new.
+//   - A replica's or a checker's key withdraws itself, and replicas then refuse its calls. A thief can sign that too, but only turns
+//     itself from a liar into a node that is down.
 type Withdrawal struct {
-	Tap    string
-	TapKey wire.Key
+	Node    string
+	NodeKey wire.Key
 	wire.Signed
 }
 
+// WithdrawsItself reports whether a key of the role signs its own [Withdrawal].
+func WithdrawsItself(role wire.Role) bool { return role == wire.Replica || role == wire.Checker }
+
 func (*Withdrawal) Kind() string  { return "withdrawal" }
-func (w *Withdrawal) Key() string { return fmt.Sprintf("withdrawal/%s/%x", w.Tap, w.TapKey[:]) }
+func (w *Withdrawal) Key() string { return fmt.Sprintf("withdrawal/%s/%x", w.Node, w.NodeKey[:]) }
 
 func (w *Withdrawal) Body(c *canon.Coder) {
-	c.Name(&w.Tap)
-	c.Fixed(w.TapKey[:])
+	c.Name(&w.Node)
+	c.Fixed(w.NodeKey[:])
 }
 
 func (w *Withdrawal) Verify(a *wire.Accord) error {
+	n, _ := a.LastListed(w.Node)
+	role := wire.Tap
+	if WithdrawsItself(n.Role) { // No amendment gives those names to others.
+		role = n.Role
+	}
 	if !w.signedSince(a, 0) {
-		return errors.New("the withdrawal lacks a valid signature by the operator")
+		return errors.New("the withdrawal lacks a valid signature: the operator's for a tap, and otherwise that of the key itself")
 	}
-	for terms := range a.Since(0) {
-		if n, _ := terms.LatestNode(w.Tap); n.Role == wire.Tap && n.Key == w.TapKey {
-			return nil
-		}
+	if !slices.Contains(a.KeysOf(w.Node, role), w.NodeKey) {
+		return fmt.Errorf("the %s never had the key that is withdrawn", role)
 	}
-	return errors.New("the tap never had the key that is withdrawn")
+	return nil
 }
 
-// signedSince accepts the key that the operator had in an epoch, and any later one.
+// signedSince accepts, for a tap, the key that the operator had in an epoch, and any later one.
 func (w *Withdrawal) signedSince(a *wire.Accord, epoch uint64) bool {
+	if n, _ := a.LastListed(w.Node); WithdrawsItself(n.Role) {
+		return w.Signer == w.Node && a.SignedWith(w, w.NodeKey)
+	}
 	var tried wire.Key
 	for terms := range a.Since(epoch) {
 		key := terms.LatestRules().Operator
@@ -52,12 +65,7 @@ func (w *Withdrawal) signedSince(a *wire.Accord, epoch uint64) bool {
 
 // Covers reports whether a statement is signed with the withdrawn key.
 func (w *Withdrawal) Covers(a *wire.Accord, s wire.Statement) bool {
-	encoded := wire.Marshal(s)
-	message := canon.Append(a.Domain(s.Kind()), func(c *canon.Coder) {
-		s.Body(c)
-		c.Name(&w.Tap)
-	})
-	return ed25519.Verify(w.TapKey[:], message, encoded[len(encoded)-ed25519.SignatureSize:])
+	return a.SignedWith(s, w.NodeKey)
 }
 
 // TapsStatements returns those that an exhibit has.

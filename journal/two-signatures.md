@@ -30,7 +30,7 @@ An independent check agreed with the above, but found that it skips a third reme
 |---|---|
 | A tap, with its own key | Safe, and useful. No key leaves the box, and a thief gains nothing, since it can already stop that link. Replicas would fence its lanes and open no more, which needs no number among the amendments. The link stays down until both parties sign. Clients would have to learn of it, or a forged receipt would still pass until it is looked up |
 | The operator, for a tap (chosen) | As above, but it needs no way into a sealed box, and works if the box is gone. It is the operator whom that key can convict, and it could stop the link anyway. Any checker can pass the statement on, so the office cannot keep it back |
-| A replica or a checker, with its own key | Worse. The thief could remove an honest node for good, whereas today it is one liar, which the others bear |
+| A replica or a checker, with its own key (chosen later) | We first judged it worse, since the thief could remove an honest node. But that turns a liar into a node that is down, which is milder, and shows the theft. [It is built](bugs/either-party-keeps-a-stolen-key.md) |
 | The office, for any node | Worse. One party could then stop every link |
 
 ## A successor with the same terms needs less
@@ -46,4 +46,4 @@ Doing without the office is worse still. An operator with a mismatch on its way 
 
 ## What remains
 
-With one stolen key of a replica or a checker in force, there is no margin for a second. [The known issues](../docs/known-issues.md) say who can refuse. If a treaty wants a refusal overruled, the fitting change is a named arbiter as a third signer, with any two sufficing. That is a choice of whom to trust, which the parties have not made.
+With one key of a replica or a checker withdrawn, there is no margin for a second fault until both parties replace it. If a treaty wants a refusal overruled, the fitting change is a named arbiter as a third signer, with any two sufficing. That is a choice of whom to trust, which the parties have not made.

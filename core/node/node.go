@@ -44,6 +44,7 @@ type Self struct {
 	accord   atomic.Pointer[wire.Accord]
 	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of
 	progress atomic.Pointer[wire.Progress] // nil until it is known; see Advance
+	cutOff   atomic.Pointer[[]wire.Key]    // see CutOff
 	ready    atomic.Pointer[func() error]
 	details  atomic.Pointer[Details]
 	damaged  sync.Map // has the names of state files; see ReportDamage

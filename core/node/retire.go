@@ -18,7 +18,24 @@ var ErrRetired = errors.New("an amendment has retired this node, and its work is
 func (s *Self) Admits(name string) bool {
 	r, retired := s.Accord().Retirement(name)
 	known := s.progress.Load()
-	return !retired || known != nil && r.Admitted(*known)
+	return (!retired || known != nil && r.Admitted(*known)) && !s.isCutOff(name)
+}
+
+// CutOff has this node treat whoever has one of some keys like a node whose retirement is complete. It replaces the last call's keys.
+func (s *Self) CutOff(keys []wire.Key) {
+	before := s.cutOff.Swap(&keys)
+	if len(keys) > 0 && (before == nil || !slices.Equal(*before, keys)) {
+		go s.RPC.CloseRetired()
+	}
+}
+
+func (s *Self) isCutOff(name string) bool {
+	keys := s.cutOff.Load()
+	if keys == nil || len(*keys) == 0 || name == s.Name {
+		return false
+	}
+	n, _ := s.Accord().LastListed(name)
+	return slices.Contains(*keys, n.Key)
 }
 
 // Admitted returns the accord's nodes with the given role, followed by the retired ones that this node still admits.

@@ -46,17 +46,17 @@ func TestSavingAnAmendmentCostsTheSameAfterManyOthers(t *testing.T) {
 	knownbug.Shows(t, broken, "written again")
 }
 
-func TestAStolenKeyCanBeReplacedThoughOnePartyRefuses(t *testing.T) {
+// Whoever could install a key alone could install its own. A stolen key is withdrawn instead: see test/restarts.
+func TestNoKeyIsReplacedThoughOnePartyRefuses(t *testing.T) {
 	for _, name := range []string{"checker-0", "tap-0"} {
-		t.Run(name, func(t *testing.T) {
-			c := nodetest.New(t, nil)
-			m := &wire.Amendment{Number: 1, From: 5, Terms: *c.Accord.Latest()}
-			m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-			m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == name })].Key[0]++
-			m.Agree(c.Accord, c.Secrets[name].SigningKey())
-			c.Sign(m, "office-0")
-			_, err := c.Accord.Amend(m)
-			knownbug.Shows(t, err, "the operator did not sign")
-		})
+		c := nodetest.New(t, nil)
+		m := &wire.Amendment{Number: 1, From: 5, Terms: *c.Accord.Latest()}
+		m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+		m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == name })].Key[0]++
+		m.Agree(c.Accord, c.Secrets[name].SigningKey())
+		c.Sign(m, "office-0")
+		if _, err := c.Accord.Amend(m); err == nil {
+			t.Errorf("%s replaced its own key", name)
+		}
 	}
 }

@@ -23,7 +23,7 @@ type keysCmd struct {
 	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
 
 	Retention keysRetentionCmd `cmd:"" help:"As the operator, rotate the key that encrypts what the vaults store."`
-	Withdraw  keysWithdrawCmd  `cmd:"" help:"As the operator, take a tap's stolen key out of force."`
+	Withdraw  keysWithdrawCmd  `cmd:"" help:"Take a stolen key out of force: a tap's as the operator, or a replica's or a checker's as its holder."`
 }
 
 type keysNewCmd struct {

@@ -16,12 +16,12 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// keysWithdrawCmd signs an [evidence.Withdrawal], or passes one on. The operator's keys cannot call the replicas.
+// keysWithdrawCmd signs an [evidence.Withdrawal], or passes one on. Only offices and checkers can give one to the replicas.
 type keysWithdrawCmd struct {
 	ClientFlags
-	Tap       string         `arg:"" help:"The tap whose key may be stolen."`
-	Key       wire.Key       `placeholder:"HEX" help:"Which key, if the tap has had several."`
-	Signature wire.Signature `placeholder:"HEX" help:"As the office or a checker, pass on what the operator has signed."`
+	Node      string         `arg:"" help:"The tap, replica or checker whose key may be stolen."`
+	Key       wire.Key       `placeholder:"HEX" help:"Which key, if the node has had several."`
+	Signature wire.Signature `placeholder:"HEX" help:"As the office or a checker, pass on what somebody else has signed."`
 }
 
 func (c keysWithdrawCmd) Run(ctx context.Context) error {
@@ -33,89 +33,106 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := accord.NoteWithdrawn(keysFolder(c.Dir), w.Tap, w.TapKey); err != nil {
-		fmt.Fprintf(os.Stderr, "Give \"loss declare\" a new key for this tap, if the history is ever lost, since %v.\n", err)
+	n, _ := a.LastListed(c.Node)
+	byItself := evidence.WithdrawsItself(n.Role)
+	if !byItself {
+		if err := accord.NoteWithdrawn(keysFolder(c.Dir), w.Node, w.NodeKey); err != nil {
+			fmt.Fprintf(os.Stderr, "Give \"loss declare\" a new key for this tap, if the history is ever lost, since %v.\n", err)
+		}
 	}
 	self, err := c.Self()
+	if err == nil && self.Node().Role == wire.Replica {
+		self.Close()
+		err = errors.New("replicas take no withdrawal from a replica's key")
+	}
 	if err != nil {
-		args := c.Tap
-		if c.namesKey() {
-			args += fmt.Sprintf(" --key %x", c.Key[:])
-		}
-		return fmt.Errorf("%w\nThe key is not withdrawn yet. Have the office or any checker run:\n"+
-			"  tapseal keys withdraw --dir D %s --signature %x", err, args, w.Signature)
+		return c.passOn(w, err)
 	}
 	defer self.Close()
 	client := ledger.New(self)
-	if err := errors.Join(client.Save(ctx, w), client.CatchUp(ctx)); err != nil {
+	if err := errors.Join(client.Save(ctx, w), client.CatchUp(ctx)); err != nil && self.Name == c.Node {
+		return c.passOn(w, err) // It may have been cut off before it had its answer.
+	} else if err != nil {
 		return err
 	}
-	switch tap, listed := self.Accord().LatestNode(c.Tap); {
-	case listed && tap.Key == w.TapKey:
-		fmt.Printf("The key is withdrawn. %s serves nothing until an amendment gives it another.\n", c.Tap)
-	case tapKeys(self.Accord(), c.Tap)[0] == w.TapKey:
-		fmt.Printf("The key is withdrawn. %s is retired.\n", c.Tap)
+	switch tap, listed := self.Accord().LatestNode(c.Node); {
+	case listed && tap.Key == w.NodeKey && byItself:
+		fmt.Printf("The key is withdrawn. %s counts as down until an amendment gives it another.\n", c.Node)
+	case listed && tap.Key == w.NodeKey:
+		fmt.Printf("The key is withdrawn. %s serves nothing until an amendment gives it another.\n", c.Node)
+	case withdrawableKeys(self.Accord(), c.Node)[0] == w.NodeKey:
+		fmt.Printf("The key is withdrawn. %s is retired.\n", c.Node)
 	case c.namesKey():
-		fmt.Printf("The key is withdrawn. That does not touch %s's newest key.\n", c.Tap)
+		fmt.Printf("The key is withdrawn. That does not touch %s's newest key.\n", c.Node)
 	default: // The operator may have meant the new key, and signed with an accord.toml that lacks it.
 		return fmt.Errorf("the key %x is withdrawn, but %s has a newer one, which this does not touch: if that is stolen, "+
-			`the operator must run "tapseal accord fetch", and name it with --key`, w.TapKey[:], c.Tap)
+			`whoever signed must run "tapseal accord fetch", and name it with --key`, w.NodeKey[:], c.Node)
 	}
 	return nil
 }
 
+// passOn returns an error that says how somebody else can give a withdrawal to the replicas.
+func (c keysWithdrawCmd) passOn(w *evidence.Withdrawal, why error) error {
+	args := c.Node
+	if c.namesKey() {
+		args += fmt.Sprintf(" --key %x", c.Key[:])
+	}
+	return fmt.Errorf("%w\nThe key is not withdrawn yet. Have the office or any checker run:\n"+
+		"  tapseal keys withdraw --dir D %s --signature %x", why, args, w.Signature)
+}
+
 func (c keysWithdrawCmd) namesKey() bool { return c.Key != wire.Key{} }
 
-// withdrawal never chooses between a tap's keys. Any of them may be the stolen one, and a withdrawal cannot be undone.
+// withdrawal never chooses between a node's keys. Any of them may be the stolen one, and a withdrawal cannot be undone.
 func (c keysWithdrawCmd) withdrawal(a *wire.Accord) (*evidence.Withdrawal, error) {
-	keys := tapKeys(a, c.Tap)
+	keys := withdrawableKeys(a, c.Node)
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("the accord has no tap %q", c.Tap)
+		return nil, fmt.Errorf("the accord has no tap, replica or checker %q", c.Node)
 	}
 	if c.namesKey() {
 		if !slices.Contains(keys, c.Key) {
-			return nil, fmt.Errorf(`%s has never had that key: check it, or run "tapseal accord fetch"`, c.Tap)
+			return nil, fmt.Errorf(`%s has never had that key: check it, or run "tapseal accord fetch"`, c.Node)
 		}
 		keys = []wire.Key{c.Key}
 	}
+	signer, file := evidence.Operator, accord.OperatorName
+	if n, _ := a.LastListed(c.Node); evidence.WithdrawsItself(n.Role) {
+		signer, file = c.Node, c.Node
+	}
 	if c.Signature != (wire.Signature{}) {
-		signed := wire.Signed{Signer: evidence.Operator, Signature: c.Signature}
+		signed := wire.Signed{Signer: signer, Signature: c.Signature}
 		for _, key := range keys {
-			if w := (&evidence.Withdrawal{Tap: c.Tap, TapKey: key, Signed: signed}); w.Verify(a) == nil {
+			if w := (&evidence.Withdrawal{Node: c.Node, NodeKey: key, Signed: signed}); w.Verify(a) == nil {
 				return w, nil
 			}
 		}
-		return nil, errNotTheOperators
+		return nil, errWrongSigner
 	}
 	if len(keys) > 1 {
-		choices := fmt.Sprintf("\n  --key %x    its newest, without which it serves nothing", keys[0][:])
+		choices := fmt.Sprintf("\n  --key %x    its newest, without which it does no work", keys[0][:])
 		for _, key := range keys[1:] {
 			choices += fmt.Sprintf("\n  --key %x    the one before that", key[:])
 		}
-		return nil, fmt.Errorf("%s has had several keys, so nothing was signed. Name the stolen one:%s", c.Tap, choices)
+		return nil, fmt.Errorf("%s has had several keys, so nothing was signed. Name the stolen one:%s", c.Node, choices)
 	}
-	operator, err := config.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
+	secrets, err := config.LoadSecrets(site.Dir(c.Dir).Key(file))
 	if err != nil {
 		return nil, err
 	}
-	w := &evidence.Withdrawal{Tap: c.Tap, TapKey: keys[0]}
-	wire.Sign(a, w, evidence.Operator, operator.SigningKey())
+	w := &evidence.Withdrawal{Node: c.Node, NodeKey: keys[0]}
+	wire.Sign(a, w, signer, secrets.SigningKey())
 	if w.Verify(a) != nil {
-		return nil, errNotTheOperators
+		return nil, errWrongSigner
 	}
 	return w, nil
 }
 
-var errNotTheOperators = errors.New(`that is not the operator's signature for this tap's key: run "tapseal accord fetch"`)
+var errWrongSigner = errors.New(`that is not the operator's signature for a tap's key, nor a replica's or a checker's with that very key: ` +
+	`run "tapseal accord fetch"`)
 
-// tapKeys returns every key that a tap has had, newest first. The tap may be retired.
-func tapKeys(a *wire.Accord, tap string) (keys []wire.Key) {
-	for terms := range a.Since(0) {
-		if n, _ := terms.LatestNode(tap); n.Role == wire.Tap && !slices.Contains(keys, n.Key) {
-			keys = append(keys, n.Key)
-		}
-	}
-	return keys
+// withdrawableKeys returns every key that a tap, a replica or a checker has had, newest first. A tap may be retired.
+func withdrawableKeys(a *wire.Accord, name string) []wire.Key {
+	return slices.Concat(a.KeysOf(name, wire.Tap), a.KeysOf(name, wire.Replica), a.KeysOf(name, wire.Checker))
 }
 
 func keysFolder(dir string) string { return filepath.Dir(site.Dir(dir).Key(accord.OperatorName)) }

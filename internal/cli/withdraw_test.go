@@ -31,9 +31,9 @@ func hostWith(t *testing.T, c *nodetest.Cluster, names ...string) site.Dir {
 func TestAWithdrawalNeverGuessesBetweenATapsKeys(t *testing.T) {
 	c := nodetest.New(t, nodetest.Counts{wire.Tap: 2})
 	stolen, fresh := c.Secrets["tap-0"].Public(), config.Secrets{Signing: accord.NewSecret()}.Public()
-	cmd := keysWithdrawCmd{ClientFlags: ClientFlags{Dir: string(hostWith(t, c, accord.OperatorName))}, Tap: "tap-0"}
+	cmd := keysWithdrawCmd{ClientFlags: ClientFlags{Dir: string(hostWith(t, c, accord.OperatorName))}, Node: "tap-0"}
 	signed, err := cmd.withdrawal(c.Accord)
-	if err != nil || signed.TapKey != stolen {
+	if err != nil || signed.NodeKey != stolen {
 		t.Fatalf("with one key: %+v, %v", signed, err)
 	}
 	a := c.Amend(func(terms *wire.Terms) {
@@ -42,8 +42,8 @@ func TestAWithdrawalNeverGuessesBetweenATapsKeys(t *testing.T) {
 	if _, err := cmd.withdrawal(a); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("--key %x", stolen[:])) {
 		t.Errorf("the same command, once the tap has a new key: %v", err)
 	}
-	passedOn := keysWithdrawCmd{Tap: "tap-0", Signature: signed.Signature}
-	if w, err := passedOn.withdrawal(a); err != nil || w.TapKey != stolen {
+	passedOn := keysWithdrawCmd{Node: "tap-0", Signature: signed.Signature}
+	if w, err := passedOn.withdrawal(a); err != nil || w.NodeKey != stolen {
 		t.Errorf("passing on what was signed before: %+v, %v", w, err)
 	}
 	retired := c.Amend(func(terms *wire.Terms) {
@@ -54,7 +54,7 @@ func TestAWithdrawalNeverGuessesBetweenATapsKeys(t *testing.T) {
 	}
 	for _, cmd.Key = range []wire.Key{fresh, stolen} {
 		w, err := cmd.withdrawal(a)
-		if err != nil || w.TapKey != cmd.Key {
+		if err != nil || w.NodeKey != cmd.Key {
 			t.Fatalf("with --key: %+v, %v", w, err)
 		}
 		if err := cmd.Run(t.Context()); !strings.HasSuffix(fmt.Sprint(err), fmt.Sprintf("--key %x --signature %x", cmd.Key[:], w.Signature)) {
@@ -67,5 +67,25 @@ func TestAWithdrawalNeverGuessesBetweenATapsKeys(t *testing.T) {
 	cmd.Key = c.Secrets["tap-1"].Public()
 	if _, err := cmd.withdrawal(a); err == nil {
 		t.Error("it signed for another tap's key")
+	}
+}
+
+func TestAReplicasHolderSignsAWithdrawalThatOthersPassOn(t *testing.T) {
+	c := nodetest.New(t, nil)
+	cmd := keysWithdrawCmd{ClientFlags: ClientFlags{Dir: string(hostWith(t, c, "replica-1", accord.OperatorName))}, Node: "replica-1"}
+	signed, err := cmd.withdrawal(c.Accord)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Run(t.Context()); !strings.HasSuffix(fmt.Sprint(err), fmt.Sprintf("replica-1 --signature %x", signed.Signature)) {
+		t.Errorf("the holder is told: %v", err)
+	}
+	if w, err := (keysWithdrawCmd{Node: "replica-1", Signature: signed.Signature}).withdrawal(c.Accord); err != nil || *w != *signed {
+		t.Errorf("passing it on: %+v, %v", w, err)
+	}
+	for _, cmd.Node = range []string{"replica-0", "checker-0", "office-0"} {
+		if _, err := cmd.withdrawal(c.Accord); err == nil {
+			t.Errorf("it signed for %s", cmd.Node)
+		}
 	}
 }

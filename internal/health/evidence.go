@@ -30,8 +30,8 @@ func surveyEvidence(ctx context.Context, self *node.Self) (lines []Line) {
 	return lines
 }
 
-// isWithdrawn reports whether two replicas say that a tap's key is withdrawn.
-func isWithdrawn(ctx context.Context, self *node.Self, tap string) bool {
-	yes, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, ledger.AskWithdrawn+tap)
+// isWithdrawn reports whether two replicas say that a node's key is withdrawn.
+func isWithdrawn(ctx context.Context, self *node.Self, name string) bool {
+	yes, _ := pollWithin(ctx, rpc.AnswerTimeout, self, wire.Replica, ledger.AskWithdrawn+name)
 	return len(yes) >= 2
 }

@@ -172,6 +172,10 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		wg.Go(func() { models, stoppedByCheckers = surveyModels(ctx, inside, progress.Published+1) })
 	}
 	for i, n := range nodes {
+		withdrawn := make(chan bool, 1) // whatever the node says, since a thief who has its host would say that all is well
+		wg.Go(func() {
+			withdrawn <- evidence.WithdrawsItself(n.Role) && err == nil && outside != nil && isWithdrawn(ctx, outside, n.Name)
+		})
 		wg.Go(func() {
 			line := Line{Name: n.Name, State: checkNode(ctx, outside, inside, n)}
 			if state, detail := progress.judge(n); state != OK && err == nil && (line.State == OK || line.State == NotChecked) {
@@ -202,6 +206,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			}
 			if line.State != OK && n.Role == wire.Tap && err == nil && outside != nil && isWithdrawn(ctx, outside, n.Name) {
 				line.Detail, line.Advice = "the operator has withdrawn its key", "give it a new key by an amendment; meanwhile its link serves nothing"
+			}
+			if <-withdrawn {
+				line = Line{n.Name, NotReady, "its key has withdrawn itself, and may be stolen", "give it a new key by an amendment; meanwhile it counts as down, and the audit has none to spare"}
 			}
 			if refusal := incompatible(n, outside, inside); refusal != nil {
 				line = Line{n.Name, Incompatible, refusal.Error(), incompatibleAdvice(refusal)}

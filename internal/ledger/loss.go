@@ -23,7 +23,7 @@ const (
 	AskArchiving = "archiving"
 	// AskWorksWithout, followed by another replica's name, has the replica try whether it could be in a majority without that one.
 	AskWorksWithout = "works-without "
-	// AskWithdrawn, followed by a tap's name, gets yes if the operator has withdrawn that tap's latest key.
+	// AskWithdrawn, followed by a node's name, gets yes if that node's latest key is withdrawn.
 	AskWithdrawn = "withdrawn "
 	// AskAwaitsReveals gets yes if the replica is sound, but takes no records because reveals are overdue.
 	AskAwaitsReveals = "awaits-reveals"

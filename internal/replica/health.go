@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,10 @@ type health struct {
 	archived vital // or had nothing to archive
 }
 
-func (h *health) start(t *tasks) { t.repeat("watching its health", time.Second/2, h.watchVitals()) }
+func (h *health) start(t *tasks) {
+	t.repeat("watching its health", time.Second/2, h.watchVitals())
+	t.repeat("cutting off withdrawn keys", time.Second, h.cutOffWithdrawn)
+}
 
 // A vital is the uptime at which some work was last done.
 type vital struct{ at atomic.Int64 }
@@ -84,8 +88,8 @@ func (h *health) answer(question string) bool {
 		return h.worksWithout(other)
 	}
 	if name, ok := strings.CutPrefix(question, ledger.AskWithdrawn); ok {
-		tap, _ := h.self.Accord().LatestNode(name)
-		return h.local().KeyWithdrawn(tap)
+		n, _ := h.self.Accord().LatestNode(name)
+		return h.local().KeyWithdrawn(n)
 	}
 	switch question {
 	case ledger.AskEvidenceKept:
@@ -96,8 +100,28 @@ func (h *health) answer(question string) bool {
 	return false
 }
 
-// worksWithout tries whether this replica can sync its disk now, and copy from a majority that lacks the named one.
-func (h *health) worksWithout(other string) bool {
+// cutOffWithdrawn is the task that refuses the checkers and the replicas whose keys have withdrawn themselves.
+//
+// Only a majority can certify the amendment that replaces a key. So a withdrawn replica is let in again while the others are
+// no majority. It is then one that may lie, as it was before.
+func (h *health) cutOffWithdrawn(_ context.Context, state rules.State) error {
+	var keys []wire.Key
+	var replicas []string
+	for _, n := range state.SelfWithdrawn() {
+		if n.Role == wire.Replica {
+			if !h.worksWithout(append(replicas, n.Name)...) {
+				continue
+			}
+			replicas = append(replicas, n.Name)
+		}
+		keys = append(keys, n.Key)
+	}
+	h.self.CutOff(keys)
+	return nil
+}
+
+// worksWithout tries whether this replica can sync its disk now, and copy from a majority that lacks the named ones.
+func (h *health) worksWithout(others ...string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
 	a, ticked := h.self.Accord(), h.clock.Changed()
@@ -106,10 +130,10 @@ func (h *health) worksWithout(other string) bool {
 	for _, name := range replicas {
 		go func() {
 			run, err := h.runIfReady(), error(nil)
-			if name != h.self.Name && name != other {
+			if name != h.self.Name && !slices.Contains(others, name) {
 				run, err = h.copier.copyPeer(ctx, name, 0)
 			}
-			copied <- name != other && err == nil && run != 0
+			copied <- !slices.Contains(others, name) && err == nil && run != 0
 		}()
 	}
 	for reached, left := 0, len(replicas); reached < a.Majority() || ticked != nil; {

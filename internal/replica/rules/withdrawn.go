@@ -2,14 +2,16 @@ package rules
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 )
 
-// A tap's key that the operator has withdrawn counts as replaced (replaced.go), by none.
+// A tap's key that the operator has withdrawn counts as replaced (replaced.go), by none. A replica's or a checker's that has
+// withdrawn itself is cut off, and what it has signed stands.
 
-// withdrawal/TAP/KEY holds each [evidence.Withdrawal], for good.
+// withdrawal/NODE/KEY holds each [evidence.Withdrawal], for good.
 var withdrawals = prefix[*evidence.Withdrawal]{"withdrawal/", statement[evidence.Withdrawal]()}
 
 // ErrWithdrawn refuses what such a key has signed.
@@ -30,7 +32,7 @@ func (s State) Withdrawn(st wire.Statement) bool {
 		}
 		for _, was := range terms.LatestNodes {
 			now, listed := latest.LatestNode(was.Name)
-			replaced := evidence.Withdrawal{Tap: was.Name, TapKey: was.Key}
+			replaced := evidence.Withdrawal{Node: was.Name, NodeKey: was.Key}
 			if was.Role == wire.Tap && listed && now.Key != was.Key && replaced.Covers(s.Accord, st) {
 				return true
 			}
@@ -41,7 +43,17 @@ func (s State) Withdrawn(st wire.Statement) bool {
 
 // KeyWithdrawn reports whether a node's key is such a key.
 func (s State) KeyWithdrawn(n wire.Node) bool {
-	return s.HasSaved((&evidence.Withdrawal{Tap: n.Name, TapKey: n.Key}).Key())
+	return s.HasSaved((&evidence.Withdrawal{Node: n.Name, NodeKey: n.Key}).Key())
+}
+
+// SelfWithdrawn returns the checkers and then the replicas whose newest keys are withdrawn, in the accord's order.
+func (s State) SelfWithdrawn() (nodes []wire.Node) {
+	for _, name := range slices.Concat(s.Accord.LatestNames(wire.Checker), s.Accord.LatestNames(wire.Replica)) {
+		if n, _ := s.Accord.LastListed(name); s.KeyWithdrawn(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }
 
 // CheckLeasable returns an error unless a tap's key is in force, so that it may have a [wire.Lease].
@@ -63,7 +75,7 @@ func (s State) CheckLeasable(tap wire.Node) error {
 func (s State) MustEnd(id wire.LaneID) bool {
 	tap, _ := s.Accord.LatestNode(id.Tap)
 	for w := range withdrawals.under(id.Tap).values(s) {
-		if claim := s.LaneClaim(id); w.TapKey == tap.Key || claim != nil && w.Covers(s.Accord, claim) {
+		if claim := s.LaneClaim(id); w.NodeKey == tap.Key || claim != nil && w.Covers(s.Accord, claim) {
 			return true
 		}
 	}
