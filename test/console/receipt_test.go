@@ -151,7 +151,7 @@ func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
 	}
 	want := []string{fmt.Sprintf(`POST /api/v1/complaints {"release":%s}`, release(concealed))}
 	for _, a := range []harness.Answer{whole, streamed, concealed} {
-		want = append(want, fmt.Sprintf(`POST /api/v1/receipts {"releases":[%s],"prove":true}`, release(a)))
+		want = append(want, fmt.Sprintf(`POST /api/v1/receipts?partial {"releases":[%s],"prove":true}`, release(a)))
 	}
 	office.wantOnly(t, secret, want...)
 	b.mu.Lock()
