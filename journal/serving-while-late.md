@@ -19,7 +19,7 @@ These were compared on paper.
 
 That number is also the cap on the epoch's length, which was a constant. So whatever is served is counted, and gets its samples. It is saved four times in each `overdue`, and is never more than one `overdue` ahead. An operator that ends a wait and then blocks the ballots gains only that.
 
-**The operator's own nodes.** It can keep a vault off at will, though it cannot make the replicas restart, so it cannot renew the wait. A budget as a share of `patience` would have been one more number. Instead its wait may last as long as the samples keep growing with the epoch, which is 64 epochs. It then gains time, in which its standing is unconfirmed, and never thinner sampling.
+**The operator's own nodes.** It can keep a vault off at will, and a tap too. A seal also waits if no office or checker can hold its pledge, and a tap is off. That counts as the operator's wait, since its tap could end it. A budget as a share of `patience` would have been one more number. Instead its wait may last as long as the samples keep growing with the epoch, which is 64 epochs. It then gains time, in which its standing is unconfirmed, and never thinner sampling.
 
 We left that cap of 64 as it is. A day would otherwise be 73,000 challenges in one draw. So a wait of a day for a checker is sampled 4.5 times more thinly than usual, unless a volume is declared. The bound on bad requests goes by the samples that were drawn.
 

@@ -50,16 +50,20 @@ func (e *extender) extend() task {
 			waited = max(waited, replicaWait)
 		}
 		if waited >= recovery.ReminderWait && !state.AwaitsReminders() {
-			e.extendFor(state, recovery.Names(waits))
+			e.extendFor(state, waits)
 		}
 		return nil
 	}
 }
 
 // extendFor moves the open epoch's limit on, and signs the word of that for the taps.
-func (e *extender) extendFor(state rules.State, awaited []string) {
-	epoch, age := state.LastSealed()+1, e.epochAge(state)
-	if change := state.Extend(age, awaited); len(change.Put) > 0 {
+func (e *extender) extendFor(state rules.State, waits []recovery.Wait) {
+	epoch, awaited := state.LastSealed()+1, recovery.Names(waits)
+	needsInspection := slices.ContainsFunc(waits, func(w recovery.Wait) bool {
+		n, _ := state.Accord.LastListed(w.Node)
+		return n.Role != wire.Tap && !n.Role.Inside() && w.Reason != recovery.LacksThePledge // The taps can hold that too.
+	})
+	if change := state.Extend(e.epochAge(state), !needsInspection); len(change.Put) > 0 {
 		e.change(func(rules.State) kv.Txn { return change })
 	}
 	stuck := !e.guard.mayReveal(state) || e.guard.checkPledgeHeld(state) != nil

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/proto/ballotpb"
 	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -205,5 +206,25 @@ func TestLinksServeWithoutAnyOfficeForThePolicysPatience(t *testing.T) {
 		answers = append(answers, c.WaitAnswer("tap-0", greeting))
 		c.WantClean()
 		c.WantSealed(answers...)
+	})
+}
+
+// A seal is cut, and then waits for somebody to hold its pledge. The operator could end that wait by starting its tap.
+func TestAWaitThatTheOperatorCouldEndIsChargedToIt(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := startImpatient(t, "--epoch=500ms")
+		c.WaitSealed(4)
+		c.Kill("office", "checker", "tap-1")
+		answers := c.serveFor(26 * time.Second)
+		time.Sleep(10 * time.Second)
+		c.wantStopped("tap-1")
+		c.Restart("office", "checker", "tap-1")
+		c.WaitAnswer("tap-0", greeting)
+		c.WantClean()
+		c.WantSealed(answers...)
+		if !slices.ContainsFunc(c.Epochs(), func(e *evidence.Summary) bool { return e.Length > 26*time.Second && e.Totals.Exchanges >= 20 }) {
+			t.Error("no epoch's length counts the time for which the link served")
+		}
 	})
 }

@@ -1,10 +1,8 @@
 package rules
 
 import (
-	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
@@ -17,7 +15,7 @@ import (
 //  1. While the seal waits only for named nodes that are absent, the epoch's limit stays up to one Overdue ahead of its
 //     age. So once they are back, the seal has about its usual time. Whatever else holds it up extends nothing.
 //  2. The limit grows by at most the policy's Patience.
-//  3. While all those nodes are the operator's, the limit grows only as far as the epoch's samples grow with its length.
+//  3. If the operator's own nodes could end the wait, the limit grows only as far as the epoch's samples grow with its length.
 //  4. The epoch's length counts all the time up to the limit, so that it gets more samples.
 //
 // For example, take epochs of 5 minutes and an Overdue of 15, so that the limit is 20 minutes. All nodes restart, but
@@ -30,20 +28,16 @@ func (s State) ServiceLimitOf(epoch uint64) time.Duration {
 	return max(ServiceLimit(s.policy(epoch)), s.timeOf(extendedTo.at(epoch)))
 }
 
-// Extend applies rules 1 to 3 to the open epoch, which has the given age. The change is empty most of the time, so that
-// a long wait causes few writes.
-func (s State) Extend(age time.Duration, awaited []string) kv.Txn {
+// Extend applies rules 1 to 3 to the open epoch, which has the given age, and whose seal is waiting. The change is empty
+// most of the time, so that a long wait causes few writes.
+func (s State) Extend(age time.Duration, operatorsWait bool) kv.Txn {
 	epoch, policy := s.LastSealed()+1, s.OpenPolicy()
 	most := evidence.SaturatingAdd(ServiceLimit(policy), policy.LongestWait())
-	inspects := func(name string) bool {
-		n, _ := s.Accord.LastListed(name)
-		return n.Role != wire.Tap && !n.Role.Inside()
-	}
-	if !slices.ContainsFunc(awaited, inspects) {
+	if operatorsWait {
 		most = min(most, policy.LongestSampled())
 	}
 	limit, wanted := s.ServiceLimitOf(epoch), min(age+policy.Overdue.Duration, most)
-	if len(awaited) == 0 || wanted <= limit || limit-age > policy.Overdue.Duration*3/4 {
+	if wanted <= limit || limit-age > policy.Overdue.Duration*3/4 {
 		return kv.Txn{}
 	}
 	change := put(extendedTo.at(epoch).entry(wanted))
