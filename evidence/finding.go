@@ -72,8 +72,9 @@ const (
 	// TapRetired is an outage that lasted until an amendment retired the link: Lane ended, no lane followed, and
 	// no probe found a bypass.
 	TapRetired
-	// RecordsLost means that most replicas restarted together, and then lacked records of Lane that its tap says were
-	// committed. Their disks may be old copies, or the tap's key may be lying.
+	// RecordsLost means that the replicas' disks have gone back in time, and lack records of Lane that they once had, and
+	// that its tap could not send again. Count is the epoch that should have had them. If it is 0, the finding is from an
+	// earlier release, and rests on the tap's word.
 	RecordsLost
 )
 
@@ -308,6 +309,9 @@ func (f *Finding) Detail() string {
 	case ReceiptUnproven:
 		return fmt.Sprintf("lane %d lacks record %d, for which the tap's key signed a receipt; the tap has lied, or the replicas have lost the record, or the key was used after it had been replaced", f.Lane, e.NonInclusion.Index())
 	case RecordsLost:
+		if f.Count > 0 {
+			return fmt.Sprintf("the replicas' disks went back in time in epoch %d, and lack records that lane %d had; its tap could not send them again", f.Count, f.Lane)
+		}
 		return fmt.Sprintf("since they restarted, the replicas lack records that the tap says its lane %d had", f.Lane)
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)

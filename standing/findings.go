@@ -46,7 +46,7 @@ func (p Period) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (
 		n, _ := a.At(f.Epoch).LatestNode(f.Subject)
 		lane := wire.LaneID{Tap: f.Subject, Number: f.Lane}
 		switch {
-		case !p.Has(f):
+		case !p.Has(f) && !(f.Cause == evidence.RecordsLost && f.Count > 0 && p.Includes(f.Count)): // Its tap may have come back late.
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
 		case n.Role != wire.Tap && f.Cause != evidence.ReceiptUnproven:

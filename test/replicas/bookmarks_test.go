@@ -315,3 +315,30 @@ func TestTwoCleanRestartsBesideADeadReplicaAndADeadCheckerHoldUpNoSeal(t *testin
 		c.WaitSealed(c.Progress().Sealed + 2)
 	})
 }
+
+// The tap is away when the epoch is sealed, and might yet bring the records. So the finding comes in a later epoch.
+func TestAnEpochThatHasLostRecordsNeverPassesThoughItsTapReturnsLater(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=12s", "--policy=probe=1s", "--policy=gap_budget=1h")
+		time.Sleep(4 * time.Second)
+		restore := c.backUpAll("replica", "tap-0")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 5, false))
+		time.Sleep(2 * time.Second)
+		restore()
+		c.Restart("replica")
+		c.WaitClosed(1)
+		wantUnconfirmed := func(when string) {
+			sheet := c.Bundle(1).Timing.Timesheet()
+			if s := c.StandingBetween(sheet.Start, sheet.Start.Add(time.Second)); s.Claims.Coverage.State != standing.Unconfirmed {
+				t.Errorf("%s, the first epoch's coverage is %s", when, s.Claims.Coverage.State)
+			}
+		}
+		bubble.Eventually(t, "its bundle", func() bool { return c.Progress().Frozen >= 1 })
+		wantUnconfirmed("while the tap is away")
+		c.Restart("tap-0")
+		c.waitRecordsLost("tap-0")
+		c.WaitClosed(2)
+		wantUnconfirmed("once it is back")
+	})
+}

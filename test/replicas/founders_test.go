@@ -3,10 +3,15 @@ package replicas
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -37,4 +42,46 @@ func TestALiarCannotHideASecondGenesisOnEveryReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Once one honest replica has founded the second history, the liar brings in a lane of the first. The other two might then
+// take themselves for latecomers to a history that is under way.
+func TestALiarCannotHideASecondGenesisBehindAnOldLane(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.New(t, "--taps=1", "--vaults=3", "--samples=4", "--epoch=60s", "--policy=probe=1000h")
+		var old atomic.Pointer[wire.LaneClaim]
+		var lying atomic.Bool
+		c.Wrap("replica-0", func(daemon.Role) daemon.Role {
+			return replica.Options{Invent: func(s rules.State) []wire.Fact {
+				old.CompareAndSwap(nil, s.LaneClaim(wire.LaneID{Tap: "tap-0", Number: 1}))
+				if lying.Load() {
+					return []wire.Fact{old.Load()}
+				}
+				return nil
+			}}.Run
+		})
+		c.Restart(c.Names()...)
+		c.WaitReady(c.Names()...)
+		c.Chat(5)
+		time.Sleep(2 * time.Second)
+		c.WipeToGenesis("replica")
+		c.Wipe("tap")
+		c.Partition([]string{"replica-0"}, c.Names("office", "checker"))
+		hidden := c.Partition(c.Names("replica"), c.Names("office", "checker"))
+		heal := c.CutPort(c.Node("replica-0").Addr, "replica-1", "replica-3") // They answer, but cannot catch up.
+		c.Restart("replica")
+		time.Sleep(2 * time.Second)
+		lying.Store(true)
+		time.Sleep(time.Second)
+		heal()
+		time.Sleep(8 * time.Second)
+		hidden()
+		time.Sleep(8 * time.Second)
+		for _, name := range c.Names("replica")[1:] {
+			if err := c.Ready(name); !strings.Contains(fmt.Sprint(err), "was run a second time") {
+				t.Errorf("%s has not stopped: %v", name, err)
+			}
+		}
+	})
 }

@@ -61,7 +61,7 @@ type View struct {
 
 // Notes are what the replica's disk says.
 type Notes struct {
-	Founding bool // it is a genesis, which has yet to hear the office and the checkers, and has no lane or seal
+	Founding bool // it is a genesis, which has yet to hear the office and the checkers
 	Halted   bool // it has had a cold start, and has not served since
 	InDoubt  bool // it has had a cold start, and a rollback is not ruled out
 	HasPast  bool // the ledger had a lane or a seal at that start

@@ -1,8 +1,11 @@
 package rules
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -20,6 +23,17 @@ import (
 //
 // For example, every replica and a tap are put back by two seconds. The checkers' bookmarks say that its lane had 510
 // records, and the disks have 500. The tap has no more either, so each replica measures that records are lost.
+
+// A debt is the end of a lane that a bookmark has named, and that the replica lacked.
+type debt struct {
+	recovery.LaneEnd
+	epoch uint64 // that was open when the disks went back
+}
+
+func (d *debt) code(c *canon.Coder) {
+	d.LaneEnd.Code(c)
+	c.U64(&d.epoch)
+}
 
 // NextBookmark returns the change that raises the count, and the bookmark that may go out once that is synced, with the
 // lanes. The count is no lower than ledger time, so that it does not start again on a disk that was empty.
@@ -108,12 +122,17 @@ func (s State) TakeBookmark(holder string, b *recovery.Bookmark, size func(wire.
 		if _, closed := s.Closed(end.Lane); closed || !s.lacksRecords(end, size) || end.Size <= owed.at(end.Lane).get(s).Size {
 			continue
 		}
-		change.Put = append(change.Put, owed.at(end.Lane).entry(end))
+		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{end, s.coldEpochOf(end.Lane)}))
 		if !s.HasReminded(end.Lane.Tap) { // The copy is from before this replica had heard of the tap.
 			change.Put = append(change.Put, s.AwaitRecordsOf(end.Lane.Tap).Put...)
 		}
 	}
 	return change
+}
+
+// coldEpochOf returns the epoch that was open at a lane's last cold start, or else the one that is open now.
+func (s State) coldEpochOf(id wire.LaneID) uint64 {
+	return min(cmp.Or(coldEpochs.at(id).get(s), math.MaxUint64), s.LastSealed()+1)
 }
 
 func (s State) lacksRecords(end recovery.LaneEnd, size func(wire.LaneID) uint64) bool {
@@ -142,24 +161,24 @@ func (s State) SettleOwed(replica string, size func(wire.LaneID) uint64) (lost [
 		if end.Size == 0 || s.AwaitsRecords(end.Lane.Tap) || s.LacksAReplica() {
 			continue
 		}
-		if s.lacksRecords(end, size) {
-			lost = append(lost, s.measureLostRecords(end.Lane, replica)...)
+		if s.lacksRecords(end.LaneEnd, size) {
+			lost = append(lost, s.measureLostRecords(end.Lane, end.epoch, replica)...)
 		}
-		change.Put = append(change.Put, owed.at(end.Lane).entry(recovery.LaneEnd{Lane: end.Lane}))
+		change.Put = append(change.Put, owed.at(end.Lane).entry(debt{LaneEnd: recovery.LaneEnd{Lane: end.Lane}}))
 	}
 	for _, id := range reopened.lanes(s) {
 		if s.wasUsedTwice(id) && s.HasExhibit(id, evidence.LaneForked) {
-			lost = append(lost, s.measureLostRecords(id, replica)...)
+			lost = append(lost, s.measureLostRecords(id, s.coldEpochOf(id), replica)...)
 		}
 	}
 	return lost, change
 }
 
-// measureLostRecords returns the named replica's measurement that a lane lacks records, unless it has made one. For a lane
+// measureLostRecords returns the named replica's measurement that a lane lacks records of an epoch, unless it has made one. For a lane
 // that was never claimed, that is about the tap's next.
-func (s State) measureLostRecords(id wire.LaneID, replica string) []wire.Fact {
+func (s State) measureLostRecords(id wire.LaneID, epoch uint64, replica string) []wire.Fact {
 	id.Number = min(id.Number, s.LatestLane(id.Tap)+1)
-	m := &evidence.Measurement{Topic: laneTopic(evidence.RecordsLost, id), Epoch: s.LastSealed() + 1, Time: s.Wall}
+	m := &evidence.Measurement{Topic: laneTopic(evidence.RecordsLost, id), Epoch: s.LastSealed() + 1, Time: s.Wall, Count: epoch}
 	if s.measured(m.Topic, replica) != nil {
 		return nil
 	}

@@ -23,7 +23,7 @@ func (s State) HasPast() bool { return s.LastSealed() > 0 || laneClaims.any(s) }
 // isFounding reports whether the replica is beginning a history, and has yet to serve.
 func (s State) isFounding() bool {
 	over, founder := foundingKey.lookup(s)
-	return founder && over == "" && !s.HasPast()
+	return founder && over == "" && (s.Origin() != 0 || !s.HasPast()) // Earlier formats deleted the key, which may come back.
 }
 
 // Origin returns this disk's, or 0 if it was filled after the history had begun.
@@ -36,7 +36,7 @@ func (s State) FoundedBefore(signed uint64) bool {
 
 // JoinFounding returns the change that makes a replica a founder, if it is catching up for the first time, and too few
 // of its sources have a history for one of them to be honest. An empty disk can be a founder too, since it may be filled
-// from geneses.
+// from geneses. That the facts have a past shows nothing, as a liar can bring those in.
 func (s State) JoinFounding(sources []ColdNotes, origin uint64) kv.Txn {
 	established := 0
 	for _, n := range sources {
@@ -44,7 +44,7 @@ func (s State) JoinFounding(sources []ColdNotes, origin uint64) kv.Txn {
 			established++
 		}
 	}
-	if s.Origin() != 0 || s.HasPast() || s.IsWhole() && waitingKey.exists(s) || established >= s.Accord.Overlap() {
+	if s.Origin() != 0 || s.IsWhole() && waitingKey.exists(s) || established >= s.Accord.Overlap() {
 		return kv.Txn{}
 	}
 	if s.IsWhole() {
@@ -57,5 +57,5 @@ func (s State) JoinFounding(sources []ColdNotes, origin uint64) kv.Txn {
 func (s State) isEstablished() bool {
 	waiting, started := waitingKey.lookup(s)
 	served := s.HasPast() || foundingKey.get(s) != "" || started && waiting == ""
-	return s.IsWhole() && served && !lostKey.exists(s)
+	return s.IsWhole() && served && !s.isFounding() && !lostKey.exists(s)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/replica/recovery"
 )
 
 // This file lists all that a replica keeps in its store of facts. Each declaration fixes a key's name, the type of its
@@ -141,7 +140,7 @@ var (
 	forgotKey = key[string]{own + "forgot", text}
 
 	// owed/TAP/LANE says what a bookmark had of a lane that now has less. The size is 0 once that is settled.
-	owed = byLane(own+"owed/", record((*recovery.LaneEnd).Code))
+	owed = byLane(own+"owed/", record((*debt).code))
 
 	// absent/REPLICA is "yes" while that replica is awaited, and reopened/TAP/LANE is there if the lane was claimed meanwhile.
 	absent   = prefix[string]{own + "absent/", text}
