@@ -14,13 +14,14 @@ import (
 // server must not use the last one until that is back. Neither applies to a client that has nobody to make room for.
 //
 // The suspect may have other keys, and nothing tells those from other clients'. So the clients that resemble it wait for
-// the crashed server too. They are not refused, since the crash may have been nobody's doing. That wait is the price, so
-// it falls on few at first, and on all small clients only if crashes go on.
+// the crashed server too. But a busy server has a suspect at every death, and one death must hold up hardly anybody. So new
+// clients wait only where they are rare, which makes one a likely cause. All small ones wait only once two servers have
+// crashed in a row.
 
 // The low bits of a [placement.Suspect] say who else waits. The others are from the suspect's identity.
 const (
 	aloneSuspect  placement.Suspect = iota // nobody
-	amongUnproven                          // clients with less trust than one strike costs
+	amongUnproven                          // clients with hardly any answers
 	amongSmall                             // and all that are small
 
 	whoWaits placement.Suspect = 3
@@ -30,8 +31,16 @@ func suspectOf(client tenant.ID) placement.Suspect {
 	return placement.Suspect(binary.BigEndian.Uint16(client[:])) &^ whoWaits
 }
 
-// unproven reports whether a client has had hardly any answers, or has lost the trust that they earned.
-func (p *Pool) unproven(client tenant.ID) bool { return p.crashes.clients[client].trust() < strikeCost }
+// unproven reports whether a client has had hardly any answers.
+func (p *Pool) unproven(client tenant.ID) bool {
+	return 1+p.crashes.clients[client].answers < strikeCost
+}
+
+// major reports whether a client has had over a quarter as many answers as the regular, more than a few, and at most one strike.
+func (p *Pool) major(client tenant.ID) bool {
+	h := p.crashes.clients[client]
+	return h.answers >= 2*strikeCost && strikeCost*h.answers > p.crashes.clients[p.regular.client].answers && h.recentStrikes() < 2
+}
 
 // small reports whether a client is new, or has at most a quarter of the regular's trust.
 func (p *Pool) small(client tenant.ID) bool {
@@ -47,6 +56,10 @@ type regular struct {
 
 // noteRegular takes in a whole answer. The caller holds p.mu, here and below.
 func (p *Pool) noteRegular(client tenant.ID) {
+	if p.crashes.clients[client].answers == 1 {
+		copy(p.firstAnswers[:], p.firstAnswers[1:])
+		p.firstAnswers[len(p.firstAnswers)-1] = time.Now()
+	}
 	if !p.outranked(client) {
 		p.regular = regular{client, time.Now()}
 	}
@@ -72,17 +85,25 @@ func (p *Pool) barSuspect(m *member, at *crash) {
 	if i < 0 {
 		return
 	}
-	again := slices.ContainsFunc(p.members, func(other *member) bool {
-		_, at := other.placed.Barred()
-		return time.Since(at) < strikeLife && (other != m || at.Before(m.entered)) // Another gateway may have seen this very crash.
-	})
-	others := aloneSuspect
-	if again && p.small(waiting[i]) { // One crash may be bad luck.
+	suspect, others := waiting[i], aloneSuspect
+	switch attacked := p.hasBeenAttacked(m); {
+	case attacked && p.small(suspect):
 		others = amongSmall
-	} else if p.unproven(waiting[i]) {
+	case p.unproven(suspect) && time.Since(p.firstAnswers[0]) > longestRestart:
 		others = amongUnproven
+	case !attacked && p.major(suspect):
+		return // It is at nearly every crash, and to bar it would be much of the outage.
 	}
-	p.placements.Bar(m.placed, suspectOf(waiting[i])|others)
+	p.placements.Bar(m.placed, suspectOf(suspect)|others)
+}
+
+// hasBeenAttacked reports whether the crash of m, or one in the last hour, came while another server was down from one.
+func (p *Pool) hasBeenAttacked(m *member) bool {
+	return slices.ContainsFunc(p.members, func(other *member) bool {
+		who, at := other.placed.Barred()
+		_, down := other.suspected()
+		return down && other != m || who&whoWaits == amongSmall && time.Since(at) < strikeLife
+	})
 }
 
 // suspected returns the suspect in a server's crash, if that server has yet to come back.

@@ -176,3 +176,30 @@ func TestAClientWaitsForARestartNoLongerThanForAToken(t *testing.T) {
 		}
 	})
 }
+
+// A busy server always has a request that it has not begun, so every death has a suspect.
+func TestOneOfTwoBusyServersDiesAndHoldsUpHardlyAnybody(t *testing.T) {
+	for name, key := range map[string]func(i int) string{
+		"three customers":  func(i int) string { return fmt.Sprint(i % 3) },
+		"half of them new": func(i int) string { return fmt.Sprint(i%3 + i%2*i*3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				servers, pools := twoServers(t)
+				for i, at := range []time.Duration{20 * time.Second, 80 * time.Second} {
+					time.AfterFunc(at, servers[i].crash)
+				}
+				began := time.Now()
+				together(600, func(i int) {
+					time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+					sent := time.Now()
+					got := serveOn(t, pools[0], asking(key(i), fmt.Sprint(i)), nil).Finish
+					wasThere := sent.Sub(began) < 20*time.Second || (sent.Sub(began)-79500*time.Millisecond).Abs() < answerTime
+					if took := time.Since(sent); !wasThere && (got != wire.Stop || took > 2*answerTime) && !t.Failed() {
+						t.Errorf("a request at %v ends as %v after %v", sent.Sub(began), got, took)
+					}
+				})
+			})
+		})
+	}
+}

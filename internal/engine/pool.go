@@ -54,12 +54,13 @@ type Pool struct {
 	checked atomic.Bool // the first check has ended of every server with which it began
 
 	// Guarded by fleet.mu.
-	members    []*member        // the slice is replaced, never changed
-	unlisted   map[*Server]bool // those of the members that are to leave
-	unchecked  int              // how many first checks have yet to end
-	candidates []candidate      // memory for place to use again
-	regular    regular
-	closed     bool
+	members      []*member        // the slice is replaced, never changed
+	unlisted     map[*Server]bool // those of the members that are to leave
+	unchecked    int              // how many first checks have yet to end
+	candidates   []candidate      // memory for place to use again
+	regular      regular
+	firstAnswers [8]time.Time // of its latest new clients, oldest first; see last.go
+	closed       bool
 }
 
 // A fleet is what the pools of one gateway share.

@@ -19,9 +19,12 @@ The two tests send the same requests, so the only thing that passes both is to m
 | Who waits | Result |
 |---|---|
 | Requests with the suspect's prompt | Not built. One changed byte gets past it |
-| Every small client, at any crash | Not built. A busy server always has some small client's request waiting, so one ordinary crash would hold up a site's whole long tail for the restart |
-| **Clients with under three answers, if the suspect is one; every small client, from the second crash in an hour** | Chosen. New keys cannot crash the last server in turn. Keys with a history can, once |
+| Every small client, at any crash | Not built. A busy server always has some request that it has not begun, so every death has a suspect |
+| Clients with under three answers, if the suspect is one; every small client from the second crash in an hour | Built, and wrong. We guessed that new clients are few. An independent test killed one server under traffic that was half from occasional keys, and 334 requests of 569 waited for up to 62 s |
+| **The same, but only where under eight clients were new in five minutes; every small client for an hour after two servers have crashed in a row** | Chosen. A new client at a crash is telling just where new clients are rare, and there it costs little to hold them |
 
-**What no design removes.** Nothing shows that a request is fatal before it runs, nor that two keys have one owner. So if the last server takes some client's request, it takes that of a second key with the same history. Only holding everybody back keeps it up, and that is the outage itself. Two keys on different sides can also strike at the same moment.
+That test also found an older cost. With three equal customers, an ordinary death barred one of them for the whole outage: 184 requests of 550. So a client with over a quarter of the regular's answers is no longer barred, unless it has two strikes. It could always reach both servers at once.
 
-**Test.** `TestOneClientCannotCrashBothOfTwoServers`, `TestASmallKnownClientCannotReachBothServersAtOnce`, `TestNewClientsHaveBothServersIfTheyCrashNeither`, `TestAClientWithTwoKeysCannotCrashBothOfTwoServers`, `TestManyKeysWithAHistoryCrashTheLastServerOnlyOnce`, `TestOneCrashDelaysNoClientWithAHistory` and `TestAClientWaitsForARestartNoLongerThanForAToken`.
+**What no design removes.** Nothing shows that a request is fatal before it runs, nor that two keys have one owner. So if the last server takes some client's request, it takes that of a second key with the same history. Only holding everybody back keeps it up, and that is the outage itself. So where new clients are common, or keys have a history, two keys can crash both servers once in an hour. Two keys on different sides can also strike at the same moment.
+
+**Test.** `TestOneOfTwoBusyServersDiesAndHoldsUpHardlyAnybody`, `TestOneClientCannotCrashBothOfTwoServers`, `TestASmallKnownClientCannotReachBothServersAtOnce`, `TestNewClientsHaveBothServersIfTheyCrashNeither`, `TestAClientWithTwoKeysCannotCrashBothOfTwoServers`, `TestManyKeysWithAHistoryCrashTheLastServerOnlyOnce`, `TestOneCrashDelaysNoClientWithAHistory` and `TestAClientWaitsForARestartNoLongerThanForAToken`.
