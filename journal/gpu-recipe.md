@@ -28,7 +28,20 @@ The kernel searches the vocabulary twice where it searched once. We guess at a f
 vLLM tells its vocabulary only when it refuses a `logit_bias` beyond it. If a router hides that, the profile takes 32,000, which is safe for any larger one.
 
 **Release 0.36 has a new sampler.** It adds a row's probabilities in 32 parts in a small batch and in 4 in one of 256, with or without a `top_k`. We repeated those sums in PyTorch, in the same types and blocks, and did not run the kernel. In a batch of 96, 127 rows of 128 got another total, by 2.5 parts in a billion on average. That is also the chance of another token.
-At 20 samples a second of 200 tokens, an honest operator would be accused about once a day, and no check is long enough to see it. So `engine profile` leaves `top_p` out for that release.
+At 20 samples a second of 200 tokens, an honest operator would be accused about once a day, and no check is long enough to see it. No setting of a request avoids it.
+
+So the plugin has a sampler for that release. It sorts a row, and adds its probabilities as integers, for which no order can matter. It marks the server's version, so a checker that lacks it is not used. Without the mark, `engine profile` leaves `top_p` out. We guess that the sort takes 1 to 3 ms for 256 rows on a card.
+
+## The plugin's portable part
+
+| Option | Result |
+|---|---|
+| `--worker-extension-cls` | Not built. An extension can add methods but replace none, so hashing at load would need patches at import |
+| **A subclass of whichever worker the device has** | Chosen. The flags are the same on every device, and the worker for processors is a subclass of it |
+
+On 0.32.0 it ran on vLLM's own worker for processors, named its weights, and gave the idle work's known answers. There is no build of 0.36 for processors here, so we ran its Python on 0.32's kernels, with two of its checks switched off. It started, gave the same hash of the weights, and answered a task of idle work. It could not take a step, so **no answer has come through the plugin on 0.33 or later.** Parallel workers have not run either.
+
+That trial found two faults. The middleware read the chat template from an attribute that 0.36 lacks. And from 0.33 a dead engine has new words, which a checker would have believed as a rejection of the input, since it believes any from the plugin. Such a claim holds only for a release whose shortages we have read, so the portable part now marks its run, and is not believed.
 
 ## The check
 

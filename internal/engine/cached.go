@@ -65,7 +65,7 @@ func (s *cacheScope) checkCached(ctx context.Context, m *wire.Model) error {
 func (s *Server) Cautions(ctx context.Context, m *wire.Model) (cautions []string) {
 	if m.Engine == VLLM && sumsTopPByBatch(m.Build) && !slices.Contains(m.Accepts, wire.TopP) {
 		cautions = append(cautions, "Clients will not be able to send top_p, since it depends on the batch in this release of vLLM. "+
-			"Releases 0.32 to 0.35 take it: see docs/engines.md.")
+			"Tapseal's plugin mends that: see docs/engines.md.")
 	}
 	scope := newCacheScope(s.Replayer(m))
 	if longestChat(m) >= 0 && scope.checkCached(ctx, m) == nil && scope.checkCached(ctx, m) == nil && scope.cached.Load() == 0 {

@@ -103,7 +103,7 @@ func TestOnlyARequestWithATopPAndNoTopKIsGivenOne(t *testing.T) {
 }
 
 func TestAReleaseWhoseTopPHasNoRemedyDoesNotAcceptIt(t *testing.T) {
-	for version, accepts := range map[string]bool{"0.35.1": true, "0.36.0": false, "0.36.0+cu130": false, "1.0.0": false, "0.36.0+cpu": true} {
+	for version, accepts := range map[string]bool{"0.35.1": true, "0.36.0": false, "0.36.0+cu130": false, "1.0.0": false, "0.36.0+cpu": true, "0.36.0+tapseal1": true} {
 		s := gpuVLLM{version: version}.start(t)
 		m := describe(t, s)
 		if said := s.Cautions(t.Context(), m); slices.Contains(m.Accepts, wire.TopP) != accepts || (said == nil) != accepts {
@@ -210,5 +210,11 @@ func TestOneNamesProfilesMayHaveDifferentVocabularies(t *testing.T) {
 	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{*told, *hidden} }).Accord
 	if !a.Declares(hidden.Name, hidden.Digest()) {
 		t.Error("the accord lacks the second")
+	}
+}
+
+func TestAProfileWithThePluginsSamplerTakesNoServerWithout(t *testing.T) {
+	for _, versions := range [][2]string{{"0.36.0+tapseal1", "0.36.0"}, {"0.36.0+cu130.tapseal1", "0.36.0+cu130"}} {
+		wantRefused(t, gpuVLLM{version: versions[1]}.start(t), describe(t, gpuVLLM{version: versions[0]}.start(t)), "its build")
 	}
 }

@@ -110,9 +110,10 @@ var (
 	// SGLang and older releases of vLLM say so if the prompt fits, but max_tokens does not fit beside it.
 	noRoomForMaxTokens = regexp.MustCompile(`max_completion_tokens' is too large|requested \d+ (output )?tokens|tokens for the completion`)
 
-	// These errors of status 500 say nothing about the request that gets them. vLLM gives the first to every running request when
+	// These errors of status 500 say nothing about the request that gets them. vLLM gives one of the first two to every running request when
 	// its model's process has died. llama.cpp gives the others when a whole batch fails, or it runs out of cache or memory.
-	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|Context size has been exceeded|Invalid input batch|Compute error|` +
+	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|The server had an error while|` +
+		`Context size has been exceeded|Invalid input batch|Compute error|` +
 		`(pre_|post_)?decode\(\) failed)`)
 
 	// llama.cpp says these if it cannot parse what its model has written, or if that is not UTF-8.

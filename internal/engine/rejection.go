@@ -36,6 +36,10 @@ var (
 	changing = regexp.MustCompile(`0x[0-9a-f]+|\d+`)
 )
 
+// unreadBuild is a word in the run of a vLLM that has only the plugin's portable part. It may be another release on another device,
+// whose shortages we do not know.
+const unreadBuild = " portable "
+
 // forOurBuild returns the dialect in which a replay reads a response from a build of lab/engine.
 func (d dialect) forOurBuild() *dialect {
 	d.ourBuild = true

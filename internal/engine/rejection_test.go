@@ -32,6 +32,24 @@ func TestAnAnswerToWhatEveryServerRejectsInUnknownWordsConvicts(t *testing.T) {
 	}
 }
 
+func TestThePluginsPortablePartVouchesForNoUnknownWords(t *testing.T) {
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(runHeader, "0123 portable loaded=1")
+		respond(500, `{"error":{"message":"CUDA error: an illegal memory access was encountered"}}`)(w, r)
+	})
+	if err := replayError(t, s, declared(VLLM), exchange(true)); err == nil || errors.Is(err, inference.ErrImpossible) {
+		t.Errorf("a replay gives %v", err)
+	}
+}
+
+// The words are those of vLLM 0.33 to 0.36.
+func TestALaterVLLMsDeathIsNoRejection(t *testing.T) {
+	s := scripted(t, Options{}, respond(500, `{"error":{"message":"The server had an error while processing your request."}}`))
+	if err := replayError(t, s, declared(VLLM), exchange(true)); err == nil || IsRejection(err) {
+		t.Errorf("a replay gives %v", err)
+	}
+}
+
 // A client that would frame the operator puts the same words in its prompt.
 func TestAShortageOfOurOwnBuildConvictsNobody(t *testing.T) {
 	for _, words := range []string{

@@ -334,7 +334,7 @@ func (t *target) post(ctx context.Context, d *dialect, body []byte, header http.
 		return withoutResponse(err)
 	}
 	defer response.Body.Close()
-	if _, loaded := readRun(response.Header); t.replaying && len(loaded) > 0 {
+	if run, loaded := readRun(response.Header); t.replaying && len(loaded) > 0 && !strings.Contains(run, unreadBuild) {
 		d = d.forOurBuild()
 	}
 	if response.StatusCode != http.StatusOK {

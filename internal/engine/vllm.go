@@ -81,14 +81,14 @@ func (s *Server) addVLLM(ctx context.Context, m *wire.Model) error {
 	return nil
 }
 
-// sumsTopPByBatch reports whether a build is vLLM 0.36 or later for GPUs. Its sampler adds up a row's probabilities in as
+// sumsTopPByBatch reports whether a build is vLLM 0.36 or later for GPUs, without the plugin's sampler. Its own adds up a row's probabilities in as
 // many parts as the batch leaves room for, with or without a top_k. That changes too few tokens for any check to find, but
 // enough for an audit that never ends.
 func sumsTopPByBatch(build string) bool {
 	var major, minor int
 	version, _, _ := strings.Cut(build, ",")
 	_, err := fmt.Sscanf(version, "%d.%d", &major, &minor)
-	return err == nil && (major > 0 || minor >= 36) && !strings.Contains(version, "+cpu")
+	return err == nil && (major > 0 || minor >= 36) && !strings.Contains(version, "+cpu") && !strings.Contains(version, "tapseal")
 }
 
 // fingerprint matches the end of vLLM's system_fingerprint, such as "vllm-0.32.0-tp4-dp2-ep-0123abcd".

@@ -9,7 +9,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
@@ -186,5 +190,18 @@ func TestThePluginNamesItsRunAndTurnsAwayRequestsForAnother(t *testing.T) {
 	server.Restart(config)
 	if ask(chat, first, http.StatusPreconditionFailed) == first {
 		t.Error("a restart has kept the run")
+	}
+}
+
+func TestThePluginsPortablePartNamesTheWeightsAndIdlesOnVLLMsOwnWorker(t *testing.T) {
+	longtest.Only(t)
+	t.Setenv("TAPSEAL_IDLE_TICK_MS", "0")
+	server := enginetest.Start(t, enginetest.Config{VLLM: true, Portable: true, Slots: 1, Context: contextSize})
+	client, _ := engine.NewServer(server.URL, engine.Options{})
+	if m, err := client.Describe(t.Context(), name); err != nil || m.Weights == (wire.Hash{}) {
+		t.Errorf("the profile is %+v, %v", m, err)
+	}
+	if err := idle.CheckWithBands(t.Context(), idle.Remote{URL: server.URL, Client: &http.Client{Timeout: 2 * time.Minute}}); err != nil {
+		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@
 #
 # MODEL is wordnet (the default), smollm2, or the path of a folder. THREADS is 1 unless set.
 # STOCK=1 leaves out the plugin, and then only wordnet replays with a BATCH above 1.
+# STOCK=portable is the same, but with the part of the plugin that GPUs have too.
 # STOCK=fastest also leaves out every setting that replay needs, as a baseline for measurements.
 set -euo pipefail
 dir=${1:?usage: serve.sh DIR PORT BATCH} port=${2:?which port?} batch=${3:?how many requests in a batch?}
@@ -31,7 +32,11 @@ flags=(
 if [[ -z ${STOCK:-} ]]; then
   flags+=(--worker-cls tapseal_vllm.Worker --middleware tapseal_vllm.Middleware --max-num-batched-tokens 512)
 elif [[ $STOCK != fastest ]]; then
-  flags+=(--enforce-eager --middleware one_token_at_a_time.Middleware)
+  if [[ $STOCK == portable ]]; then
+    flags+=(--enforce-eager --worker-cls tapseal_vllm.PortableWorker --middleware tapseal_vllm.Middleware)
+  else
+    flags+=(--enforce-eager --middleware one_token_at_a_time.Middleware)
+  fi
   export VLLM_CPU_ATTN_SPLIT_KV=0 # otherwise attention's sums are split by the size of the batch
   # A seeded request whose prompt is split over two steps crashes this release on processors.
   flags+=(--no-enable-chunked-prefill --max-num-batched-tokens $((batch * context)))

@@ -3,6 +3,7 @@
 LD_PRELOAD=DIR/venv/lib/libsleef.so DIR/venv/bin/python lab/engine/vllm/test_plugin.py
 """
 
+import importlib
 import itertools
 import os
 import random
@@ -30,7 +31,7 @@ os.environ.update(
 )
 
 import tapseal_vllm
-from tapseal_vllm import arithmetic, attention, errors, selftest
+from tapseal_vllm import arithmetic, attention, errors, portable, sampler, selftest, weights
 from tapseal_vllm.adapters import Adapters as AdapterArithmetic
 
 # isort: split
@@ -46,6 +47,8 @@ from vllm.v1.sample.ops.topk_topp_sampler import apply_top_k_top_p_pytorch
 from vllm.v1.worker.cpu_worker import CPUWorker
 
 Answer = list[tuple[int, float]]  # each token, with its log-probability
+
+USERS_OF_TOP_P = "sample.ops.topk_topp_sampler", "worker.gpu.sample.states", "worker.gpu.sample.sampler"
 
 MODEL = Path(sys.prefix).parent / "smollm2"
 
@@ -97,10 +100,21 @@ def answer(llm: LLM, requests: list[tuple[list[int], SamplingParams]], adapters:
 
 class Refusals(unittest.TestCase):
     def test_an_unknown_release_is_refused(self) -> None:
-        program = "import vllm; vllm.__version__ = '0.32.1'; import tapseal_vllm"
-        folder = Path(tapseal_vllm.__file__).parents[1]
-        result = subprocess.run([sys.executable, "-c", program], cwd=folder, capture_output=True, check=False)
-        self.assertIn(b"ImportError: tapseal_vllm does not know vLLM 0.32.1", result.stderr)
+        for release, part in ("0.32.1", "Worker"), ("0.37.0", "Middleware"):
+            program = f"import vllm; vllm.__version__ = '{release}'; from tapseal_vllm import {part}"
+            folder = Path(tapseal_vllm.__file__).parents[1]
+            result = subprocess.run([sys.executable, "-c", program], cwd=folder, capture_output=True, check=False)
+            self.assertIn(f"ImportError: tapseal_vllm does not know vLLM {release}".encode(), result.stderr)
+
+    def test_a_gpu_needs_vllms_invariant_mode_and_may_have_parallel_workers(self) -> None:
+        config = mock.Mock(speculative_config=None)
+        config.parallel_config.configure_mock(enable_eplb=False, distributed_executor_backend="mp", world_size=8)
+        with mock.patch.object(portable, "current_platform", mock.Mock(is_cpu=lambda: False)):
+            with self.assertRaisesRegex(ValueError, "does not support a GPU without VLLM_BATCH_INVARIANT=1$"):
+                portable.PortableWorker(config)
+            with mock.patch.object(portable, "envs", mock.Mock(VLLM_ALLOW_RUNTIME_LORA_UPDATING=False)) as envs:
+                envs.configure_mock(VLLM_BATCH_INVARIANT=True, VLLM_SERVER_DEV_MODE=False)
+                portable.refuse(portable.unsupported_anywhere(config))
 
     def test_speculation_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "does not support speculative decoding"):
@@ -217,6 +231,43 @@ class Filters(unittest.TestCase):
         self.assertFalse(torch.equal(apply_top_k_top_p_pytorch(logits.clone(), k, p), alone))
 
 
+class Sampler(unittest.TestCase):
+    """The one for later releases on GPUs. It is plain PyTorch, so it runs here too."""
+
+    def setUp(self) -> None:
+        chance = torch.Generator().manual_seed(1)
+        self.logits = (3 * torch.randn(150, 5000, generator=chance)).bfloat16().float()  # with many equal ones
+        self.logits[::7, 1::2] = -torch.inf  # as a grammar leaves them
+        self.k = torch.tensor([5000, 1, 40, 4999, 5000]).repeat(30)
+        self.p = torch.tensor([0.8, 1, 0.95, 1e-30, 0.5, 0.999]).repeat(25)
+
+    def test_it_keeps_what_a_naive_loop_does_in_any_batch(self) -> None:
+        together = sampler.apply_top_k_top_p(self.logits.clone(), self.k, self.p)
+        for row, k, p, got in zip(self.logits, self.k, self.p, together, strict=True):
+            values = row.tolist()
+            likeliest = sorted(range(len(values)), key=lambda token: -values[token])[:k]
+            chances, kept, mass = row[likeliest].double().softmax(0).tolist(), [], 0.0
+            for token, chance in zip(likeliest, chances, strict=True):
+                if mass < p.item() or p == 1:
+                    kept.append(token)
+                mass += chance
+            want = torch.full_like(row, -torch.inf)
+            want[kept] = row[kept]
+            self.assertTrue(torch.equal(got, want))
+            alone = sampler.apply_top_k_top_p(
+                row[None].clone(), k[None] if k < 5000 else None, p[None] if p < 1 else None
+            )
+            self.assertTrue(torch.equal(alone[0], want))
+
+    def test_it_takes_the_place_of_vllms_wherever_that_was_imported(self) -> None:
+        users = [importlib.import_module(f"vllm.v1.{name}") for name in USERS_OF_TOP_P]
+        stock = mock.Mock()
+        for module in users:
+            self.enterContext(mock.patch.object(module, "apply_top_k_top_p", stock))
+        sampler.install()
+        self.assertEqual([module.apply_top_k_top_p for module in users], [sampler.apply_top_k_top_p] * len(users))
+
+
 class Attention(unittest.TestCase):
     """The last tokens of a context that ends just inside its third segment."""
 
@@ -281,6 +332,10 @@ class Weights(unittest.TestCase):
         [changed] = start(copy).collective_rpc("identity")
         self.assertNotEqual(changed["weights"], declared["weights"])
         self.assertNotEqual(changed["run"], declared["run"])
+
+    def test_the_hash_covers_every_parallel_workers_part(self) -> None:
+        self.assertEqual(weights.of_all(["a"]), "a")
+        self.assertEqual(len({weights.of_all(parts) for parts in (["a", "b"], ["b", "a"], ["a", "c"])}), 3)
 
 
 class Adapters(unittest.TestCase):

@@ -110,6 +110,7 @@ type Config struct {
 	Template string   // a path; only for llama-server
 	Threads  int      // the default is 1, since threads that spin are very slow on a busy machine
 	Stock    bool     // leave out the flags that make the server batch-invariant
+	Portable bool     // for vLLM, like Stock, but with the part of the plugin that GPUs have too
 }
 
 // weights returns the path of the model: a file for llama-server, and a folder for vLLM.
@@ -137,6 +138,8 @@ func (c Config) command(t testing.TB, port string) *exec.Cmd {
 		cmd.Env = append(cmd.Env, fmt.Sprint("THREADS=", cmp.Or(c.Threads, 1)), "TAPSEAL_TRY_AMX=1")
 		if c.Stock {
 			cmd.Env = append(cmd.Env, "STOCK=1")
+		} else if c.Portable {
+			cmd.Env = append(cmd.Env, "STOCK=portable")
 		}
 		return cmd
 	}

@@ -1,24 +1,38 @@
-"""Makes an unchanged vLLM on processors give a token the same bits in any batch.
+"""Lets Tapseal audit an unchanged vLLM.
 
     vllm serve ... --worker-cls tapseal_vllm.Worker --middleware tapseal_vllm.Middleware
 
-Batches, the prefix cache, chunked prefill, preemption and several threads may all stay on. arithmetic.py has the
-changes, selftest.py tries them on the loaded model before the server takes a request, and worker.py joins the two.
-middleware.py reports the run, and the hashes that weights.py makes. loop.py fits the work of idle.py between steps.
+One part loads on any device. portable.py is its worker, middleware.py reports the run and the hashes that weights.py
+makes, sampler.py has a top_p that no batch changes, and loop.py fits the work of idle.py between steps. On a GPU that
+is all, and vLLM's own batch-invariant mode does the rest.
+
+On processors vLLM has no such mode, so worker.py adds one. Batches, the prefix cache, chunked prefill, preemption and
+several threads may all stay on. arithmetic.py has the changes, and selftest.py tries them on the loaded model before
+the server takes a request.
 """
 
-import vllm
+from . import releases
 
-# The plugin replaces private functions, and another release may vary in places that the self-test does not reach.
-KNOWN_RELEASES = ("0.32.0",)
+releases.check_portable()
 
-if vllm.__version__.partition("+")[0] not in KNOWN_RELEASES:
-    raise ImportError(f"tapseal_vllm does not know vLLM {vllm.__version__}; install {' or '.join(KNOWN_RELEASES)}")
+from vllm.platforms import current_platform
 
-from .worker import Worker
+from .portable import PortableWorker
 
 # isort: split
 
 from .middleware import Middleware
 
-__all__ = ["Middleware", "Worker"]
+__all__ = ["Middleware", "PortableWorker", "Worker"]
+
+
+def __getattr__(name: str) -> type[PortableWorker]:
+    """Gives the Worker for this device. That for processors knows fewer releases, so it is loaded only when asked for."""
+    if name != "Worker":
+        raise AttributeError(name)
+    if not current_platform.is_cpu():
+        return PortableWorker
+    releases.check_arithmetic()
+    from .worker import Worker
+
+    return Worker

@@ -16,10 +16,11 @@ from starlette.responses import JSONResponse, PlainTextResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from vllm import envs
 from vllm.entrypoints.serve.middleware.authenticate import AuthenticationMiddleware
+from vllm.renderers.chat_utils import load_chat_template
 
 import one_token_at_a_time  # noqa: F401 (importing it is what installs it)
 
-from . import errors, idle, loop
+from . import errors, idle, loop, sampler, weights
 
 RUN = "Tapseal-Run"
 LONGEST_TASK = 1024  # in bytes
@@ -83,6 +84,8 @@ class Middleware:
                 return await send({"type": "lifespan.startup.failed", "message": why})
         elif Headers(scope=scope).get(RUN, self.run) != self.run:
             app = JSONResponse({"error": {"message": "This is another run of the engine.", "code": 412}}, 412)
+        elif sampler.is_needed() and scope["path"] == "/version":
+            app = JSONResponse({"version": sampler.marked_version()})
         elif self.idles and (scope.get("method"), scope["path"]) == ("POST", "/idle"):
             if self.keys and not self.keys.verify_token(Headers(scope=scope)):
                 app = PlainTextResponse("this needs the engine's API key, from the gateway's --engine-key-file", 401)
@@ -94,27 +97,30 @@ class Middleware:
         await app(scope, receive, send_with_run)
 
     async def start(self, server: Any) -> None:
-        """Asks the worker what it has loaded, and adds that to each entry of /v1/models."""
-        [identity] = await server.state.engine_client.collective_rpc("identity")
+        """Asks the workers what they have loaded, and adds that to each entry of /v1/models."""
+        workers = await server.state.engine_client.collective_rpc("identity")
+        identity = workers[0]
         models = server.state.openai_serving_models
         stock_list = models.show_available_models
 
         async def list_with_weights() -> Any:
             listed = await stock_list()
             for model in listed.data:
-                model.tapseal_weights = identity["adapters"][model.id] if model.parent else identity["weights"]
+                parts = [worker["adapters"][model.id] if model.parent else worker["weights"] for worker in workers]
+                model.tapseal_weights = weights.of_all(parts)
             return listed
 
         models.show_available_models = list_with_weights
-        template = server.state.openai_serving_chat.chat_template or models.renderer.get_tokenizer().chat_template
+        template = load_chat_template(server.state.args.chat_template) or models.renderer.get_tokenizer().chat_template
         loaded = [checksum(model.tapseal_weights, template) for model in (await list_with_weights()).data]
         self.run = f"{identity['run']} loaded={','.join(loaded)}"
         if keys := [key for key in server.state.args.api_key or [envs.VLLM_API_KEY] if key]:
             self.keys = AuthenticationMiddleware(self.app, keys)
         if server.state.engine_client.vllm_config.scheduler_config.enable_chunked_prefill:
             server.add_route("/v1/pulse", take_pulse)
-        if identity["schedules"]:
-            server.state.openai_serving_chat._raise_if_error = errors.raise_if_error
+        chat = getattr(server.state, "openai_serving_chat", None)  # a model that only embeds has none
+        if identity["schedules"] and chat:
+            chat._raise_if_error = errors.raise_if_error
             server.state.openai_serving_completion._raise_if_error = errors.raise_if_error
         errors.mark_shortages()
         # The response to an uncaught exception would otherwise be written outside every middleware.
