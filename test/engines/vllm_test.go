@@ -132,7 +132,7 @@ func TestAnAdapterOnVLLMIsDeclaredServedAndReplayed(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	config := enginetest.Config{VLLM: true, Slots: 16, Context: contextSize}
-	config.Flags = []string{"--enable-lora", "--lora-modules", "tuned=" + adapter}
+	config.Flags = []string{"--served-model-name", name, "--enable-lora", "--lora-modules", "tuned=" + adapter}
 	other := config
 	other.Slots = 4
 	serve, replay := startBoth(t, config, other)
