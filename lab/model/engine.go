@@ -192,6 +192,7 @@ func (e *Engine) start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	w.load.Add(1)
 	piece := link.Piece{Exchange: x.Number, Profile: cmp.Or(x.Profile, w.profile)}
 	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: piece}
+	s.retracesChoice = len(x.Retrace) > 0 && link.HasTask(x.Prompt)
 	if unread == 0 {
 		w.enqueue(s)
 	} else {

@@ -3,6 +3,8 @@ package model
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -31,5 +33,28 @@ func TestAResumedAnswerRetracesTheBatchesOfItsStart(t *testing.T) {
 		if !bytes.HasPrefix(c.whole.Text, first.Text) {
 			t.Errorf("with %d choices, the answer begins otherwise", choices)
 		}
+	}
+}
+
+func TestChoicesAreRetracedAsFastAsTheyWereGenerated(t *testing.T) {
+	for _, ignoreEOS := range []bool{true, false} { // with choices of one length, and of several
+		synctest.Test(t, func(t *testing.T) {
+			x := &link.Exchange{Request: link.Request{Model: "nano", MaxTokens: 64 * 300, Temperature: 1, Stream: true, IgnoreEOS: ignoreEOS}}
+			x.Prompt = (&link.Task{N: 64, MaxTokens: 300}).Prompt([]byte(`{"messages":[]}`))
+			e := newEngine(t, Options{Pace: 50})
+			answer := func(x *link.Exchange) (*call, time.Duration) {
+				began := time.Now()
+				c := start(t, e, x)
+				<-c.done
+				return c, time.Since(began)
+			}
+			first, generating := answer(x)
+			again := *x
+			again.Retrace = first.whole.Metadata
+			second, retracing := answer(&again)
+			if retracing > generating || !bytes.Equal(second.whole.Text, first.whole.Text) {
+				t.Errorf("choices that took %v are repeated in %v, and alike: %t", generating, retracing, bytes.Equal(second.whole.Text, first.whole.Text))
+			}
+		})
 	}
 }

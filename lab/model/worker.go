@@ -37,6 +37,8 @@ type stream struct {
 	streamed  bool
 	stepped   bool
 	cancelled atomic.Bool
+
+	retracesChoice bool // see catchUp
 }
 
 func (s *stream) begin(m *Model) {
@@ -245,6 +247,17 @@ func newSchedule(pace float64, origin time.Time) schedule {
 	return schedule{origin, cycle / cohorts, int64(cohorts), int(run)}
 }
 
+// catchUp retraces a choice of a resumed answer without the pace, and reports whether that has ended it. Only a choice's end shows
+// where the next one's part of the metadata begins, so choices that ran together are retraced one by one.
+func (w *worker) catchUp(s *stream) (ended bool) {
+	for s.retracesChoice && int(s.sequence.steps) < len(s.sequence.retrace) {
+		if len(w.step([]*stream{s})) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // runPaced steps each cohort in its turn, until the engine stops. A cycle is one turn for every cohort. A
 // worker that falls behind skips any whole cycles that it missed, and catches up on the remaining turns.
 // After a skip, its streams are slower than the pace.
@@ -259,7 +272,7 @@ func (w *worker) runPaced(r schedule) {
 			time.Sleep(time.Duration(turn)*r.turn - now)
 			w.rested = w.rested || time.Duration(turn)*r.turn > now
 
-			rows := w.join(cohorts[turn%r.cohorts], r.run)
+			rows := slices.DeleteFunc(w.join(cohorts[turn%r.cohorts], r.run), w.catchUp)
 			for range r.run {
 				rows = w.step(rows)
 			}
