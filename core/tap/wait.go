@@ -56,11 +56,10 @@ func (s *session) refuseLatecomers(exchanges []*exchange) {
 func (c *conn) cancelLatecomers() (late []*exchange) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
-	if c.canMoveCalls() {
-		return nil
-	}
+	stay := !c.canMoveCalls() // This may change by the gateway's next word, as the others find the same failure.
 	for _, x := range c.open {
-		if x.size == 0 && !x.isSeed() && time.Since(x.admitted) < 2*link.HeartbeatInterval {
+		x.latecomer = x.latecomer || time.Since(x.admitted) < 2*link.HeartbeatInterval
+		if stay && x.latecomer && x.size == 0 && !x.isSeed() {
 			x.cancelLocked(wire.Unavailable)
 			late = append(late, x)
 		}
