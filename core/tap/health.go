@@ -3,14 +3,18 @@ package tap
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/tap/relay"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file says whether the tap can serve: to balancers and clients at /health, and with the reason at /readyz.
+// This file says whether the tap can serve: to balancers and clients at /health, and with the reason at /readyz
+// and to the operator's nodes.
 //
 // Most reasons are the tap's own or the inspection's, and show at once. But the operator decides whether a gateway is
 // serving, and any client can watch /health. So that reason shows at most one change in healthHold, and under a release
@@ -79,31 +83,74 @@ func (t *tap) serves() bool {
 	return s.health.serving && slices.ContainsFunc(models.declared, served)
 }
 
-// ready returns why the tap is not ready, or nil.
+// answersHealth answers the questions by which the operator's "tapseal status" finds out whom to call.
+func (t *tap) answersHealth(question string) bool {
+	if asked, ok := strings.CutPrefix(question, wire.RefusalQuestion); ok {
+		cause, err := t.whyNotReady()
+		return err != nil && string(cause) == asked
+	}
+	if name, ok := strings.CutPrefix(question, wire.AwaitsQuestion); ok {
+		awaited, _ := t.relay.Extended()
+		return name == "" && len(awaited) > 0 || slices.Contains(awaited, name)
+	}
+	return false
+}
+
 func (t *tap) ready() error {
+	_, err := t.whyNotReady()
+	return err
+}
+
+// whyNotReady returns a nil error if the tap is ready.
+func (t *tap) whyNotReady() (wire.Refusal, error) {
 	if err := t.relay.Memory.Lost(); err != nil {
-		return err
+		return wire.HistoryIsLost, err
 	}
 	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) {
-		return err // It comes first, because the replicas soon stop the lane for the same cause.
+		return wire.DrawIsUnfetched, err // It comes first, because the replicas soon stop the lane for the same cause.
 	}
 	s := t.session.Load()
 	if s == nil {
 		return t.whyNoLane()
 	}
-	return cmp.Or(s.ready(), t.models().err)
+	if cause, err := s.whyRefusing(); err != nil {
+		return cause, err
+	}
+	return wire.ModelsAreBarred, t.models().err
 }
 
-// ready returns why the session would refuse a new request now, or nil. Under a schedule it shows no more of the gateways
-// than /health does, since a balancer may pass readiness on to clients too.
-func (s *session) ready() error {
-	if err := cmp.Or(s.seals.err(), s.writer.Reason(), s.relay.Err()); err != nil {
-		return err
+// whyNoLane says why there is no session. While the replicas refuse, they do so several times a second. So an old
+// refusal means that the tap is waiting for them to answer at all.
+func (t *tap) whyNoLane() (wire.Refusal, error) {
+	r := t.noLane.Load()
+	if r == nil || time.Since(r.at) >= 2*time.Second {
+		return wire.ReplicasAreAway, errors.New("no lane is open: waiting for a majority of the replicas to answer")
+	}
+	cause := wire.LaneIsDenied
+	if r.err == errNotBegun {
+		cause = wire.LinkHasNotBegun
+	}
+	return cause, fmt.Errorf("no lane is open: %w", r.err)
+}
+
+// whyRefusing returns a nil error if the session would take a request now. Under a schedule it shows no more of the
+// gateways than /health does, since a balancer may pass readiness on to clients too.
+func (s *session) whyRefusing() (wire.Refusal, error) {
+	if err := s.seals.err(); err != nil {
+		return wire.SealIsMissing, err
+	}
+	if err := s.writer.Reason(); errors.Is(err, lanewriter.ErrRefused) {
+		return wire.ReplicasRefuse, err
+	} else if err != nil {
+		return wire.ReplicasAreAway, err
+	}
+	if err := s.relay.Err(); err != nil {
+		return wire.RelayFails, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticker != nil && !s.health.serving || s.ticker == nil && !s.hasGateway() {
-		return errNoGateway
+		return wire.GatewaysAreAway, errNoGateway
 	}
-	return nil
+	return "", nil
 }

@@ -383,7 +383,7 @@ func (s *session) maintain(ctx context.Context) error {
 			return err
 		}
 		s.followGateways(ctx)
-		if now := s.ready(); now != refusing {
+		if _, now := s.whyRefusing(); now != refusing {
 			refusing = now
 			if refusing != nil {
 				s.self.Log.Warn("refusing requests", "reason", now)

@@ -123,7 +123,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t.sizeQuota()
 	self.SetReady(t.ready)
-	self.SetDetails(node.Details{Answer: func(q string) bool { return t.servable(q) || opts.ownsKey(self, q) }})
+	self.SetDetails(node.Details{Answer: func(q string) bool { return t.servable(q) || opts.ownsKey(self, q) || t.answersHealth(q) }})
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
@@ -195,15 +195,6 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 type laneRefusal struct {
 	err error
 	at  time.Time
-}
-
-// whyNoLane says why there is no session. While the replicas refuse, they do so several times a second. So an old
-// refusal means that the tap is waiting for them to answer at all.
-func (t *tap) whyNoLane() error {
-	if r := t.noLane.Load(); r != nil && time.Since(r.at) < 2*time.Second {
-		return fmt.Errorf("no lane is open: %w", r.err)
-	}
-	return errors.New("no lane is open: waiting for a majority of the replicas to answer")
 }
 
 // superseded reports whether an amendment has given this tap another key or address. The link then belongs to another process,

@@ -167,9 +167,11 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if outside != nil && err == nil {
 		wg.Go(func() { awaited = awaitedForSeals(ctx, outside) })
 	}
-	var stoppedByCheckers bool
+	if outside == nil && err == nil {
+		wg.Go(func() { awaited = awaitedByTaps(ctx, inside) })
+	}
 	if inside != nil && err == nil {
-		wg.Go(func() { models, stoppedByCheckers = surveyModels(ctx, inside, progress.Published+1) })
+		wg.Go(func() { models = surveyModels(ctx, inside, progress.Published+1) })
 	}
 	for i, n := range nodes {
 		withdrawn := make(chan bool, 1) // whatever the node says, since a thief who has its host would say that all is well
@@ -201,6 +203,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			if number := lastNewKey(self.Accord(), n.Name); number > 0 && (line.State == Down || line.State == NotReady) {
 				line.Advice = fmt.Sprintf("amendment %d replaced its key: if it still has the old one, restart it with the new key and the amended accord.toml; otherwise, %s", number, line.Advice)
 			}
+			if line.State == NotReady && n.Role == wire.Tap && inside != nil {
+				explainRefusal(ctx, inside, n, &line)
+			}
 			if line.State == NotReady && n.Role == wire.Replica && outside != nil {
 				explainWait(ctx, outside, n, &line)
 			}
@@ -227,17 +232,21 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		if lines[i].State == Down && slices.Contains(awaited, n.Name) && lines[i].Advice == advice[n.Role][Down] {
 			lines[i].Advice = "start it, with an empty data folder if its disk is lost; nothing is sealed meanwhile"
 		}
-		if stoppedByCheckers && n.Role == wire.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
-			lines[i].Detail, lines[i].Advice = "the checkers cannot replay its models", checkersAdvice
-		}
 	}
 
 	s := progress.Status
 	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen",
 		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen)}
+	if tap := stoppedByLedger(lines); tap != nil && len(awaited) == 0 {
+		first.State, first.Advice = Behind, tap.Advice
+		first.Detail += "; it has stopped " + tap.Name
+	}
 	if len(awaited) > 0 {
 		first.State, first.Advice = Behind, awaitedAdvice
 		first.Detail += "; most replicas restarted together, so the next seal waits to hear from " + evidence.ListNames(awaited)
+	}
+	if len(awaited) > 0 && outside == nil {
+		first.Advice = "call " + partiesOf(self.Accord(), awaited) + ": " + first.Advice
 	}
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}

@@ -23,8 +23,8 @@ const (
 )
 
 // surveyModels returns lines for the models that are refused now, and for those that an amendment is about to add or
-// change. It reports whether the checkers have stopped any of those that are in force in the given epoch.
-func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines []Line, stopped bool) {
+// change. The given epoch is the open one.
+func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines []Line) {
 	a := inside.Accord()
 	for _, terms := range slices.Backward(slices.Collect(a.Since(epoch))) {
 		from, pending := epoch, terms != a.At(epoch)
@@ -41,11 +41,11 @@ func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines [
 			}
 			if line := asked[profile]; pending || line.State != OK {
 				line.Name = profileName(terms, m.Name, profile)
-				lines, stopped = append(lines, line), stopped || !pending && line.Advice == checkersAdvice
+				lines = append(lines, line)
 			}
 		}
 	}
-	return byCause("model", lines), stopped
+	return byCause("model", lines)
 }
 
 // profileName returns a model's name, and the start of a profile's digest if it has several.

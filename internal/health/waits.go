@@ -29,7 +29,7 @@ const awaitedAdvice = "start each, on an empty folder if its disk is lost; an of
 // awaitedBy returns the nodes from which a replica must still hear, after a cold start.
 func awaitedBy(ctx context.Context, self *node.Self, replica wire.Node) (awaited []string) {
 	for _, n := range self.Accord().LatestNodes {
-		if n.Role != wire.Gateway && ask(ctx, self, replica, ledger.AskAwaits+n.Name) == OK {
+		if n.Role != wire.Gateway && ask(ctx, self, replica, wire.AwaitsQuestion+n.Name) == OK {
 			awaited = append(awaited, n.Name)
 		}
 	}
@@ -44,7 +44,7 @@ func awaitedForSeals(ctx context.Context, self *node.Self) []string {
 	ctx, cancel := context.WithTimeout(ctx, heardWithin+2*rpc.AnswerTimeout)
 	defer cancel()
 	for began := time.Now(); ; sleep.For(ctx, heardWithin/20) {
-		waiting, free := poll(ctx, self, wire.Replica, ledger.AskAwaits)
+		waiting, free := poll(ctx, self, wire.Replica, wire.AwaitsQuestion)
 		if len(waiting) == 0 || len(free) >= self.Accord().Majority() {
 			return nil
 		}

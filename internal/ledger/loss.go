@@ -27,9 +27,6 @@ const (
 	AskWithdrawn = "withdrawn "
 	// AskAwaitsReveals gets yes if the replica is sound, but takes no records because reveals are overdue.
 	AskAwaitsReveals = "awaits-reveals"
-	// AskAwaits, followed by a node's name, gets yes if the replica has had a cold start, and must still hear from it.
-	// With no name, it asks about any node.
-	AskAwaits = "awaits "
 )
 
 // WorksWithin is how long a replica tries, when it is asked [AskWorksWithout].

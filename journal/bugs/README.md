@@ -652,6 +652,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 
 ### The tap's server: overload and drains
 
+- [The operator's status called the ledger well while it had stopped every link](status-hid-a-stopped-ledger.md)
 - [A tap that could not serve drew most of a site's requests](sick-tap-draws-the-traffic.md)
 - [After a rolling restart, clients stayed on one tap](clients-stay-on-one-tap.md)
 - [One user's header made a drain fail a proxy's requests](proxy-taken-for-python.md)

@@ -2,9 +2,12 @@ package restarts
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -47,6 +50,51 @@ func TestANewLinksHealthFailsUntilItServes(t *testing.T) {
 		bubble.Eventually(t, "/health", func() bool { return healthOf(c, "tap-1") == http.StatusOK })
 		if a := c.Post("tap-1", short); !a.Whole() {
 			t.Errorf("/health passes in epoch %d, and a request gets %d; the link begins with epoch %d", c.Progress().Sealed+1, a.Status, from)
+		}
+	})
+}
+
+// The operator's keys reach only its own nodes and the taps.
+func TestTheOperatorsStatusSaysWhyATapRefusesAndWhomToCall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--samples=2", "--epoch=5s")
+		operator := c.As("vault-0")
+		waitFor := func(name string, state health.State, words ...string) {
+			t.Helper()
+			var got health.Line
+			if !bubble.Within(30*time.Second, func() bool {
+				time.Sleep(time.Second)
+				lines := health.Survey(t.Context(), nil, operator)
+				got = lines[slices.IndexFunc(lines, func(l health.Line) bool { return l.Name == name })]
+				lacks := func(word string) bool { return !strings.Contains(got.Detail+"\n"+got.Advice, word) }
+				return got.State == state && !slices.ContainsFunc(words, lacks)
+			}) {
+				t.Errorf("want %s with %q, but status says %+v", state, words, got)
+			}
+		}
+		heal := c.Partition([]string{"tap-0"}, []string{"replica"})
+		waitFor("tap-0", health.NotReady, "no majority of the replicas answers it")
+		heal()
+		heal = c.Partition([]string{"tap-1"}, []string{"gateway"})
+		waitFor("tap-1", health.NotReady, "no gateway is serving it")
+		heal()
+
+		c.Kill("replica", "tap", "office", "checker")
+		c.Restart("replica", "tap", "office", "checker-0", "checker-1")
+		waitFor("ledger", health.Behind, "hear from checker-2", "call "+c.Node("checker-2").Party)
+		c.Restart("checker-2")
+		waitFor("ledger", health.OK)
+	})
+}
+
+func TestTheOperatorsStatusDoesNotCallALedgerWellThatHasStoppedTheLinks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=2", "--epoch=2s", "--deadline=2s", "--policy=overdue=4s")
+		c.FillDisk("replica-0", "replica-1")
+		bubble.Eventually(t, "the link to stop", func() bool { return !c.Post("tap-0", short).Whole() })
+		time.Sleep(5 * time.Second)
+		if lines := health.Survey(t.Context(), nil, c.As("vault-0")); lines[0].State == health.OK {
+			t.Errorf("status says %+v", lines)
 		}
 	})
 }

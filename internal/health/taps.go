@@ -1,0 +1,81 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/typed"
+)
+
+// This file has what the operator learns from its taps, since its keys reach no replica.
+
+// These reasons show that the ledger is behind, though the replicas answer.
+const (
+	replicasRefuseDetail = "the replicas take no records: they are catching up or full, or the audit is overdue"
+	unsealedDetail       = "no published seal covers answers that it has released"
+)
+
+// refusals has the words for each reason that a tap can give, and whom to call about it.
+var refusals = []struct {
+	cause          wire.Refusal
+	detail, advice string
+}{
+	{wire.GatewaysAreAway, "no gateway is serving it", "check its gateways, their vaults and their engines"},
+	{wire.ReplicasAreAway, "no majority of the replicas answers it", "if other taps are ready, check this one's network; otherwise call the office about the replicas"},
+	{wire.ReplicasRefuse, replicasRefuseDetail, "if your vaults are behind, see to them; otherwise call the office"},
+	{wire.DrawIsUnfetched, "no vault is fetching the audit's draw", "check that the vaults run, have the current accord, and reach the taps"},
+	{wire.LinkHasNotBegun, "its link's first epoch has not begun", "wait; meanwhile its /health keeps a balancer away"},
+	{wire.LaneIsDenied, "the replicas give it no lane", "call the office; the tap's /readyz has their reason"},
+	{wire.ModelsAreBarred, "the checkers cannot replay its models", checkersAdvice},
+	{wire.RelayFails, "it has long been unable to pass openings to the replicas", "call the office about the replicas' room and network"},
+	{wire.SealIsMissing, unsealedDetail, "call the office: the replicas cannot seal, or are lying, or are on old disks"},
+	{wire.HistoryIsLost, "the replicas have lost part of their history", "call the office; " + lossAdvice},
+}
+
+// explainRefusal rewrites the line of a tap that is not ready with the tap's own reason.
+func explainRefusal(ctx context.Context, self *node.Self, tap wire.Node, line *Line) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
+	defer cancel()
+	for _, r := range refusals {
+		if ask(ctx, self, tap, wire.RefusalQuestion+string(r.cause)) == OK {
+			line.Detail, line.Advice = r.detail, r.advice
+			return
+		}
+	}
+}
+
+// awaitedByTaps is [awaitedForSeals], by the replicas' word to a tap.
+func awaitedByTaps(ctx context.Context, self *node.Self) []string {
+	ctx, cancel := context.WithTimeout(ctx, 2*rpc.AnswerTimeout)
+	defer cancel()
+	told, _ := poll(ctx, self, wire.Tap, wire.AwaitsQuestion)
+	if len(told) == 0 {
+		return nil
+	}
+	return awaitedBy(ctx, self, wire.Node{Name: told[0]})
+}
+
+// stoppedByLedger returns the line of a tap that the ledger has stopped, or nil.
+func stoppedByLedger(lines []Line) *Line {
+	i := slices.IndexFunc(lines, func(l Line) bool { return l.Detail == replicasRefuseDetail || l.Detail == unsealedDetail })
+	if i < 0 {
+		return nil
+	}
+	return &lines[i]
+}
+
+// partiesOf lists who runs the named nodes.
+func partiesOf(a *wire.Accord, names []string) string {
+	var parties []string
+	for _, name := range names {
+		n, _ := a.LastListed(name)
+		parties = append(parties, typed.Printable(cmp.Or(n.Party, "the party of "+name)))
+	}
+	slices.Sort(parties)
+	return evidence.ListNames(slices.Compact(parties))
+}
