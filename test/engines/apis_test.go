@@ -1,7 +1,6 @@
 package engines
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -86,10 +85,6 @@ func TestEveryAPIGivesTheEnginesOwnAnswer(t *testing.T) {
 	want(count, "messages/count_tokens", `"system":"Be brief.","messages":[`+user+`]`, "input_tokens")
 	const inputs = `"input":["A river","A stone wall"],"encoding_format":"base64"`
 	want(bare("embeddings", inputs, "usage.prompt_tokens"), "embeddings", inputs, "usage.prompt_tokens")
-	vector, _ := base64.StdEncoding.DecodeString(bare("embeddings", inputs, "data.1.embedding"))
-	for i := 0; i < len(vector); i += 4 {
-		vector[i] &^= 1 // Each number's lowest bit is only in the trace.
-	}
-	want(base64.StdEncoding.EncodeToString(vector), "embeddings", inputs, "data.1.embedding")
+	want(bare("embeddings", inputs, "data.1.embedding"), "embeddings", inputs, "data.1.embedding")
 	c.WantClean()
 }
