@@ -28,7 +28,8 @@ type Bundle struct {
 	format3 bool // it was signed in that format, and so must keep it
 }
 
-func (*Bundle) Kind() string { return "bundle" }
+func (*Bundle) Kind() string       { return "bundle" }
+func (b *Bundle) KeyEpoch() uint64 { return b.Published.Seal.Epoch }
 
 // bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
 const bundleVersion = 4
@@ -103,7 +104,7 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool, verified func(wire.Fa
 		return fmt.Errorf("the follow-ups: %w", err)
 	}
 	samples, err := b.Draw.Samples(a, seal)
-	if err = errors.Join(err, a.CheckSigned(&b.Draw, seal.Epoch, wire.Replica)); err != nil {
+	if err = errors.Join(err, a.CheckSignedSince(&b.Draw, seal.Epoch)); err != nil {
 		return fmt.Errorf("the draw: %w", err)
 	}
 	if len(b.Challenges) != len(samples) {
@@ -120,7 +121,7 @@ func (b *Bundle) verify(a *wire.Accord, needVerdicts bool, verified func(wire.Fa
 	if err := b.verifyEndings(a); err != nil {
 		return fmt.Errorf("the endings: %w", err)
 	}
-	return a.CheckSigned(b, seal.Epoch, wire.Replica)
+	return a.CheckSigned(b)
 }
 
 // verifyChallenges returns each challenge's error, at least up to the first. A large draw takes several processors.

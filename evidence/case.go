@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -130,9 +129,10 @@ type Question struct {
 	wire.Signed
 }
 
-func (*Question) Kind() string     { return "question" }
-func (q *Question) Key() string    { return caseKey(q) }
-func (q *Question) CaseID() CaseID { return CaseID{q.Epoch, HashOf(q)} }
+func (*Question) Kind() string       { return "question" }
+func (q *Question) KeyEpoch() uint64 { return q.Epoch }
+func (q *Question) Key() string      { return caseKey(q) }
+func (q *Question) CaseID() CaseID   { return CaseID{q.Epoch, HashOf(q)} }
 
 func (q *Question) Body(c *canon.Coder) {
 	c.U64(&q.Epoch)
@@ -157,7 +157,7 @@ func (q *Question) Verify(a *wire.Accord) error {
 	if slices.ContainsFunc(q.Items, ahead) {
 		return errors.New("the question lists an epoch that is later than its own")
 	}
-	return a.CheckSigned(q, q.Epoch, wire.Office)
+	return a.CheckSigned(q)
 }
 
 // A ReplyCause is what the operator says was behind a case's findings. It is a code and not free text, so that a reply
@@ -203,9 +203,10 @@ type Reply struct {
 	wire.Signed
 }
 
-func (*Reply) Kind() string     { return "reply" }
-func (r *Reply) Key() string    { return caseKey(r) }
-func (r *Reply) CaseID() CaseID { return r.Case }
+func (*Reply) Kind() string       { return "reply" }
+func (r *Reply) KeyEpoch() uint64 { return r.Case.Epoch }
+func (r *Reply) Key() string      { return caseKey(r) }
+func (r *Reply) CaseID() CaseID   { return r.Case }
 
 const secondsInDay = 24 * 60 * 60
 
@@ -224,29 +225,7 @@ func (r *Reply) Body(c *canon.Coder) {
 	c.Require(len(r.Explanation) == 0 || len(r.Explanation) == ExplanationSize, "the explanation has another length")
 }
 
-func (r *Reply) Verify(a *wire.Accord) error { return r.verifySince(a, r.Case.Epoch) }
-
-// verifySince accepts the key that the operator had in an epoch, and any later one.
-func (r *Reply) verifySince(a *wire.Accord, epoch uint64) error {
-	for terms := a; ; terms = terms.Previous() {
-		if SignedByOperator(a, terms.LatestRules().Operator, r, r.Signed) {
-			return nil
-		}
-		if terms.AmendmentCount() <= a.At(epoch).AmendmentCount() {
-			return errors.New("the reply lacks a valid signature by the operator")
-		}
-	}
-}
-
-// SignedByOperator is like [wire.Accord.CheckSigned] for one of the operator's keys, which belongs to no node.
-// signed is the end of s.
-func SignedByOperator(a *wire.Accord, key wire.Key, s wire.Statement, signed wire.Signed) bool {
-	message := canon.Append(a.Domain(s.Kind()), func(c *canon.Coder) {
-		s.Body(c)
-		c.Name(&signed.Signer)
-	})
-	return signed.Signer == Operator && ed25519.Verify(key[:], message, signed.Signature[:])
-}
+func (r *Reply) Verify(a *wire.Accord) error { return a.CheckSigned(r) }
 
 // An Opinion says whether a checker's staff, who may read a reply's explanation, find that it supports its cause.
 type Opinion struct {
@@ -256,11 +235,12 @@ type Opinion struct {
 	wire.Signed
 }
 
-func (*Opinion) Kind() string     { return "opinion" }
-func (o *Opinion) Key() string    { return caseKey(o) }
-func (o *Opinion) CaseID() CaseID { return o.Case }
+func (*Opinion) Kind() string       { return "opinion" }
+func (o *Opinion) KeyEpoch() uint64 { return o.Case.Epoch }
+func (o *Opinion) Key() string      { return caseKey(o) }
+func (o *Opinion) CaseID() CaseID   { return o.Case }
 
-func (o *Opinion) Verify(a *wire.Accord) error { return a.CheckSigned(o, o.Case.Epoch, wire.Checker) }
+func (o *Opinion) Verify(a *wire.Accord) error { return a.CheckSigned(o) }
 
 func (o *Opinion) Body(c *canon.Coder) {
 	o.Case.code(c)
@@ -280,11 +260,12 @@ type Closure struct {
 	wire.Signed
 }
 
-func (*Closure) Kind() string      { return "closure" }
-func (cl *Closure) Key() string    { return caseKey(cl) }
-func (cl *Closure) CaseID() CaseID { return cl.Case }
+func (*Closure) Kind() string        { return "closure" }
+func (cl *Closure) KeyEpoch() uint64 { return cl.Case.Epoch }
+func (cl *Closure) Key() string      { return caseKey(cl) }
+func (cl *Closure) CaseID() CaseID   { return cl.Case }
 
-func (cl *Closure) Verify(a *wire.Accord) error { return a.CheckSigned(cl, cl.Case.Epoch, wire.Office) }
+func (cl *Closure) Verify(a *wire.Accord) error { return a.CheckSigned(cl) }
 
 func (cl *Closure) Body(c *canon.Coder) {
 	cl.Case.code(c)
@@ -319,11 +300,12 @@ type Filing struct {
 	wire.Signed
 }
 
-func (*Filing) Kind() string     { return "filing" }
-func (f *Filing) Key() string    { return caseKey(f) }
-func (f *Filing) CaseID() CaseID { return f.Case }
+func (*Filing) Kind() string       { return "filing" }
+func (f *Filing) KeyEpoch() uint64 { return f.Case.Epoch }
+func (f *Filing) Key() string      { return caseKey(f) }
+func (f *Filing) CaseID() CaseID   { return f.Case }
 
-func (f *Filing) Verify(a *wire.Accord) error { return a.CheckSigned(f, f.Case.Epoch, wire.Office) }
+func (f *Filing) Verify(a *wire.Accord) error { return a.CheckSigned(f) }
 
 func (f *Filing) Body(c *canon.Coder) {
 	f.Case.code(c)

@@ -63,10 +63,11 @@ type Endorsement struct {
 	wire.Signed
 }
 
-func (*Endorsement) Kind() string  { return "endorsement" }
-func (e *Endorsement) Key() string { return "endorsement/" + e.Slot.String() + "/" + e.Signer }
+func (*Endorsement) Kind() string       { return "endorsement" }
+func (e *Endorsement) KeyEpoch() uint64 { return e.Slot.Epoch }
+func (e *Endorsement) Key() string      { return "endorsement/" + e.Slot.String() + "/" + e.Signer }
 func (e *Endorsement) Verify(a *wire.Accord) error {
-	return a.CheckSigned(e, e.Slot.Epoch, wire.Replica)
+	return a.CheckSigned(e)
 }
 
 func (e *Endorsement) Body(c *canon.Coder) {

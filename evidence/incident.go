@@ -45,10 +45,15 @@ func (m *Measurement) Verify(a *wire.Accord) error {
 	if causes[m.Cause].basis == fromEpoch || strings.Contains(m.Subject, "/") || m.Epoch == 0 || !m.Cause.isAboutLane() && m.Epoch != m.Number {
 		return fmt.Errorf("%s cannot be measured in epoch %d", m.Topic, m.Epoch)
 	}
-	if m.Cause.isAboutLane() { // The signer chose the epoch. Were it to choose the key too, an amendment could make m invalid.
-		return a.CheckSigned(m, wire.AnyEpoch, wire.Replica)
+	return a.CheckSigned(m)
+}
+
+// KeyEpoch is any for a lane, since its signer chose the epoch. Were it to choose the key too, an amendment could make m invalid.
+func (m *Measurement) KeyEpoch() uint64 {
+	if m.Cause.isAboutLane() {
+		return wire.AnyEpoch
 	}
-	return a.CheckSigned(m, m.Epoch, wire.Replica)
+	return m.Epoch
 }
 
 // figures has an order for each figure of a measurement. The first is the longest, the largest, or the earliest.
@@ -189,7 +194,7 @@ func (e *Exhibit) Verify(a *wire.Accord) error {
 	if err := e.checkProof(a); err != nil {
 		return fmt.Errorf("%s: %w", e.Topic, err)
 	}
-	return a.CheckSigned(e, wire.AnyEpoch, wire.Replica)
+	return a.CheckSigned(e)
 }
 
 func (e *Exhibit) checkProof(a *wire.Accord) error {

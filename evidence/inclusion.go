@@ -36,7 +36,8 @@ type InclusionPath struct {
 	Cosignatures []wire.Cosignature
 }
 
-func (*Inclusion) Kind() string { return "inclusion" }
+func (*Inclusion) Kind() string       { return "inclusion" }
+func (n *Inclusion) KeyEpoch() uint64 { return n.Epoch }
 
 func (n *Inclusion) Body(c *canon.Coder) {
 	wire.CodeSigned(&n.Release, c)
@@ -93,7 +94,7 @@ func (p *InclusionPath) checkHolds(r *wire.Release) error {
 
 // Verify checks the release, the office's signature and the path.
 func (n *Inclusion) Verify(a *wire.Accord) error {
-	if err := errors.Join(n.Release.Verify(a), a.CheckSigned(n, n.Epoch, wire.Office)); err != nil {
+	if err := errors.Join(n.Release.Verify(a), a.CheckSigned(n)); err != nil {
 		return err
 	}
 	if n.Release.Masked() && !a.Limits().Schedule.On() {

@@ -48,4 +48,4 @@ func (n *Note) Body(c *canon.Coder) {
 }
 
 // Verify checks that the office signed the note, with any key that it has had.
-func (n *Note) Verify(a *wire.Accord) error { return a.CheckSigned(n, wire.AnyEpoch, wire.Office) }
+func (n *Note) Verify(a *wire.Accord) error { return a.CheckSigned(n) }

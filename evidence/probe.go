@@ -56,7 +56,7 @@ func (p *Probe) Body(c *canon.Coder) {
 func (p *Probe) Verify(a *wire.Accord) error {
 	for terms := a; terms != nil; terms = terms.Previous() {
 		if n, ok := terms.LatestNode(p.Lane.Tap); ok && n.Role == wire.Tap {
-			return a.CheckSigned(p, wire.AnyEpoch, wire.Checker)
+			return a.CheckSigned(p)
 		}
 	}
 	return errors.New("the probe names no tap of the accord")

@@ -83,7 +83,8 @@ func MostUnprobed(p *wire.Policy) time.Duration {
 	return SaturatingAdd(p.GapBudget.Duration, 20*min(p.Probe.Duration, math.MaxInt64/20))
 }
 
-func (*ProbeReport) Kind() string { return "probe-report" }
+func (*ProbeReport) Kind() string       { return "probe-report" }
+func (r *ProbeReport) KeyEpoch() uint64 { return r.Epoch }
 func (r *ProbeReport) Key() string {
 	return fmt.Sprintf("probes/%s/%010d/%016x", r.Signer, r.Epoch, r.Run)
 }
@@ -185,7 +186,7 @@ func (r *ProbeReport) Verify(a *wire.Accord) error {
 	if !nameInOrder(taps, r.Failures, func(f LinkFailure) string { return f.Tap }) || !nameInOrder(taps, r.Doubts, func(d LinkDoubt) string { return d.Tap }) {
 		return errors.New("the probe report's failures and doubts must name taps of its epoch, in order")
 	}
-	return a.CheckSigned(r, r.Epoch, wire.Checker)
+	return a.CheckSigned(r)
 }
 
 // nameInOrder reports whether the items name different ones of the taps, in the same order.

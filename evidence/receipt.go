@@ -13,7 +13,7 @@ import (
 // Otherwise whoever stole such a key could go on signing releases that are in no lane, and each would be
 // taken as proof that the operator concealed traffic.
 func VerifyReleaseIn(r *wire.Release, a *wire.Accord, epoch uint64) error {
-	if err := a.CheckSigned(r, epoch, wire.Tap); err != nil {
+	if err := a.CheckSignedSince(r, epoch); err != nil {
 		return fmt.Errorf("%w, with a key that is in force in epoch %d", err, epoch)
 	}
 	return r.Verify(a)

@@ -9,14 +9,12 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A statement that belongs to no epoch verifies under any key that its signer ever had, since it must stay valid for ever. So
-// whoever has a replaced key can make new ones that verify. Nothing in such a statement shows its age, but its holders do: a genuine
-// one reached the replicas while the key was in force. It is therefore taken only from two replicas, of which one is honest.
+// This file finds the statements that a replaced key may have made since, and counts who holds them: see [wire.Signing.HeldByTwo].
 
 // RestsOnReplacedKeys returns a name for each part of a verified fact that is signed with a key which is not in force in an epoch.
-// It passes over facts that name their own epoch, for which [wire.Accord.CheckSigned] has done enough.
+// It passes over the kinds of fact that need no second holder.
 func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wire.Hash) {
-	if a.AmendmentCount() == 0 {
+	if a.AmendmentCount() == 0 || f == nil || !wire.SigningOf(f.Kind()).HeldByTwo {
 		return nil
 	}
 	replaced := func(s wire.Statement) bool { return a.SignedWithReplacedKey(s, epoch) }
@@ -26,15 +24,15 @@ func RestsOnReplacedKeys(a *wire.Accord, epoch uint64, f wire.Fact) (parts []wir
 		}
 	}
 	switch f := f.(type) {
-	case *wire.LaneClaim, *wire.Attestation, *Probe, *Note, *Question, *Opinion, *Closure, *Filing:
+	default:
 		check(f)
+	case *RosterNotice:
+		if replaced(f) {
+			parts = append(parts, f.Roster.Latest().Digest()) // The signers may differ.
+		}
 	case *Certificate: // A date may be in any epoch, and brings its finding with it.
 		if f.Decides(Time) && !f.IsTimesheet() && f.HasReplacedKey(a, epoch) {
 			parts = append(parts, sha256.Sum256(canon.Encode(f.Endorsement().Body))) // The signers may differ.
-		}
-	case *Reply:
-		if f.verifySince(a, epoch) != nil {
-			parts = append(parts, HashOf(f))
 		}
 	case *Withdrawal:
 		if !f.signedSince(a, epoch) {

@@ -21,7 +21,7 @@ func (n *RosterNotice) Body(c *canon.Coder) { n.Roster.code(c) }
 
 // Verify checks that the office signed the notice, and that its roster is valid and lists the site.
 func (n *RosterNotice) Verify(a *wire.Accord) error {
-	if err := a.CheckSigned(n, wire.AnyEpoch, wire.Office); err != nil {
+	if err := a.CheckSigned(n); err != nil {
 		return err
 	}
 	if len(n.Roster) == 0 || !n.Roster.Lists(a) {

@@ -212,8 +212,9 @@ type Summary struct {
 	Timesheet *Timesheet
 }
 
-func (*Summary) Kind() string  { return "summary" }
-func (s *Summary) Key() string { return fmt.Sprintf("archive/%010d", s.Epoch) }
+func (*Summary) Kind() string       { return "summary" }
+func (s *Summary) KeyEpoch() uint64 { return s.Epoch }
+func (s *Summary) Key() string      { return fmt.Sprintf("archive/%010d", s.Epoch) }
 
 func (s *Summary) Body(c *canon.Coder) {
 	wire.CodeEpoch(c, &s.Epoch, &s.Rules)
@@ -413,7 +414,7 @@ func (s *Summary) Verify(a *wire.Accord) error {
 	if err := a.CheckCosigned(s.Epoch, s.LogRoot(), s.Cosignatures); err != nil {
 		return err
 	}
-	return a.CheckSigned(s, s.Epoch, wire.Replica)
+	return a.CheckSigned(s)
 }
 
 // LogRoot returns the same hash as [wire.Seal.LogRoot].

@@ -36,7 +36,8 @@ type Testimony struct {
 	wire.Signed
 }
 
-func (*Testimony) Kind() string { return "testimony" }
+func (*Testimony) Kind() string       { return "testimony" }
+func (t *Testimony) KeyEpoch() uint64 { return t.Sealed + 1 }
 
 func (t *Testimony) Body(c *canon.Coder) {
 	const succeeds = 1 << 63
@@ -60,7 +61,7 @@ func (t *Testimony) Verify(a *wire.Accord) error {
 	if t.Succeeds && a.Loss() == nil {
 		return errors.New("the accord succeeds one whose record was lost, but that loss is left out")
 	}
-	return a.CheckSigned(t, t.Sealed+1, wire.Replica)
+	return a.CheckSigned(t)
 }
 
 // LastSummary returns the last epoch whose summary the testimony should list.

@@ -93,7 +93,8 @@ type Vote struct {
 }
 
 func (*Vote) Kind() string                  { return "vote" }
-func (v *Vote) Verify(a *wire.Accord) error { return a.CheckSigned(v, v.Epoch, wire.Checker) }
+func (v *Vote) KeyEpoch() uint64            { return v.Epoch }
+func (v *Vote) Verify(a *wire.Accord) error { return a.CheckSigned(v) }
 
 func (v *Vote) Key() string {
 	return fmt.Sprintf("%svote/%08d/%s", wire.EpochPrefix(v.Epoch), v.Index, v.Signer)

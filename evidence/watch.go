@@ -112,7 +112,8 @@ type Watch struct {
 	wire.Signed
 }
 
-func (*Watch) Kind() string { return "epoch-watch" }
+func (*Watch) Kind() string       { return "epoch-watch" }
+func (w *Watch) KeyEpoch() uint64 { return w.Epoch }
 
 // Key returns the watch's key, which all its versions share.
 func (w *Watch) Key() string { return fmt.Sprintf("watched/%s/%010d", w.Signer, w.Epoch) }
@@ -161,7 +162,7 @@ func (w *Watch) Verify(a *wire.Accord) error {
 			return errors.New("a watch needs an epoch, and must name taps of the accord, in order")
 		}
 	}
-	return a.CheckSigned(w, w.Epoch, wire.Replica)
+	return a.CheckSigned(w)
 }
 
 // codeShort encodes or decodes a duration as a count. Every replica keeps each epoch's final watches in memory, for

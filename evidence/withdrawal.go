@@ -52,15 +52,7 @@ func (w *Withdrawal) signedSince(a *wire.Accord, epoch uint64) bool {
 	if n, _ := a.LastListed(w.Node); WithdrawsItself(n.Role) {
 		return w.Signer == w.Node && a.SignedWith(w, w.NodeKey)
 	}
-	var tried wire.Key
-	for terms := range a.Since(epoch) {
-		key := terms.LatestRules().Operator
-		if key != tried && SignedByOperator(a, key, w, w.Signed) {
-			return true
-		}
-		tried = key
-	}
-	return false
+	return w.Signer == Operator && a.CheckSignedSince(w, epoch) == nil
 }
 
 // Covers reports whether a statement is signed with the withdrawn key.

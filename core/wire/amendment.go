@@ -26,8 +26,9 @@ type Amendment struct {
 	Signed
 }
 
-func (*Amendment) Kind() string  { return "amendment" }
-func (m *Amendment) Key() string { return fmt.Sprintf("amendment/%010d", m.Number) }
+func (*Amendment) Kind() string       { return "amendment" }
+func (m *Amendment) KeyEpoch() uint64 { return m.From }
+func (m *Amendment) Key() string      { return fmt.Sprintf("amendment/%010d", m.Number) }
 
 // proposal encodes the part of the amendment that the operator signs.
 func (m *Amendment) proposal(c *canon.Coder) {
@@ -94,7 +95,7 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 	if m.Number != last.Number+1 || m.From <= last.From {
 		return nil, fmt.Errorf("amendment %d from epoch %d does not follow amendment %d from epoch %d", m.Number, m.From, last.Number, last.From)
 	}
-	if err := a.CheckSigned(m, m.From, Office); err != nil {
+	if err := a.CheckSigned(m); err != nil {
 		return nil, err
 	}
 	proposal := canon.Encode(m.proposal)

@@ -45,7 +45,7 @@ func (t *Attestation) Verify(a *Accord) error {
 	if t.Version == 0 || t.Version == 1 && !t.Able {
 		return fmt.Errorf("the attestations of %s must begin with a version 1 that says it is able", t.Signer)
 	}
-	return a.CheckSigned(t, AnyEpoch, Checker)
+	return a.CheckSigned(t)
 }
 
 // Replaces reports whether t is later than other, by the same checker and of the same profile. A checker that crashed may have

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"math"
-
 	"github.com/tapseal/tapseal/core/canon"
 )
 
@@ -17,4 +15,4 @@ func (*Connection) Kind() string          { return "connection" }
 func (h *Connection) Body(c *canon.Coder) { h.Binding.Code(c) }
 
 // Verify takes no key that has been replaced or retired, since that may have been stolen.
-func (h *Connection) Verify(a *Accord) error { return a.CheckSigned(h, math.MaxUint64, Tap) }
+func (h *Connection) Verify(a *Accord) error { return a.CheckSigned(h) }

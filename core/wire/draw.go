@@ -36,8 +36,9 @@ type Draw struct {
 // A VRFProof is one party's half of a [Draw].
 type VRFProof [80]byte
 
-func (*Draw) Kind() string  { return "draw" }
-func (d *Draw) Key() string { return EpochPrefix(d.Epoch) + "draw" }
+func (*Draw) Kind() string       { return "draw" }
+func (d *Draw) KeyEpoch() uint64 { return d.Epoch }
+func (d *Draw) Key() string      { return EpochPrefix(d.Epoch) + "draw" }
 
 // CodeInput encodes the argument of the VRF.
 func (d *Draw) CodeInput(c *canon.Coder) {
@@ -92,7 +93,7 @@ func (d *Draw) Verify(a *Accord) error {
 	if _, err := d.Seed(a); err != nil {
 		return err
 	}
-	return a.CheckSigned(d, d.Epoch, Replica)
+	return a.CheckSigned(d)
 }
 
 // A Basis is the population from which a sample is drawn uniformly. Drawing answers by both of the first two means that a cheat

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
@@ -22,7 +21,7 @@ type Extension struct {
 func (*Extension) Kind() string { return "extension" }
 
 // Verify accepts only the newest key of the replica's, since an extension is never kept.
-func (e *Extension) Verify(a *Accord) error { return a.CheckSigned(e, math.MaxUint64, Replica) }
+func (e *Extension) Verify(a *Accord) error { return a.CheckSigned(e) }
 
 func (e *Extension) Body(c *canon.Coder) {
 	c.U64(&e.Epoch)

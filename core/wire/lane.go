@@ -40,7 +40,7 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 	if s.signed().Signer != id.Tap {
 		return fmt.Errorf("the %s of lane %s is signed by %q", s.Kind(), id, s.signed().Signer)
 	}
-	return a.CheckSigned(s, AnyEpoch, Tap)
+	return a.CheckSigned(s)
 }
 
 // A LaneClaim is a tap's request to open a lane. A majority acknowledges at most one claim for each lane, so

@@ -35,7 +35,8 @@ type Standby struct {
 }
 
 func (*Standby) Kind() string             { return "standby" }
-func (s *Standby) Verify(a *Accord) error { return a.CheckSigned(s, s.Offered, Tap) }
+func (s *Standby) KeyEpoch() uint64       { return s.Offered }
+func (s *Standby) Verify(a *Accord) error { return a.CheckSigned(s) }
 
 func (s *Standby) Body(c *canon.Coder) {
 	s.Nonce.Code(c)
@@ -58,7 +59,8 @@ type Lapse struct {
 }
 
 func (*Lapse) Kind() string             { return "lapse" }
-func (l *Lapse) Verify(a *Accord) error { return a.CheckSigned(l, l.Epoch, Replica) }
+func (l *Lapse) KeyEpoch() uint64       { return l.Epoch }
+func (l *Lapse) Verify(a *Accord) error { return a.CheckSigned(l) }
 
 func (l *Lapse) Key() string {
 	return fmt.Sprintf("%slapse/%08d/%s", EpochPrefix(l.Epoch), l.Index, l.Signer)

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -29,7 +28,7 @@ const LeaseTerm = time.Hour
 func (*Lease) Kind() string { return "lease" }
 
 // Verify accepts only the newest key of the replica's, since a lease is never kept.
-func (l *Lease) Verify(a *Accord) error { return a.CheckSigned(l, math.MaxUint64, Replica) }
+func (l *Lease) Verify(a *Accord) error { return a.CheckSigned(l) }
 
 func (l *Lease) Body(c *canon.Coder) {
 	c.Name(&l.Tap)

@@ -22,8 +22,9 @@ type Order struct {
 }
 
 func (*Order) Kind() string             { return "order" }
+func (o *Order) KeyEpoch() uint64       { return o.Draw.Epoch }
 func (o *Order) Key() string            { return fmt.Sprintf("order/%010d/%s", o.Draw.Epoch, o.Link) }
-func (o *Order) Verify(a *Accord) error { return a.CheckSigned(o, o.Draw.Epoch, Office) }
+func (o *Order) Verify(a *Accord) error { return a.CheckSigned(o) }
 
 func (o *Order) Body(c *canon.Coder) {
 	o.Draw.CodeInput(c)

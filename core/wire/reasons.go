@@ -38,7 +38,8 @@ type HeadReport struct {
 }
 
 func (*HeadReport) Kind() string             { return "head-report" }
-func (r *HeadReport) Verify(a *Accord) error { return a.CheckSigned(r, r.Epoch, Replica) }
+func (r *HeadReport) KeyEpoch() uint64       { return r.Epoch }
+func (r *HeadReport) Verify(a *Accord) error { return a.CheckSigned(r) }
 
 func (r *HeadReport) Body(c *canon.Coder) {
 	c.U64(&r.Epoch)

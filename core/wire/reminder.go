@@ -39,7 +39,8 @@ type Milestone struct {
 const maxOrigins = 63
 
 func (*Milestone) Kind() string             { return "milestone" }
-func (m *Milestone) Verify(a *Accord) error { return a.CheckSigned(m, m.Sealed, Replica) }
+func (m *Milestone) KeyEpoch() uint64       { return m.Sealed }
+func (m *Milestone) Verify(a *Accord) error { return a.CheckSigned(m) }
 
 func (m *Milestone) Body(c *canon.Coder) {
 	c.U64(&m.Sealed)
@@ -70,7 +71,8 @@ type PrunePermit struct {
 }
 
 func (*PrunePermit) Kind() string             { return "prune-permit" }
-func (p *PrunePermit) Verify(a *Accord) error { return a.CheckSigned(p, p.Epoch, Tap) }
+func (p *PrunePermit) KeyEpoch() uint64       { return p.Epoch }
+func (p *PrunePermit) Verify(a *Accord) error { return a.CheckSigned(p) }
 func (p *PrunePermit) Body(c *canon.Coder)    { c.U64(&p.Epoch) }
 
 func (r *Reminder) Code(c *canon.Coder) {

@@ -17,7 +17,8 @@ type Reveal struct {
 	Signed
 }
 
-func (*Reveal) Kind() string { return "reveal" }
+func (*Reveal) Kind() string       { return "reveal" }
+func (r *Reveal) KeyEpoch() uint64 { return r.Epoch }
 
 func (r *Reveal) Key() string { return fmt.Sprintf("%sreveal/%08d", EpochPrefix(r.Epoch), r.Index) }
 
@@ -39,9 +40,9 @@ func (r *Reveal) Body(c *canon.Coder) {
 // Verify checks that a tap signed the reveal or, if it was missed, that a majority of replicas says so.
 func (r *Reveal) Verify(a *Accord) error {
 	if !r.Missed() {
-		return a.CheckSigned(r, r.Epoch, Tap)
+		return a.checkSignedAs(r, r.Epoch, byTap)
 	}
-	if err := a.CheckSigned(r, r.Epoch, Replica); err != nil {
+	if err := a.checkSignedAs(r, r.Epoch, byReplica); err != nil {
 		return err
 	}
 	return r.checkLapses(a)

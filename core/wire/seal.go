@@ -57,8 +57,9 @@ type Seal struct {
 	Signed
 }
 
-func (*Seal) Kind() string  { return "seal" }
-func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
+func (*Seal) Kind() string       { return "seal" }
+func (s *Seal) KeyEpoch() uint64 { return s.Epoch }
+func (s *Seal) Key() string      { return fmt.Sprintf("seal/%010d", s.Epoch) }
 
 func (s *Seal) header(c *canon.Coder) {
 	const hasOrders = 1 << 63 // is set in the epoch's number if they follow
@@ -169,7 +170,7 @@ func (s *Seal) Verify(a *Accord) error {
 	if err := s.verifyReasons(a); err != nil {
 		return err
 	}
-	return a.CheckSigned(s, s.Epoch, Replica)
+	return a.CheckSigned(s)
 }
 
 // A Cosignature is one replica's signature on the epoch log, as it is once an epoch is sealed. It signs
@@ -181,8 +182,9 @@ type Cosignature struct {
 }
 
 func (*Cosignature) Kind() string             { return "cosignature" }
+func (s *Cosignature) KeyEpoch() uint64       { return s.Epoch }
 func (s *Cosignature) Key() string            { return fmt.Sprintf("seal/%010d/%s", s.Epoch, s.Signer) }
-func (s *Cosignature) Verify(a *Accord) error { return a.CheckSigned(s, s.Epoch, Replica) }
+func (s *Cosignature) Verify(a *Accord) error { return a.CheckSigned(s) }
 
 func (s *Cosignature) Body(c *canon.Coder) {
 	c.U64(&s.Epoch)

@@ -3,7 +3,6 @@ package wire
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
 )
@@ -64,76 +63,6 @@ func (a *Accord) message(s Statement) []byte {
 		s.Body(c)
 		c.Name(&s.signed().Signer)
 	})
-}
-
-// AnyEpoch is passed to CheckSigned for statements that belong to no particular epoch. It accepts any
-// key that the signer has ever had, because epoch 0 comes before every amendment.
-const AnyEpoch = 0
-
-// CheckSigned verifies that a node in one of the given roles signed s. It accepts the key that the node
-// had in the given epoch, and any that an amendment gave it later, because a node may work on an old
-// epoch after its key has been replaced. It refuses a key that was retired before that epoch.
-func (a *Accord) CheckSigned(s Statement, epoch uint64, roles ...Role) error {
-	sig, message := s.signed(), a.message(s)
-	for _, key := range a.keysSince(sig.Signer, epoch, roles) {
-		if key.signs(message, sig.Signature) {
-			return nil
-		}
-	}
-	return fmt.Errorf("the %s lacks a valid signature by %q as %s", s.Kind(), sig.Signer, roles)
-}
-
-// SignedWithReplacedKey reports whether s is signed with a key that its signer once had, and that was retired before the given epoch.
-func (a *Accord) SignedWithReplacedKey(s Statement, epoch uint64) bool {
-	sig := s.signed()
-	current := a.keysSince(sig.Signer, epoch, Roles)
-	return slices.ContainsFunc(a.keysSince(sig.Signer, AnyEpoch, Roles), func(key Key) bool {
-		return !slices.Contains(current, key) && key.signs(a.message(s), sig.Signature)
-	})
-}
-
-// SignedWithEndedKey is like [Accord.SignedWithReplacedKey], but counts a key as replaced as soon as any amendment gives its node
-// another, as connections do. The epoch then matters only for a node that retires.
-func (a *Accord) SignedWithEndedKey(s Statement, epoch uint64) bool {
-	name := s.signed().Signer
-	last, _ := a.LastListed(name)
-	retirement, retires := a.Retirement(name)
-	return slices.ContainsFunc(a.keysSince(name, AnyEpoch, Roles), func(key Key) bool {
-		return (key != last.Key || retires && retirement.From <= epoch) && a.SignedWith(s, key)
-	})
-}
-
-// SignedWithOneKey reports whether one node, in the given role, signed both statements with the same key.
-func (a *Accord) SignedWithOneKey(s, t Statement, role Role) bool {
-	return s.signed().Signer == t.signed().Signer && slices.ContainsFunc(a.keysSince(s.signed().Signer, AnyEpoch, []Role{role}), func(key Key) bool {
-		return key.signs(a.message(s), s.signed().Signature) && key.signs(a.message(t), t.signed().Signature)
-	})
-}
-
-// SignedWith reports whether s is signed with the given key.
-func (a *Accord) SignedWith(s Statement, key Key) bool {
-	return key.signs(a.message(s), s.signed().Signature)
-}
-
-// KeysOf returns every key that a node has had in a role, newest first. The node may be retired.
-func (a *Accord) KeysOf(name string, role Role) []Key {
-	return a.keysSince(name, AnyEpoch, []Role{role})
-}
-
-// keysSince returns the keys that the named node has had in one of the roles, from the given epoch on.
-// The latest comes first, since most statements are new. Each key is listed only once, so that the cost
-// of verifying an old statement does not grow with amendments that left its signer's key alone.
-func (a *Accord) keysSince(name string, epoch uint64, roles []Role) (keys []Key) {
-	oldest := a.At(epoch)
-	for terms := a; ; terms = terms.previous {
-		n, ok := terms.LatestNode(name)
-		if ok && slices.Contains(roles, n.Role) && !slices.Contains(keys, n.Key) {
-			keys = append(keys, n.Key)
-		}
-		if terms == oldest {
-			return keys
-		}
-	}
 }
 
 // CodeSigned encodes or decodes a statement that is nested in another, so that its kind need not be

@@ -11,7 +11,8 @@ type VerdictList struct {
 }
 
 func (*VerdictList) Kind() string             { return "verdicts" }
-func (l *VerdictList) Verify(a *Accord) error { return a.CheckSigned(l, l.Epoch, Replica) }
+func (l *VerdictList) KeyEpoch() uint64       { return l.Epoch }
+func (l *VerdictList) Verify(a *Accord) error { return a.CheckSigned(l) }
 
 func (l *VerdictList) Body(c *canon.Coder) {
 	c.U64(&l.Epoch)

@@ -19,7 +19,7 @@ type Voucher struct {
 const Vouchers = 2
 
 func (*Voucher) Kind() string             { return "voucher" }
-func (v *Voucher) Verify(a *Accord) error { return a.CheckSigned(v, AnyEpoch, Replica) }
+func (v *Voucher) Verify(a *Accord) error { return a.CheckSigned(v) }
 
 func (v *Voucher) Body(c *canon.Coder) {
 	v.Lane.Code(c)

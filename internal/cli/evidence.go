@@ -206,7 +206,7 @@ func ofOtherAccord(a *wire.Accord, b *evidence.Bundle) bool {
 		}
 	}
 	cosignatures := b.Published.Cosignatures
-	byAnyKey := func(co wire.Cosignature) bool { return a.CheckSigned(&co, wire.AnyEpoch, wire.Replica) == nil } // even a replaced one
+	byAnyKey := func(co wire.Cosignature) bool { return a.CheckSignedSince(&co, wire.AnyEpoch) == nil } // even a replaced one
 	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, byAnyKey)
 }
 

@@ -17,7 +17,7 @@ func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong, want string }{
 		{"believe one replica's count of seals", "core/quorum/follow.go", "c.Self.SetSealed(agreed.Sealed)", "c.Self.SetSealed(status.Sealed)", "MISLED"},
 		{"take the cosignatures of another root", "core/wire/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
-		{"let a replica vote", "evidence/verdict.go", "a.CheckSigned(v, v.Epoch, wire.Checker)", "a.CheckSigned(v, v.Epoch, wire.Checker, wire.Replica)", "VIOLATION (P3|P4|P9|evidence)"},
+		{"let a replica vote", "core/wire/signers.go", `"vote":         {byChecker,`, `"vote":         {[]Role{Checker, Replica},`, "VIOLATION (P3|P4|P9|evidence)"},
 		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},
 		{"second any replica's measurement", "evidence/incident.go", "&Incident{Measurement: *m}", "&Incident{*m, []Measurement{{Topic: m.Topic, Epoch: m.Epoch}}}", "is blamed"},
 		{"believe one replica's amendment", "core/rpc/gossip.go", "holders >= e.witnesses(peer.Role)", "holders >= 1", "has taken an amendment"},

@@ -29,7 +29,7 @@ func TestItLiesInEditsAndInPackedBundles(t *testing.T) {
 		if b, err := evidence.Unpack(a, data); err == evidence.ErrLacksAmendments {
 			miscounted++
 		} else if err == nil && data[0] == 0 && !bytes.Equal(data, bundle.Pack()) &&
-			a.CheckSigned(b, 1, wire.Replica) == nil {
+			a.CheckSignedSince(b, 1) == nil {
 			signed++
 		}
 		for _, lie := range l.Change(facts, peer, Equivocate).(*replicapb.Facts).Facts {

@@ -33,7 +33,7 @@ func (p *Pass) Body(c *canon.Coder) { canon.I64(c, &p.Unix) }
 
 // Verify accepts only the key that would agree to the next amendment.
 func (p *Pass) Verify(a *wire.Accord) error {
-	if !evidence.SignedByOperator(a, a.LatestRules().Operator, p, p.Signed) {
+	if a.CheckSigned(p) != nil {
 		return errors.New("that is not the operator's key in this accord")
 	}
 	if time.Since(time.Unix(p.Unix, 0)).Abs() > passLife {

@@ -122,7 +122,8 @@ type dossierEnd struct {
 	wire.Signed
 }
 
-func (*dossierEnd) Kind() string { return "dossier" }
+func (*dossierEnd) Kind() string       { return "dossier" }
+func (e *dossierEnd) KeyEpoch() uint64 { return e.Epoch }
 
 func (e *dossierEnd) Body(c *canon.Coder) {
 	c.U64(&e.Epoch)
@@ -130,7 +131,7 @@ func (e *dossierEnd) Body(c *canon.Coder) {
 }
 
 func (e *dossierEnd) Verify(a *wire.Accord) error {
-	return a.CheckSigned(e, e.Epoch, wire.Office, wire.Checker, wire.Replica)
+	return a.CheckSigned(e)
 }
 
 type summing struct{ hash hash.Hash }

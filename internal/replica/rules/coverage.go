@@ -100,7 +100,7 @@ func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
 	ends := []time.Duration{beyond, beyond}
 	for _, replica := range s.Accord.LatestNames(wire.Replica) {
 		w := s.lastWatch(replica)
-		if w == nil || w.To <= beyond || w.To > longestLife || s.Accord.CheckSigned(w, math.MaxUint64, wire.Replica) != nil {
+		if w == nil || w.To <= beyond || w.To > longestLife || s.Accord.CheckSignedSince(w, math.MaxUint64) != nil {
 			continue
 		}
 		ends = append(ends, w.To)

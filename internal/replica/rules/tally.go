@@ -30,7 +30,8 @@ type Ballot struct {
 }
 
 func (*Ballot) Kind() string                  { return "ballot" }
-func (b *Ballot) Verify(a *wire.Accord) error { return a.CheckSigned(b, b.Of.Slot.Epoch, wire.Replica) }
+func (b *Ballot) KeyEpoch() uint64            { return b.Of.Slot.Epoch }
+func (b *Ballot) Verify(a *wire.Accord) error { return a.CheckSigned(b) }
 
 func (b *Ballot) Body(c *canon.Coder) {
 	b.Of.Body(c)
