@@ -57,6 +57,9 @@ type Options struct {
 	// are sent away: see tenure.go. It must not block.
 	Serves func() bool
 
+	// FieldRules returns what the terms in force say of unknown fields. It must not block.
+	FieldRules func() wire.FieldRules
+
 	// ProxyProtocolFrom has the balancers that begin each connection with its client's address: see proxied.go.
 	ProxyProtocolFrom []Network
 
@@ -130,6 +133,9 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.MaxOpenBytes = cmp.Or(o.MaxOpenBytes, wire.MaxOpenBytes)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
+	if o.FieldRules == nil {
+		o.FieldRules = func() (none wire.FieldRules) { return none }
+	}
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
 		o.TLS.NextProtos = []string{"h2", "http/1.1"}
@@ -237,7 +243,7 @@ func (s *server) start(socket *socket, h *head, body []byte, fit func(int) bool,
 		socket.acknowledge()
 	}
 	d := openai.DialectAt(h.path, h.agent)
-	request, err := openai.Parse(d, body, s.MaxTokens)
+	request, err := openai.ParseUnder(s.FieldRules(), d, body, s.MaxTokens)
 	if err != nil {
 		return nil, clientError(err)
 	}

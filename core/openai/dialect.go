@@ -14,6 +14,8 @@ import (
 // A Dialect is an API for asking a model, such as chat completions. It only translates: from its own JSON to a
 // [link.Request], and from an answer's events to its own JSON. The backend never learns which dialect a client spoke.
 type Dialect interface {
+	// api returns the dialect's name in [wire.FieldRules].
+	api() string
 	// readRequest reads the body of a request into q, whose sampling parameters start at their defaults. It
 	// leaves any error in r.
 	readRequest(r *Reader, q *Request)
@@ -53,6 +55,13 @@ type Responses struct {
 type Messages struct {
 	OnlyCounts bool // as at /v1/messages/count_tokens
 }
+
+func (Chat) api() string        { return "chat" }
+func (Responses) api() string   { return "responses" }
+func (Messages) api() string    { return "messages" }
+func (Completions) api() string { return "completions" }
+func (Embeddings) api() string  { return "embeddings" }
+func (Rerank) api() string      { return "rerank" }
 
 // ResponsesFor returns the Responses dialect for a client with the given User-Agent.
 func ResponsesFor(userAgent string) Responses {

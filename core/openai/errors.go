@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
@@ -15,7 +16,7 @@ type Error struct {
 	Code    string
 	Message string
 	Param   string // the field at fault, if any
-	Detail  string // a finer code, if any, which Anthropic's libraries read as details.error_code
+	Detail  string // a finer code, if any, which clients get in place of Code, and also as details.error_code
 
 	RetryAfter string    // the header of that name, in seconds, if the client should try again
 	Header     [2]string // the name and value of any other header that HTTP demands with the status
@@ -94,7 +95,7 @@ func (e *Error) appendAs(b []byte, kind string) []byte {
 	} else {
 		b = AppendString(b, e.Param)
 	}
-	b = AppendString(append(b, `,"code":`...), e.Code)
+	b = AppendString(append(b, `,"code":`...), cmp.Or(e.Detail, e.Code))
 	if e.Detail != "" {
 		b = append(AppendString(append(b, `,"details":{"error_code":`...), e.Detail), '}')
 	}

@@ -34,13 +34,15 @@ func (r *Reader) other(f *fields) {
 		r.ignore()
 		return
 	}
-	v := r.value()
-	if r.err != nil {
-		return
-	}
 	limit, ok := f.limits[name]
 	if !ok {
-		r.unknown(slices.Concat(f.known, f.ignored, slices.Sorted(maps.Keys(f.limits)))...)
+		if !r.followRules() {
+			r.rejectUnknown(slices.Concat(f.known, f.ignored, slices.Sorted(maps.Keys(f.limits))))
+		}
+		return
+	}
+	v := r.value()
+	if r.err != nil {
 		return
 	}
 	if len(v) <= 256 {
@@ -56,8 +58,31 @@ func (r *Reader) other(f *fields) {
 	r.reject("unsupported_parameter", "", complaint+". "+limit.advice)
 }
 
-// unknown rejects the current member of an object whose members have the given names.
+// unknown reads a member that has none of the names that its object's members have. It rejects that, unless the accord
+// says to drop it.
 func (r *Reader) unknown(names ...string) {
+	if !r.followRules() {
+		r.rejectUnknown(names)
+	}
+}
+
+// followRules drops or refuses an unknown member if the accord names it, and reports whether it does.
+func (r *Reader) followRules() bool {
+	if r.ruled == nil {
+		r.ruled = r.rules.For(r.api)
+	}
+	code, named := r.ruled[string(r.name)]
+	if named {
+		r.ignore()
+	}
+	if code != "" {
+		r.refuseField("is not supported. Send the request without it", code)
+	}
+	return named
+}
+
+func (r *Reader) rejectUnknown(names []string) {
+	r.value()
 	advice := "Remove it. An answer must be repeatable, so this server never ignores a field that might change it"
 	if meant := nearest(r.name, names); meant != "" {
 		advice = "Did you mean " + meant + "?"

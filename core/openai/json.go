@@ -27,6 +27,10 @@ type Reader struct {
 	scratch  []byte // for unescape
 	err      *Error
 	firstUse map[wire.Feature]string // see uses
+
+	rules wire.FieldRules   // the accord's, for unknown fields
+	api   string            // as those name the document's dialect
+	ruled map[string]string // the result of rules.For, once it has been needed
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -85,6 +89,7 @@ func (r *Reader) Close() error {
 // discard returns r to the pool. It does not look at the rest of the document, so its cost does not grow with that.
 func (r *Reader) discard() {
 	r.document, r.outline, r.input, r.name, r.firstUse = nil, outline{}, bytes.Buffer{}, nil, nil
+	r.rules, r.api, r.ruled = wire.FieldRules{}, "", nil
 	clear(r.own.strings)
 	r.own.strings = r.own.strings[:0]
 	r.decoder.Reset(&r.input)

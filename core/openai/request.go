@@ -40,10 +40,16 @@ type Request struct {
 	taskFields
 }
 
-// Parse is ParseRequest for a known dialect.
+// Parse is [ParseUnder] for an accord that names no fields.
 func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
+	return ParseUnder(wire.FieldRules{}, d, body, policyTokens)
+}
+
+// ParseUnder reads the body of a request. policyTokens is the accord's limit on an answer. Any error is an [*Error].
+func ParseUnder(rules wire.FieldRules, d Dialect, body []byte, policyTokens int) (*Request, error) {
 	q := &Request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
 	r := NewReader(body)
+	r.rules, r.api = rules, d.api()
 	d.readRequest(r, q)
 	r.require(q.Model != "", "model")
 	q.firstUse, q.policyTokens = r.firstUse, policyTokens

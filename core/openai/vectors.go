@@ -120,6 +120,7 @@ func readDocument(r *Reader) (text Quoted) {
 	for name := range r.Members() {
 		if string(name) != "text" {
 			r.unknown("text")
+			continue
 		}
 		text = r.Text()
 	}

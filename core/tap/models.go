@@ -93,7 +93,8 @@ type catalogue struct {
 	accord, proved *wire.Accord
 	attestations   *wire.Attestations
 
-	terms    *wire.Accord // the proved terms, or else the latest
+	terms    *wire.Accord    // the proved terms, or else the latest
+	fields   wire.FieldRules // of those terms
 	declared []*wire.Model
 	profiles map[string][]wire.Hash // those with which each admitted model may answer
 	admitted map[string]*wire.Model // those of the declared ones that may be served
@@ -134,7 +135,7 @@ func (t *tap) models() *catalogue {
 // stop sending the tap requests for the others.
 func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *catalogue {
 	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}}
-	c.profiles = map[string][]wire.Hash{}
+	c.profiles, c.fields = map[string][]wire.Hash{}, c.terms.LatestRules().Policy.Fields
 	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations

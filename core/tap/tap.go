@@ -186,6 +186,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			Writers: &t.writers, Serves: t.serves, ProxyProtocolFrom: opts.ProxyProtocolFrom,
 			Hurry:     func() (time.Duration, bool) { return t.beginDrain(context.Cause(ctx)) },
 			UntilTick: untilTick, Overloaded: t.overloaded, Sign: self.Sign, WhoseLink: t.whoseLink,
+			FieldRules: func() wire.FieldRules { return t.models().fields },
 		})
 	})
 	return running.Wait()

@@ -121,6 +121,8 @@ type Policy struct {
 	// CrashBudget adds to UnansweredBudget in one epoch of an hour, since a crash loses all that is open at once.
 	CrashBudget int64 `toml:"crash_budget,omitempty"`
 
+	// Fields says what taps do with fields of a request that they do not know: see fields.go.
+	Fields FieldRules `toml:"fields,omitempty"`
 	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
 	Compute Compute `toml:"compute,omitempty"`
 	// Schedule, if it is set, limits what the operator can signal through answers that all match.
@@ -237,7 +239,7 @@ func (a *Accord) check(nodesAreChecked bool) error {
 	want(0 <= p.Headroom && p.Headroom <= maxSampleMultiple, "headroom must be from 1 to %d", maxSampleMultiple)
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= MaxTokens, "max_tokens must be from 1 to %d", MaxTokens)
-	errs = append(errs, p.Compute.check(p))
+	errs = append(errs, p.Compute.check(p), p.Fields.check())
 	errs = append(errs, a.checkModels(), a.checkRacks())
 	if nodesAreChecked {
 		return errors.Join(errs...)

@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
 )
@@ -31,6 +32,7 @@ func (p *Policy) optionalKeys() map[string]*int64 {
 	for format, rate := range p.Compute.Rates.ByFormat() {
 		keys["rate_"+format] = rate
 	}
+	p.Fields.addKeys(keys)
 	return keys
 }
 
@@ -56,9 +58,13 @@ func (p *Policy) codeOptional(c *canon.Coder) {
 		p.Schedule.code(c)
 	}
 	if parts&hasKeys != 0 {
-		canon.ListUpTo(c, uint32(len(keys)), &names, func(name *string, c *canon.Coder) {
+		canon.ListUpTo(c, uint32(len(keys)+maxFieldRules), &names, func(name *string, c *canon.Coder) {
 			c.Name(name)
+			if c.Reading() && p.Fields.readKey(*name) {
+				keys[*name] = new(int64)
+			}
 			canon.I64(c, cmp.Or(keys[*name], new(int64)))
+			c.Require(!strings.HasPrefix(*name, fieldKey) || keys[*name] != nil && *keys[*name] == 1, "a field's key is malformed")
 		})
 		c.Require(len(names) > 0 && slices.Equal(names, set()), "a policy's keys are unknown, empty or out of order")
 	}

@@ -111,6 +111,8 @@ func describe(was, is wire.Terms, said []string, from uint64) []string {
 	}{
 		{"the declared compute", was.Policy.Compute, is.Policy.Compute, ""},
 		{"the release schedule", was.Policy.Schedule, is.Policy.Schedule, ""},
+		{"the treatment of unknown fields", was.Policy.Fields.Sorted(), is.Policy.Fields.Sorted(),
+			"Clients are not told of a dropped field, so drop only those that change no answer. Nothing stops."},
 		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy), describeVolume(&was.Policy, &is.Policy)},
 	} {
 		if d := differences(part.was, part.is); d != "" {
@@ -157,7 +159,7 @@ func reordered[T any](was, is []T, name func(*T) string) bool {
 }
 
 func withoutTables(p wire.Policy) wire.Policy {
-	p.Compute, p.Schedule = wire.Compute{}, wire.Schedule{}
+	p.Compute, p.Schedule, p.Fields = wire.Compute{}, wire.Schedule{}, wire.FieldRules{}
 	return p
 }
 

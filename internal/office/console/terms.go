@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -116,6 +117,7 @@ func rules(p *wire.Policy) []Rule {
 		{"Silence", exact(p.Silence), "A tap that goes unheard for longer has its lane closed."},
 		{"Probes", "Every " + exact(p.Probe), "On average, each checker tests each link this often."},
 		{"Largest request", count(p.MaxBody, "byte"), "Taps refuse a larger one."},
+		{"Dropped fields", cmp.Or(string(p.Fields.Drop), "None"), "Taps ignore these in a request, and refuse any other that they do not know."},
 		{"Longest answer", count(p.MaxTokens, "token"), "It must also end within " + exact(p.MaxAge) + "."},
 		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in " + window + "."},
 		{"Crash budget", count(uint64(p.CrashBudget), "byte"),

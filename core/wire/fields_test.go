@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+func TestFieldsHaveOneEncodingHoweverTheyAreTyped(t *testing.T) {
+	var typed, decoded Policy
+	text := "hold = 2\n[fields]\ndrop = \"\"\"responses.b,\r\n chat.a  chat.a\"\"\"\nrefuse = 'messages.c=no'"
+	if err := toml.Unmarshal([]byte(text), &typed); err != nil || typed.Fields.check() != nil {
+		t.Fatal(err, typed.Fields.check())
+	}
+	data := canon.Encode(typed.codeOptional)
+	if err := canon.Decode(data, decoded.codeOptional); err != nil || decoded.Fields != typed.Fields.Sorted() || decoded.Hold != 2 {
+		t.Errorf("%+v became %+v: %v", typed.Fields, decoded.Fields, err)
+	}
+	for i := range data {
+		for bit := range 8 {
+			changed, p := bytes.Clone(data), new(Policy)
+			changed[i] ^= 1 << bit
+			if canon.Decode(changed, p.codeOptional) == nil && !bytes.Equal(canon.Encode(p.codeOptional), changed) {
+				t.Errorf("%q is a second encoding", changed)
+			}
+		}
+	}
+}
+
+func TestAMistypedFieldIsRefused(t *testing.T) {
+	for _, f := range []FieldRules{
+		{Drop: "colour"}, {Drop: "chats.colour"}, {Drop: "chat.a.b"}, {Drop: "chat.a=no"}, {Refuse: "chat.a"},
+		{Drop: "chat.a", Refuse: "chat.a=no"}, {Refuse: "chat.a=no chat.a=never"},
+	} {
+		if f.check() == nil {
+			t.Errorf("%+v is taken", f)
+		}
+	}
+}
