@@ -102,6 +102,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [restarts](restarts.md) | What should a flapping link, a tap's restart or a paused gateway cost? | No more than the fault: an early seal, a tap that serves while it drains, and a limit on silence. **Its drain was replaced by [drains](drains.md)** |
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server. **Its store was replaced by [certificates](certificates.md)** |
 | [reminders](reminders.md) | Whose word shows that the replicas' disks are old copies? | Only a majority's signed milestones, which every role keeps in one way |
+| [recovery-rules](recovery-rules.md) | Where is it decided whom a replica waits for? | In one table with no I/O, which is checked in every state |
+| [bookmarks](bookmarks.md) | How does a replica tell a restore from a power cut? | Other nodes keep its own signed count, and the sizes of its lanes |
 | [pledges](pledges.md) | How can nodes that were cut off show that nothing was sealed? | No replica cosigns a seal until one of them holds its pledge |
 | [kept-lanes](kept-lanes.md) | May a seal close a lane while a replica is absent? | Not for a day, unless the link is over its restart budget |
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |

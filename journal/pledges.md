@@ -1,5 +1,7 @@
 # Pledges
 
+**[Bookmarks](bookmarks.md) have since replaced the bare pledge, and cover every slot.**
+
 ## The problem
 
 An epoch must never get a second root while any node remembers the first. After a cold start the replicas went on without a tap, some vaults or the fourth replica, if every office and checker had kept running and knew of no later seal.

@@ -23,6 +23,8 @@ The console takes proofs, and not bare seals. A proof also needs the signatures 
 
 ## Naming the founders
 
+**[Origins](bookmarks.md#second-geneses) have since replaced these lists.**
+
 Before the first seal, a [second genesis on every replica](bugs/second-genesis-loses-records.md) contradicted no reminder.
 
 | Option | Outcome |

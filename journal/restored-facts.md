@@ -16,6 +16,6 @@ Everything is verified in both directions. Each replica can have a node keep 8 M
 
 **Cost.** About one more call to each replica in an epoch, and one more small file written, by each office and checker.
 
-**What is left.** A confirmation does not wait for the copies, which are made within 200 ms. A fact from the last moment before the restore, or one written while no such node could hear, has none.
+**What was left,** until [confirmations waited for the copies](bookmarks.md#confirmations), and checkers kept all kinds. A confirmation did not wait for the copies, which are made within 200 ms. A fact from the last moment before the restore, or one written while no such node could hear, has none.
 
 An epoch that was archived in the lost time is archived again, with the same verdicts but perhaps another bundle. Readers now verify that afresh, once no replica of a majority names the bundle that they knew.

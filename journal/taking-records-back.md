@@ -31,4 +31,4 @@ a lookup now fails instead.
 The vaults have the text, but they are the operator's, who could leave out what it liked. One more copy before each release would only add one more disk to restore.
 
 Nobody was accused. If a probe's receipt was among the lost, or once a client complained, there was a `receipt-unproven`, and the standing was unconfirmed.
-**With neither, coverage held,** with a brief outage on each link. Those disks are just what a power cut at the moment of the copies would have left, so only a receipt shows the loss.
+**With neither, coverage held,** with a brief outage on each link. Those disks are just what a power cut at the moment of the copies would have left, so only a receipt showed the loss, until there were [bookmarks](bookmarks.md).

@@ -9,8 +9,7 @@ These are arguments, and not proofs.
 
 | Line | A design that removes it, not built | Now |
 |---|---|---|
-| A liar can hide a second genesis | The office and checkers each sign one founding. [A smaller one was tried](bugs/liar-hides-a-second-genesis.md) | A known issue |
-| A stranger can close a draining link | A tap can be told that it has no balancer | The same |
+| A stranger can close a draining link | A tap can be told that it has no balancer | A known issue |
 | A tap's parsers share a process with its key | Two processes | The same |
 | A reader verifies every finding | Incidents listed by period | The same |
 | A console can withhold a key's replacement | Clients want a recent statement of the replicas | The same |
@@ -24,7 +23,7 @@ These are arguments, and not proofs.
 | Limit | Why |
 |---|---|
 | **Trust** | |
-| Taps, and their seal | A thief [sends what the tap would](bugs/stolen-taps-key.md), and [its word of a loss](bugs/taps-word-ends-the-accord.md) gains it no more than silence. Remote attestation would move the trust to a chip's maker |
+| Taps, and their seal | A thief [sends what the tap would](bugs/stolen-taps-key.md). Remote attestation would move the trust to a chip's maker |
 | The firewall | Traffic on a secret wire reaches no node |
 | Two checkers of three | P4 lets two decide. A replay needs the weights and the text |
 | All replicas but one | P1 commits at a majority, and two majorities of four share only two |
@@ -66,7 +65,7 @@ These are arguments, and not proofs.
 | Floods from many addresses or keys | They send what as many new customers would, so a tap [can only share out its room](bugs/one-client-takes-all-memory.md). A tap holds no list of keys. One would stop made-up keys, but not a flood of connections or of real accounts |
 | A fatal request | [Nobody knows it before a server has died of it](bugs/client-keeps-an-engine-down.md) |
 | **Faults** | |
-| Rollbacks, lost records and witnesses | No node that runs has a copy, so [it looks like a power cut](bugs/second-root-though-a-node-remembers.md). A slow witness looks like a dead one, which is no party and must not stop the service |
+| Rollbacks, lost records and witnesses | No node that runs has a copy, or a later [bookmark](bookmarks.md), so [it looks like a power cut](bugs/second-root-though-a-node-remembers.md). A slow witness looks like a dead one, which is no party and must not stop the service |
 | Restored memory; an absent replica | [The others have the same states](bugs/replica-restored-with-its-memory.md) as after a crash. So they must [wait](kept-lanes.md), or risk records |
 | A principal's lost key | [Whatever could replace it could take it over](two-signatures.md) |
 | Lost disks | Every code has a last disk, and [a lone token's copies take more than the token](bugs/quiet-links-store-more-than-their-text.md). [Lost disks look like late ones](bugs/audited-loss-stopped-service-for-the-hold.md) |

@@ -9,7 +9,6 @@ These are among [the known issues](../../docs/known-issues.md).
 - [Each amendment cost in proportion to all before it (open in part)](amendments-got-ever-dearer.md)
 - [A very large unstreamed chat delayed its gateway's other requests (open in part)](large-unstreamed-chat-delays-others.md)
 - [Under overload or a flood, other clients timed out or were kept out (open in part)](overload-times-out.md)
-- [A lying replica can hide a second genesis](liar-hides-a-second-genesis.md)
 
 ## Not bugs, but limits
 
@@ -156,6 +155,12 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [Restored replicas lost confirmed records](restored-replicas-lose-records.md)
 - [A tap that was paused across a restore stopped for good](paused-tap-stops-after-a-restore.md)
 - [A site that was restored from a backup got a clean dossier](restored-site-gets-a-clean-dossier.md)
+- [A lying replica could hide a second genesis](liar-hides-a-second-genesis.md)
+- [Restoring every replica and tap by two seconds lost records, and still passed](short-restore-passes.md)
+- [A restore lost an order, a note or an exhibit that had just been confirmed](restore-loses-confirmed-facts.md)
+- [Three replicas on copies of their last seconds decided a slot again](three-old-copies-decide-again.md)
+- [After a power cut, one dead replica kept every link down](power-cut-with-a-dead-replica.md)
+- [Losing format 3's proposals in an upgrade stopped the audit for good](lost-proposals-stop-the-audit.md)
 - [A second genesis silently lost committed records](second-genesis-loses-records.md)
 - [A second genesis stopped the original disks for good](second-genesis-stops-the-originals.md)
 - [An epoch got a second root although somebody remembered the first](second-root-beside-cut-off-checkers.md)
@@ -483,6 +488,7 @@ Each is listed under the mechanism that bred it. The grouping is model-labelled.
 - [One tap could stop a retiring link, and send a retiring vault away early](tap-ends-a-retirement-early.md)
 - [One tap could keep the vaults from revealing, and so stop every link](tap-misleads-the-vaults.md)
 - [One tap could make the vaults forget a sample, or lose a retention key](taps-word-drops-samples-and-keys.md)
+- [A tap's bare word of a loss left coverage unconfirmed](taps-word-gives-a-finding.md)
 - [One false reminder from a tap's key ended the accord](taps-word-ends-the-accord.md)
 
 ### Openings, votes and verdicts

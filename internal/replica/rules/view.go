@@ -22,6 +22,9 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 	}}
 	for _, n := range s.Accord.LatestNodes {
 		node := recovery.Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Known: s.HasReminded(n.Name), Word: said(n.Name)}
+		if n.Role == wire.Checker && s.KeyWithdrawn(n) { // It can send no reminder any more.
+			node.Known = false
+		}
 		if n.Role == wire.Tap && v.Halted {
 			id := wire.LaneID{Tap: n.Name, Number: s.LatestLane(n.Name)}
 			node.Serving, node.Resumed = s.IsOpen(id) && !s.HasGap(id), !s.UnheardSinceColdStart(n.Name, size)
