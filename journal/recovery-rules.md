@@ -3,7 +3,7 @@
 ## The problem
 
 Ten functions in two packages each decided part of whom a replica waits for after a start. They returned English, and the health check found nodes' names by splitting it.
-They could be checked only through whole clusters, at about 5 s for each case. With two of the rules switched off, no test of package `rules` failed. Old and empty disks had bred 56 bugs, and a fix had caused 18 of them.
+They could be checked only through whole clusters, at about 5 s for each case. With two of the rules switched off, no test of package `rules` failed. Old and empty disks had bred 56 bugs, of which 18 were found after a fix (model-labelled).
 
 ## What was built
 
@@ -22,7 +22,7 @@ Nodes that are alike are counted once, and the replicas' 70 states come down to 
 
 Fourteen promises say what must never happen, and three that nothing waits without need. A second test removes each of the 17 rules in turn, and requires a state that breaks the promise which that rule is for.
 
-It does not check how a replica fills in the view, or any race. The tests of whole clusters do, and they found every fault of [bookmarks](bookmarks.md) that we made.
+It does not check how a replica fills in the view, or any race. Only the tests of whole clusters do. None of the faults that we made in building [bookmarks](bookmarks.md) was in the table.
 
 ## What it did not remove
 

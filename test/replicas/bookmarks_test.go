@@ -342,3 +342,26 @@ func TestAnEpochThatHasLostRecordsNeverPassesThoughItsTapReturnsLater(t *testing
 		wantUnconfirmed("once it is back")
 	})
 }
+
+// The tap opens its lane while a replica is awaited, and later tries to claim it a second time, so as to pass for a restored one.
+func TestALaneFromTheWaitForAReplicaExcusesNoForgery(t *testing.T) {
+	longUnderRace(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := unwatched(t, "--taps=1", "--vaults=3", "--samples=2", "--epoch=1m", "--policy=probe=1000h")
+		time.Sleep(2 * time.Second)
+		c.Crash(c.Names()...)
+		c.startThreeAfterAPowerCut()
+		forged, tap := c.forge(), c.As("tap-0")
+		rival := &wire.LaneClaim{Lane: forged.Lane, Nonce: wire.Hash{1}, Mask: quorum.New(tap).LaneMask(forged.Lane)}
+		tap.Sign(rival)
+		if results, err := quorum.New(tap).Submit(t.Context(), rival); err != nil || results[0] != quorum.ErrConflict {
+			t.Fatalf("the second claim gives %v, %v", results, err)
+		}
+		c.Restart("replica-3")
+		c.WaitReady("replica")
+		time.Sleep(4 * time.Second)
+		if cause := c.causeOfComplaint(forged); cause != evidence.ReceiptMissing {
+			t.Errorf("a false receipt gives %v", cause)
+		}
+	})
+}
