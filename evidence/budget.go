@@ -34,7 +34,7 @@ func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published)
 	if previous != nil {
 		seals, before = []wire.Published{*previous, *p}, &previous.Seal
 	}
-	policy, signalled, used := a.TermsAt(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before), usageOf(a, &p.Seal, before)
+	policy, signalled, used := a.InForce(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before), usageOf(a, &p.Seal, before)
 	mostBytes := min(policy.UnansweredBudget, math.MaxInt64) + uint64(policy.CrashBudget)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
@@ -85,7 +85,7 @@ func usageOf(a *wire.Accord, s, before *wire.Seal) map[string]usage {
 		case !before.Rules.Since(wire.Format5Rules):
 			u.undated++
 		}
-		if a.TermsAt(s.Epoch).Policy.CrashBudget > 0 {
+		if a.InForce(s.Epoch).Policy.CrashBudget > 0 {
 			u.crash.Refused += Growth(from.Extra.Crash.Refused, to.Extra.Crash.Refused)
 			u.crash.Aborted += Growth(from.Extra.Crash.Aborted, to.Extra.Crash.Aborted)
 			u.crash.AbortedBytes += Growth(from.Extra.Crash.AbortedBytes, to.Extra.Crash.AbortedBytes)

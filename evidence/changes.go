@@ -78,8 +78,8 @@ func checkNext(a, next *wire.Accord) error {
 			return err
 		}
 	}
-	for _, old := range a.LatestNodes {
-		_, kept := next.LatestNode(old.Name)
+	for _, old := range a.Own().Nodes {
+		_, kept := next.Own().Node(old.Name)
 		taken := func(n wire.Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
 		if !kept && old.Role == wire.Tap && slices.ContainsFunc(t.Nodes, taken) {
 			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
@@ -90,16 +90,16 @@ func checkNext(a, next *wire.Accord) error {
 
 // checkOffices refuses a change after which no office might be able to sign, or one could not draw or listen.
 func checkOffices(a, next *wire.Accord) error {
-	staying, newDrawKey := 0, next.LatestRules().DrawKey != a.LatestRules().DrawKey
-	for _, name := range a.LatestNames(wire.Office) {
-		was, _ := a.LatestNode(name)
+	staying, newDrawKey := 0, next.Own().DrawKey != a.Own().DrawKey
+	for _, name := range a.Own().Names(wire.Office) {
+		was, _ := a.Own().Node(name)
 		taken := func(n wire.Node) bool { return n.Public != "" && n.Public == was.Public }
-		switch is, stays := next.LatestNode(name); {
-		case stays && newDrawKey && is.Key == was.Key && len(next.LatestNames(wire.Office)) > 1:
+		switch is, stays := next.Own().Node(name); {
+		case stays && newDrawKey && is.Key == was.Key && len(next.Own().Names(wire.Office)) > 1:
 			return fmt.Errorf(`%s would lack the new draw_key: replace every office's key, with one "tapseal keys new"`, name)
 		case stays:
 			staying++
-		case len(a.LatestNames(wire.Office)) > 1 && slices.ContainsFunc(next.LatestNodes, taken):
+		case len(a.Own().Names(wire.Office)) > 1 && slices.ContainsFunc(next.Own().Nodes, taken):
 			return fmt.Errorf("%s serves its console until it is retired, so no other node may take that address yet", name)
 		}
 	}
@@ -159,12 +159,12 @@ func checkSharedKeys(a *wire.Accord, t *wire.Terms) error {
 // checkHistory refuses an entry that would give a name another role, or put a key back in use. Statements are verified by
 // their signer's name, and a key may have been replaced because it was stolen.
 func checkHistory(a *wire.Accord, n wire.Node) error {
-	last, known := a.LastListed(n.Name)
+	last, known := a.Directory().Node(n.Name)
 	if known && last.Role != n.Role {
 		return fmt.Errorf("%s has been a %s, and cannot become a %s: give the new node a new name", n.Name, last.Role, n.Role)
 	}
 	for terms := a; terms != nil && n.Key != last.Key; terms = terms.Previous() {
-		if n.Key == terms.LatestRules().Operator {
+		if n.Key == terms.Own().Operator {
 			return fmt.Errorf("the key given for %s has been used before, by the operator: make a new one with \"tapseal keys new\"", n.Name)
 		}
 		if holder, used := terms.NodeWithKey(n.Key); used {
@@ -191,7 +191,7 @@ func HasDeclared(a *wire.Accord, name string, profile wire.Hash) bool {
 
 // LeastLength returns how long an epoch must last, if its seal names these terms and closes so many lanes.
 func LeastLength(a *wire.Accord, epoch uint64, closes int) time.Duration {
-	usual := a.TermsAt(epoch).Policy.Epoch.Duration
+	usual := a.InForce(epoch).Policy.Epoch.Duration
 	if closes < wire.CrowdedLanes {
 		return usual
 	}
@@ -210,7 +210,7 @@ func Premature(s *wire.Seal, a *wire.Accord) bool {
 // enact m. So it also refuses one that is too large to pass on, or whose edits hold more than the terms show.
 func Proposed(a *wire.Accord, m *wire.Amendment) (*wire.Accord, error) {
 	signed := *m
-	signed.Signer = slices.MaxFunc(a.LatestNames(wire.Office), func(x, y string) int { return len(x) - len(y) })
+	signed.Signer = slices.MaxFunc(a.Own().Names(wire.Office), func(x, y string) int { return len(x) - len(y) })
 	if size := len(wire.Marshal(&signed)); size > wire.MaxAmendment {
 		return nil, fmt.Errorf("the amendment has %d bytes, and may have %d: divide its new models among several",
 			size, wire.MaxAmendment)
@@ -243,7 +243,7 @@ func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error 
 	terms := *successor.Latest()
 	terms.Nonce, terms.Nodes = a.Latest().Nonce, slices.Clone(terms.Nodes)
 	for i, n := range terms.Nodes {
-		if was, ok := a.LatestNode(n.Name); ok && was.Role == wire.Replica {
+		if was, ok := a.Own().Node(n.Name); ok && was.Role == wire.Replica {
 			terms.Nodes[i].Key, terms.Nodes[i].Addr = was.Key, was.Addr
 		} else if was.Role == wire.Tap {
 			terms.Nodes[i].Key = was.Key

@@ -32,7 +32,7 @@ func checkpoint(a *wire.Accord, epoch uint64, root wire.Hash, cosignatures []wir
 	n := &note.Note{Text: a.CheckpointText(epoch, root)}
 	for _, co := range cosignatures {
 		for terms := a; terms != nil; terms = terms.Previous() {
-			signer, ok := terms.LatestNode(co.Signer)
+			signer, ok := terms.Own().Node(co.Signer)
 			if !ok || !ed25519.Verify(signer.Key[:], []byte(n.Text), co.Signature[:]) {
 				continue
 			}

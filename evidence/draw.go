@@ -20,9 +20,9 @@ func NewDraw(a *wire.Accord, s *wire.Seal, secrets ...wire.Key) (*wire.Draw, err
 		}
 		proof := wire.VRFProof(key.Prove(canon.Append(a.Domain("vrf"), d.CodeInput)).Bytes())
 		switch wire.Key(key.PublicKey().Bytes()) {
-		case terms.LatestRules().DrawKey:
+		case terms.Own().DrawKey:
 			d.Office = proof
-		case terms.LatestRules().CheckersDrawKey:
+		case terms.Own().CheckersDrawKey:
 			d.Checkers = proof
 		default:
 			return nil, fmt.Errorf("this node's key file lacks the draw key of epoch %d", s.Epoch)

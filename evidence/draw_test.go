@@ -77,7 +77,7 @@ func TestOnlyTheAccordsKeysDraw(t *testing.T) {
 		t.Error("a key that the accord does not name made half of a draw")
 	}
 	var seeds [][]byte
-	for _, checker := range p.Accord.LatestNames(wire.Checker) {
+	for _, checker := range p.Accord.Checkers() {
 		seeds = append(seeds, must(must(evidence.NewDraw(p.Accord, &seal, p.Secrets["office-0"].Draw, accord.CheckersDrawKey(p.Secrets[checker]))).Seed(p.Accord)))
 	}
 	if len(slices.CompactFunc(seeds, bytes.Equal)) != 1 {

@@ -80,13 +80,13 @@ func GiveUpAfter(p wire.Policy) time.Duration { return cmp.Or(p.GiveUp.Duration,
 
 // MayGiveUp reports whether checkers may vote [NotReplayable] in an epoch, once a later one is sealed.
 func MayGiveUp(a *wire.Accord, epoch, sealed uint64) bool {
-	return Between(a, epoch, sealed) >= GiveUpAfter(a.TermsAt(sealed).Policy)
+	return Between(a, epoch, sealed) >= GiveUpAfter(a.InForce(sealed).Policy)
 }
 
 // MustErase reports whether the term for which vaults keep an epoch's failed samples is over, once a later one is
 // settled. If the parties have agreed on no term, as in accords from before there was one, it never is.
 func MustErase(a *wire.Accord, epoch, settled uint64) bool {
-	term := a.TermsAt(settled).Policy.KeepFailed.Duration
+	term := a.InForce(settled).Policy.KeepFailed.Duration
 	return term > 0 && Between(a, epoch, settled) >= term
 }
 
@@ -98,7 +98,7 @@ func Between(a *wire.Accord, epoch, last uint64) (sum time.Duration) {
 		if m := terms.LastAmendment(); m != nil {
 			first = max(first, m.From)
 		}
-		length := a.TermsAt(last).Policy.Epoch.Duration
+		length := a.InForce(last).Policy.Epoch.Duration
 		epochs := min(last-first+1, uint64((1<<63-1)/length))
 		sum, last = SaturatingAdd(sum, time.Duration(epochs)*length), first-1
 	}

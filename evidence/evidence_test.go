@@ -150,7 +150,7 @@ func TestStockVerifiersAcceptCheckpointsAndProofs(t *testing.T) {
 	checkpoint, root := must(evidence.Checkpoint(&b.Published, p.Accord)), b.Published.Seal.LogRoot()
 	var verifiers []note.Verifier
 	for i := range 3 {
-		replica, _ := p.Accord.LatestNode(fmt.Sprint("replica-", i))
+		replica, _ := p.Accord.Own().Node(fmt.Sprint("replica-", i))
 		verifiers = append(verifiers, must(note.NewVerifier(must(evidence.VerifierKey(replica)))))
 	}
 

@@ -76,7 +76,7 @@ func ExampleDraw_Samples() {
 func ExampleCheckpoint() {
 	accord, bundle := exampleAccord(), readExampleBundle()
 	var replicas []note.Verifier
-	for _, node := range accord.LatestNodes {
+	for _, node := range accord.Own().Nodes {
 		if node.Role == wire.Replica {
 			replicas = append(replicas, must(note.NewVerifier(must(evidence.VerifierKey(node)))))
 		}

@@ -52,7 +52,7 @@ func findings(p *evidencetest.Parties) map[evidence.Cause]*evidence.Finding {
 	}
 	probes := []evidence.Probe{{Lane: id, Outcome: evidence.ProbeBypass}, {Lane: id, Outcome: evidence.ProbeBypass}}
 	votes := []evidence.Vote{{Epoch: 1, Reason: evidence.Replayed}, {Epoch: 1, Reason: evidence.TextDiffers}, {Epoch: 1, Reason: evidence.Replayed}}
-	for i, checker := range p.Accord.LatestNames(wire.Checker) {
+	for i, checker := range p.Accord.Checkers() {
 		p.Sign(&probes[i%2], checker)
 		p.Sign(&votes[i], checker)
 	}

@@ -101,7 +101,7 @@ func (in *Incident) Body(c *canon.Coder) {
 }
 
 func (in *Incident) Verify(a *wire.Accord) error {
-	if len(in.Others) >= len(figures)*len(a.LatestNames(wire.Replica)) {
+	if len(in.Others) >= len(figures)*len(a.Replicas()) {
 		return fmt.Errorf("%s has too many measurements", in.Topic)
 	}
 	for _, m := range in.Measurements() {

@@ -108,5 +108,5 @@ func (l *NonInclusionProof) Verify(a *wire.Accord) error {
 // even if one of them lies. That many share two replicas with every majority. With four or six replicas
 // it is a majority, and with three or five it is one more.
 func ConclusiveReports(a *wire.Accord) int {
-	return len(a.LatestNames(wire.Replica)) - a.Majority() + 2
+	return len(a.Replicas()) - a.Majority() + 2
 }

@@ -35,7 +35,7 @@ func NewOrder(a *wire.Accord, s *wire.Seal, d *wire.Draw, link string) *wire.Ord
 			o.Lanes, own = append(o.Lanes, wire.Entry{Head: head, From: e.From}), own.Plus(e.Added())
 		}
 	}
-	o.Counts = reserveCounts(a.TermsAt(s.Epoch).Policy, s.Totals(), own)
+	o.Counts = reserveCounts(a.InForce(s.Epoch).Policy, s.Totals(), own)
 	return o
 }
 
@@ -76,7 +76,7 @@ func CheckOrder(a *wire.Accord, o *wire.Order, s *wire.Seal) error {
 // CheckOrders checks a seal's orders, in every way but that no earlier seal has them. sealOf returns the verified seal
 // of an earlier epoch, or nil.
 func CheckOrders(a *wire.Accord, s *wire.Seal, sealOf func(epoch uint64) *wire.Seal) error {
-	if quota := FollowUpQuota(a.TermsAt(s.Epoch).Policy); len(s.Orders) > quota {
+	if quota := FollowUpQuota(a.InForce(s.Epoch).Policy); len(s.Orders) > quota {
 		return fmt.Errorf("the seal opens %d reserves, and the accord allows %d", len(s.Orders), quota)
 	}
 	for i := range s.Orders {

@@ -55,7 +55,7 @@ func (p *Probe) Body(c *canon.Coder) {
 // Verify checks that a checker signed the probe, and that it names a present or former tap.
 func (p *Probe) Verify(a *wire.Accord) error {
 	for terms := a; terms != nil; terms = terms.Previous() {
-		if n, ok := terms.LatestNode(p.Lane.Tap); ok && n.Role == wire.Tap {
+		if n, ok := terms.Own().Node(p.Lane.Tap); ok && n.Role == wire.Tap {
 			return a.CheckSigned(p)
 		}
 	}

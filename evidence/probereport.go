@@ -179,7 +179,7 @@ func (r *ProbeReport) isOfSecondForm() bool {
 }
 
 func (r *ProbeReport) Verify(a *wire.Accord) error {
-	taps := a.At(r.Epoch).LatestNames(wire.Tap)
+	taps := a.InForce(r.Epoch).Names(wire.Tap)
 	if r.Epoch == 0 || len(r.Links) != len(taps) {
 		return fmt.Errorf("the probe report needs an epoch, and counts for each of its %d links", len(taps))
 	}

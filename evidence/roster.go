@@ -40,7 +40,7 @@ func SiteOf(name string, a *wire.Accord, joined time.Time) Site {
 
 // Consoles returns the addresses of the offices' consoles, in the accord's order.
 func Consoles(a *wire.Accord) (urls []string) {
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role == wire.Office && n.Public != "" {
 			urls = append(urls, n.Public)
 		}

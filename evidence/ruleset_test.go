@@ -49,7 +49,7 @@ func TestALaneCountsOnceWhenItEndsHoweverLongItIsKept(t *testing.T) {
 
 func TestACrashExcusesWhatItCutAndNoMore(t *testing.T) {
 	a := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.CrashBudget = 1 }).Accord
-	policy := a.TermsAt(1).Policy
+	policy := a.InForce(1).Policy
 	for _, more := range []uint64{0, policy.AbortBudget + 1} {
 		p := lanes(wire.CurrentRules, 1, 1, 0)
 		c := &p.Seal.Cut[0].Head.Counters

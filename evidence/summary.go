@@ -336,7 +336,7 @@ func (b *Bundle) Count(a *wire.Accord) *Summary {
 	if b.format3 && s.Rules == wire.Format4Rules {
 		s.Rules = wire.Format3Rules
 	}
-	for _, name := range a.At(s.Epoch).LatestNames(wire.Checker) {
+	for _, name := range a.At(s.Epoch).Checkers() {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
 	bases := b.Draw.Bases(a, &b.Published.Seal)
@@ -423,7 +423,7 @@ func (s *Summary) LogRoot() wire.Hash { return s.Earlier.LogRoot(s.Root) }
 // Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
 // less likely to be drawn than the parties agreed.
 func (s *Summary) Diluted(a *wire.Accord) bool {
-	p := a.TermsAt(s.Epoch).Policy
+	p := a.InForce(s.Epoch).Policy
 	if !p.DeclaresVolume() {
 		return false
 	}

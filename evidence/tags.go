@@ -42,7 +42,7 @@ type Trace struct {
 
 // Tags returns the tags for the named checker's vote on a challenge.
 func (t *Trace) Tags(a *wire.Accord, epoch uint64, index uint32, voter string) (tags Tags) {
-	for i, checker := range slices.Sorted(slices.Values(a.LatestNames(wire.Checker))) {
+	for i, checker := range slices.Sorted(slices.Values(a.Checkers())) {
 		mac := hmac.New(sha256.New, t.Salt[:])
 		mac.Write(canon.Append(a.Domain("replay-tag"), func(c *canon.Coder) {
 			c.U64(&epoch)
@@ -78,7 +78,7 @@ func LazyVoters(votes []Vote) (names []string) {
 // AwaitThirdVote reports whether just two checkers have voted on a challenge, both for a match, and their tags differ.
 // One of them has then not replayed, or lies about the other, and only the third can show which.
 func AwaitThirdVote(a *wire.Accord, votes []Vote) bool {
-	checkers, voted, differ := slices.Sorted(slices.Values(a.LatestNames(wire.Checker))), [wire.Checkers]bool{}, false
+	checkers, voted, differ := slices.Sorted(slices.Values(a.Checkers())), [wire.Checkers]bool{}, false
 	for n, v := range votes {
 		i := slices.Index(checkers, v.Signer)
 		voted[i] = true

@@ -14,7 +14,7 @@ var trace = evidence.Trace{Salt: wire.Salt{1}, State: wire.Hash{2}}
 
 // taggedVotes returns three honest votes for a match. They are not signed yet.
 func taggedVotes(p *evidencetest.Parties) (votes []evidence.Vote) {
-	for _, checker := range p.Accord.LatestNames(wire.Checker) {
+	for _, checker := range p.Accord.Checkers() {
 		votes = append(votes, evidence.Vote{Epoch: 1, Index: 7, Reason: evidence.Replayed, Tags: trace.Tags(p.Accord, 1, 7, checker), Signed: wire.Signed{Signer: checker}})
 	}
 	return votes

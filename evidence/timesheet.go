@@ -64,7 +64,7 @@ func NewTimesheet(a *wire.Accord, previous *Timesheet, sealed time.Time, watches
 	terms, before := a.At(t.Epoch), cmp.Or(previous, new(Timesheet))
 	var lengths, withSleep []time.Duration
 	var dates []time.Time
-	replicas, final := slices.Sorted(slices.Values(terms.LatestNames(wire.Replica))), 0
+	replicas, final := slices.Sorted(slices.Values(terms.Replicas())), 0
 	watches = slices.Clone(watches)
 	for i := range watches {
 		w := &watches[i]
@@ -124,9 +124,9 @@ func commonGaps(terms *wire.Accord, length time.Duration, watches []Watch) Gaps 
 		own = append(own, w.fitted(length))
 		down = append(down, own[i].Down)
 	}
-	tooMany := len(terms.LatestNames(wire.Replica)) - terms.Majority() + 1
+	tooMany := len(terms.Replicas()) - terms.Majority() + 1
 	g := Gaps{Length: length, Down: inAtLeast(tooMany, down...)}
-	for _, tap := range slices.Sorted(slices.Values(terms.LatestNames(wire.Tap))) {
+	for _, tap := range slices.Sorted(slices.Values(terms.Own().Names(wire.Tap))) {
 		var unseen, away []Stretches
 		for _, w := range own {
 			l := w.Link(tap)
@@ -182,7 +182,7 @@ func (t *Timesheet) date(start, sealed, earliest, latest time.Time) {
 // excuse sets Excused and Recovering. Seeds of idle work come from the taps, so none can earn without a tap that is
 // recording.
 func (t *Timesheet) excuse(terms *wire.Accord, recovering time.Duration) {
-	policy, excused := &terms.LatestRules().Policy, Stretches{}.With(0, recovering)
+	policy, excused := &terms.Own().Policy, Stretches{}.With(0, recovering)
 	for _, s := range t.Down {
 		if s.Length() > LongestStall { // Taps must then open new lanes.
 			s.To += policy.Silence.Duration
@@ -193,7 +193,7 @@ func (t *Timesheet) excuse(terms *wire.Accord, recovering time.Duration) {
 	for _, l := range t.Links {
 		silent = append(silent, l.Silent)
 	}
-	for _, s := range inAtLeast(len(terms.LatestNames(wire.Tap)), silent...) {
+	for _, s := range inAtLeast(len(terms.Own().Names(wire.Tap)), silent...) {
 		excused = excused.With(s.From, s.To+LongestStall)
 	}
 	t.Recovering = excused.Within(t.Length, math.MaxInt64).Total()

@@ -156,7 +156,7 @@ func (w *Watch) Body(c *canon.Coder) {
 }
 
 func (w *Watch) Verify(a *wire.Accord) error {
-	taps := slices.Sorted(slices.Values(a.NamesSince(wire.Tap, 0)))
+	taps := slices.Sorted(slices.Values(a.Directory().NamesSince(wire.Tap, 0)))
 	for _, links := range [][]LinkGaps{w.Earlier.Links, w.Links, w.Later.Links} {
 		if w.Epoch == 0 || !nameInOrder(taps, links, func(l LinkGaps) string { return l.Tap }) {
 			return errors.New("a watch needs an epoch, and must name taps of the accord, in order")

@@ -33,7 +33,7 @@ func (w *Withdrawal) Body(c *canon.Coder) {
 }
 
 func (w *Withdrawal) Verify(a *wire.Accord) error {
-	n, _ := a.LastListed(w.Node)
+	n, _ := a.Directory().Node(w.Node)
 	role := wire.Tap
 	if WithdrawsItself(n.Role) { // No amendment gives those names to others.
 		role = n.Role
@@ -49,7 +49,7 @@ func (w *Withdrawal) Verify(a *wire.Accord) error {
 
 // signedSince accepts, for a tap, the key that the operator had in an epoch, and any later one.
 func (w *Withdrawal) signedSince(a *wire.Accord, epoch uint64) bool {
-	if n, _ := a.LastListed(w.Node); WithdrawsItself(n.Role) {
+	if n, _ := a.Directory().Node(w.Node); WithdrawsItself(n.Role) {
 		return w.Signer == w.Node && a.SignedWith(w, w.NodeKey)
 	}
 	return w.Signer == Operator && a.CheckSignedSince(w, epoch) == nil

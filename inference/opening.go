@@ -36,7 +36,7 @@ func DecryptOpening(a *wire.Accord, secret wire.Key, epoch uint64, blob []byte) 
 	if err != nil {
 		return nil, err
 	}
-	if wire.Key(key.PublicKey().Bytes()) != a.TermsAt(epoch).OpeningKey {
+	if wire.Key(key.PublicKey().Bytes()) != a.InForce(epoch).OpeningKey {
 		return nil, ErrWrongKey
 	}
 	j := new(link.JointOpening)

@@ -214,7 +214,7 @@ func (t *arrival) checkKey(r *wire.Release) error {
 		t.leased = key
 	}
 	// A client that knows better need not wait for the leases to end. But the true tap may have answered as it was being cut off.
-	if _, listed := t.verifier.Accord().LatestNode(r.Lane.Tap); !listed && !t.verifier.hasRetired(r.Lane.Tap) {
+	if _, listed := t.verifier.Accord().Directory().StayingNode(r.Lane.Tap); !listed && !t.verifier.hasRetired(r.Lane.Tap) {
 		t.verifier.recheck(t.ctx, time.Minute, recheckWithin) // Its retirement may have begun by now.
 	}
 	retired := t.verifier.hasRetired(r.Lane.Tap)
@@ -275,7 +275,7 @@ func (t *arrival) end(rest []byte) error {
 // may have been stolen, and its own tap is cut off within a second or so. A tap that is retired keeps its key, since it serves on for a while.
 func keyWasReplaced(a *wire.Accord, r *wire.Release) bool {
 	for terms := range a.Since(0) {
-		if _, listed := terms.LatestNode(r.Lane.Tap); listed {
+		if _, listed := terms.Own().Node(r.Lane.Tap); listed {
 			m := terms.LastAmendment()
 			return m != nil && a.SignedWithReplacedKey(r, m.From)
 		}

@@ -317,7 +317,7 @@ func (v *Verifier) Check(e *Exchange) (*Result, error) {
 
 // KeyIsReplaced reports whether a valid release is signed with a key that has been replaced, or whose tap has retired.
 func (v *Verifier) KeyIsReplaced(r *wire.Release) bool {
-	_, listed := v.Accord().LatestNode(r.Lane.Tap)
+	_, listed := v.Accord().Directory().StayingNode(r.Lane.Tap)
 	return !listed || v.site.HasLeft() || keyWasReplaced(v.Accord(), r)
 }
 
@@ -446,7 +446,7 @@ func (v *Verifier) checkProof(encoded []byte, release *wire.Release) (*evidence.
 // The verifier must have its accord.
 func (v *Verifier) CheckExpired(sent time.Time) error {
 	for a := range v.Accord().Since(0) {
-		if sent.IsZero() || time.Since(sent) >= a.LatestRules().Policy.ReceiptWindow.Duration/10*9 {
+		if sent.IsZero() || time.Since(sent) >= a.Own().Policy.ReceiptWindow.Duration/10*9 {
 			return nil
 		}
 	}

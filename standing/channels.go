@@ -47,7 +47,7 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 		if !epoch.Drawn { // its counts are not known yet
 			break
 		}
-		s, n := a.TermsAt(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
+		s, n := a.InForce(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
 		chosen, steered := ChoiceBits(s, n), float64(n.SteeringBits)
 		choices += chosen
 		steering += steered
@@ -58,7 +58,7 @@ func assessChannels(a *wire.Accord, e Evidence) ChannelsClaim {
 			doubt = fmt.Sprintf("In epoch %d, the operator's own stalls and cuts on one link were counted as %d bits, and its budget is %d. A fault can cause that too.", epoch.Epoch, worst, s.Budget)
 		} else if all := roundUpBits(chosen + steered); s.Limit > 0 && all > s.Limit {
 			doubt = fmt.Sprintf("In epoch %d, taps counted choices of %d bits in all, and the accord's limit is %d. Clients can cause that too.", epoch.Epoch, all, s.Limit)
-		} else if links := len(a.At(epoch.Epoch).LatestNames(wire.Tap)); s.Limit == 0 && unusualStallBits(s, n) > float64(s.Budget)*float64(links) {
+		} else if links := len(a.InForce(epoch.Epoch).Names(wire.Tap)); s.Limit == 0 && unusualStallBits(s, n) > float64(s.Budget)*float64(links) {
 			doubt = fmt.Sprintf("In epoch %d, streams stalled far more often than the schedule's prices expect, and the accord sets no limit that allows that. "+
 				"Load can cause it, and is not held against the operator. But an operator can also put a signal down to load.", epoch.Epoch)
 		}

@@ -114,7 +114,7 @@ func TestAMaskedReleaseIsJudgedByItsOwnLanesClaim(t *testing.T) {
 	release.MaskIndex(wire.Hash{1})
 	p.Sign(&release, "tap-0")
 	held := func(size uint64) (reports []wire.HeadReport) {
-		for _, name := range p.Accord.LatestNames(wire.Replica) {
+		for _, name := range p.Accord.Replicas() {
 			r := wire.HeadReport{Epoch: 1, Lanes: []wire.HeldLane{{Lane: head.Lane, Size: size, Fenced: true}}}
 			p.Sign(&r, name)
 			reports = append(reports, r)

@@ -27,7 +27,7 @@ func clockError(random *rand.Rand) time.Duration {
 // majorityDate returns the present as a seal would have it, from the reports of a random majority.
 func (in *inspection) majorityDate(random *rand.Rand) time.Time {
 	var errors []time.Duration
-	for _, name := range in.accord.LatestNames(wire.Replica) {
+	for _, name := range in.accord.Replicas() {
 		if !in.away[name] {
 			errors = append(errors, in.clocks[name])
 		}
@@ -40,7 +40,7 @@ func (in *inspection) majorityDate(random *rand.Rand) time.Time {
 // story runs 30 epochs of an operator with busy accelerators. The seed of events places a mismatch, a bypass and an
 // outage among them. With wrongClocks, any number of replicas' clocks are set, again and again.
 func story(a *wire.Accord, events uint64, wrongClocks *rand.Rand) *inspection {
-	in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(events, 0)), a.LatestNames(wire.Replica)
+	in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(events, 0)), a.Replicas()
 	mismatch, bypass, outage := random.IntN(30), random.IntN(30), 1+random.IntN(40)
 	in.away[replicas[0]] = len(replicas) > 3 && random.IntN(3) == 0
 	for i := range 30 {

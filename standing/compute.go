@@ -261,7 +261,7 @@ func ComputeAccountOf(b *evidence.Bundle, a *wire.Accord) (*ComputeAccount, erro
 		// Any time beyond the usual may then have been an outage, or a wrong clock.
 		length := realLength(evidence.SummaryOf(b.Previous), e)
 		e.Timesheet = &evidence.Timesheet{Gaps: evidence.Gaps{Length: length}, Certified: true}
-		if late := length - a.TermsAt(e.Epoch).Policy.Epoch.Duration; late > time.Second {
+		if late := length - a.InForce(e.Epoch).Policy.Epoch.Duration; late > time.Second {
 			e.Timesheet.Excused = late
 		}
 	}
@@ -281,7 +281,7 @@ func account(a *wire.Accord, bound func(float64, ...Sampled) Assurance, before *
 	var toleratedHours, unagreedHours, excusedHours, unearnedHours, openHours, failedHours, heldHours float64
 	var engineHours, budgetedHours float64
 	for _, e := range epochs {
-		policy := &a.TermsAt(e.Epoch).Policy
+		policy := &a.InForce(e.Epoch).Policy
 		terms, length := policy.Compute, realLength(before, e)
 		before = e
 		if !terms.Declared() {
@@ -399,7 +399,7 @@ type credit struct {
 
 // creditOf adds to an epoch's credit what taps withheld because the next epoch has a higher rate.
 func creditOf(a *wire.Accord, e *evidence.Summary) credit {
-	terms := a.TermsAt(e.Epoch).Policy.Compute
+	terms := a.InForce(e.Epoch).Policy.Compute
 	rise := func(format string) float64 {
 		return float64(a.HighestRate(format, e.Epoch, e.Epoch+1))/float64(terms.RateOf(format)) - 1
 	}
@@ -446,10 +446,10 @@ func acceleratorNoun(imitated bool) string {
 
 // AccountsForCompute reports whether these terms or any earlier ones declare a capacity.
 func AccountsForCompute(a *wire.Accord) bool {
-	return a != nil && (a.LatestRules().Policy.Compute.Declared() || AccountsForCompute(a.Previous()))
+	return a != nil && (a.Own().Policy.Compute.Declared() || AccountsForCompute(a.Previous()))
 }
 
 // HasHadBands reports whether these terms or any earlier ones divide a unit of idle work into bands.
 func HasHadBands(a *wire.Accord) bool {
-	return a != nil && (a.LatestRules().Policy.Compute.Idle.Bands > 0 || HasHadBands(a.Previous()))
+	return a != nil && (a.Own().Policy.Compute.Idle.Bands > 0 || HasHadBands(a.Previous()))
 }

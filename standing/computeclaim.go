@@ -49,8 +49,8 @@ func (c ComputeClaim) Caveat() string {
 func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 	c := ComputeClaim{ComputeAccount: ComputeAccount{Unproved: 1, Unexplained: 1}}
 	period := e.Period.Of(e.Epochs)
-	declares := func(epoch *evidence.Summary) bool { return a.TermsAt(epoch.Epoch).Policy.Compute.Declared() }
-	declaredNow := !e.Period.Ended && a.TermsAt(lastOf(e.Epochs)+1).Policy.Compute.Declared()
+	declares := func(epoch *evidence.Summary) bool { return a.InForce(epoch.Epoch).Policy.Compute.Declared() }
+	declaredNow := !e.Period.Ended && a.InForce(lastOf(e.Epochs)+1).Policy.Compute.Declared()
 	if !declaredNow && !slices.ContainsFunc(period, declares) {
 		c.Claim = Claim{NotChecked, "The accord declares no capacity, so training would not be seen."}
 		return c
@@ -172,8 +172,8 @@ func (c *ComputeClaim) measure(a *wire.Accord, e Evidence) (over, found []Comput
 func beyondCapacity(a *wire.Accord, period ComputeAccount, epochs []ComputeAccount) ComputeAccount {
 	const clockError = 0.001 // NTP may change a clock's speed by half as much
 	allowed := func(c ComputeAccount, idle time.Duration) float64 {
-		before := a.TermsAt(max(c.FirstEpoch-1, 1)).Policy
-		accelerators := float64(max(before.Compute.Accelerators, a.TermsAt(c.FirstEpoch).Policy.Compute.Accelerators))
+		before := a.InForce(max(c.FirstEpoch-1, 1)).Policy
+		accelerators := float64(max(before.Compute.Accelerators, a.InForce(c.FirstEpoch).Policy.Compute.Accelerators))
 		answers := min(c.ServedHours, accelerators*(before.MaxAge.Duration+wire.CancelTime).Hours())
 		return accelerators*idle.Hours() + answers + clockError*c.CapacityHours
 	}
@@ -182,7 +182,7 @@ func beyondCapacity(a *wire.Accord, period ComputeAccount, epochs []ComputeAccou
 		return period
 	}
 	for _, c := range epochs {
-		expiry := a.TermsAt(max(c.FirstEpoch-1, 1)).Policy.Compute.Expiry.Duration
+		expiry := a.InForce(max(c.FirstEpoch-1, 1)).Policy.Compute.Expiry.Duration
 		if c.verifiedHours > c.CapacityHours+allowed(c, expiry+evidence.LongestStall) {
 			return c
 		}
@@ -208,8 +208,8 @@ func otherWorkHours(a *wire.Accord, c ComputeAccount, epochs []*evidence.Summary
 	if c.FirstEpoch == 1 {
 		return c.UnprovedHours
 	}
-	before := a.TermsAt(c.FirstEpoch - 1).Policy
-	carriedHours := float64(max(before.Compute.Accelerators, a.TermsAt(c.FirstEpoch).Policy.Compute.Accelerators)) * (before.MaxAge.Duration + wire.CancelTime).Hours()
+	before := a.InForce(c.FirstEpoch - 1).Policy
+	carriedHours := float64(max(before.Compute.Accelerators, a.InForce(c.FirstEpoch).Policy.Compute.Accelerators)) * (before.MaxAge.Duration + wire.CancelTime).Hours()
 	bound := c.UnprovedHours + carriedHours
 	if epochs[0].Epoch == 1 {
 		sinceStart := account(a, AssureAlways, nil, epochs)

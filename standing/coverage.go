@@ -174,7 +174,7 @@ func (c *CoverageClaim) measure(a *wire.Accord, sheets Timeline, e CoverageEvide
 		if i > 0 && a.At(t.Epoch) == a.At(t.Epoch-1) {
 			continue
 		}
-		for _, tap := range a.At(t.Epoch).LatestNames(wire.Tap) {
+		for _, tap := range a.InForce(t.Epoch).Names(wire.Tap) {
 			taps[tap] = true
 		}
 	}
@@ -186,7 +186,7 @@ func (c *CoverageClaim) measure(a *wire.Accord, sheets Timeline, e CoverageEvide
 		c.From, c.Through = sheets[0].Start, sheets[len(sheets)-1].End
 	}
 	if len(e.Timeline) == 0 {
-		for _, tap := range a.LatestNames(wire.Tap) {
+		for _, tap := range a.Own().Names(wire.Tap) {
 			c.Links = append(c.Links, LinkCoverage{Tap: tap})
 		}
 		return []string{"The replicas have not yet reported any time in which a link was recording."}
@@ -196,7 +196,7 @@ func (c *CoverageClaim) measure(a *wire.Accord, sheets Timeline, e CoverageEvide
 
 // inAccordOrder lists taps as the accord does, followed by those that it no longer has.
 func inAccordOrder(a *wire.Accord, taps map[string]bool) []string {
-	ordered := slices.DeleteFunc(a.LatestNames(wire.Tap), func(tap string) bool { return !taps[tap] })
+	ordered := slices.DeleteFunc(a.Own().Names(wire.Tap), func(tap string) bool { return !taps[tap] })
 	for _, tap := range slices.Sorted(maps.Keys(taps)) {
 		if !slices.Contains(ordered, tap) {
 			ordered = append(ordered, tap)
@@ -224,8 +224,8 @@ func measureLink(a *wire.Accord, tap string, timeline Timeline, p Period) LinkCo
 			break
 		}
 		if now := a.At(t.Epoch); now != terms {
-			n, _ := now.LatestNode(tap)
-			terms, policy, listed = now, &now.LatestRules().Policy, n.Role == wire.Tap
+			n, _ := now.Own().Node(tap)
+			terms, policy, listed = now, &now.Own().Policy, n.Role == wire.Tap
 		}
 		if listed {
 			l.addGaps(t, began, policy)

@@ -50,7 +50,7 @@ func newInspectionOf(a *wire.Accord) *inspection {
 // watch lets time pass in the open epoch, and calls note with the part that it adds to each replica's watch.
 func (in *inspection) watch(d time.Duration, note func(w *evidence.Watch, from, to time.Duration)) {
 	in.Now = in.Now.Add(d)
-	for _, name := range in.accord.LatestNames(wire.Replica) {
+	for _, name := range in.accord.Replicas() {
 		if in.away[name] {
 			continue
 		}
@@ -118,7 +118,7 @@ func (in *inspection) run(seconds int, silent ...string) {
 			w.Links = append(w.Links, evidence.LinkGaps{Tap: tap, Silent: gap, Away: gap})
 		}
 	})
-	for _, name := range in.accord.LatestNames(wire.Checker) {
+	for _, name := range in.accord.Checkers() {
 		n := uint16(seconds / 2)
 		r := &evidence.ProbeReport{Epoch: epoch, Delivered: 2 * uint32(n), Links: []evidence.LinkProbes{{Sent: n, Receipted: n}, {Sent: n, Receipted: n}}, Signed: wire.Signed{Signer: name}}
 		if spell, ok := in.failing[name]; ok {
@@ -280,7 +280,7 @@ func TestOneWrongClockNeverHidesAnOutage(t *testing.T) {
 	for _, n := range []int{3, 5} {
 		a := newInspection(t, n).accord
 		for seed := range uint64(500) {
-			in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(seed, 0)), a.LatestNames(wire.Replica)
+			in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(seed, 0)), a.Replicas()
 			for _, name := range replicas {
 				in.clocks[name] = time.Duration(random.IntN(2000)) * time.Millisecond
 				in.seen[name] = in.clocks[name]
@@ -464,7 +464,7 @@ func TestOldErrorsOfClocksDoNotMoveTheTimeline(t *testing.T) {
 func TestADeadTapIsChargedByABareMajority(t *testing.T) {
 	for replicas := 3; replicas <= 6; replicas++ {
 		in := newInspection(t, replicas)
-		names := in.accord.LatestNames(wire.Replica)
+		names := in.accord.Replicas()
 		for _, name := range names[in.accord.Majority():] {
 			in.away[name] = true
 		}

@@ -43,7 +43,7 @@ func (p Period) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (
 	}
 	subjects := map[evidence.Cause][]string{}
 	for _, f := range findings {
-		n, _ := a.At(f.Epoch).LatestNode(f.Subject)
+		n, _ := a.InForce(f.Epoch).Node(f.Subject)
 		lane := wire.LaneID{Tap: f.Subject, Number: f.Lane}
 		switch {
 		case !p.Has(f) && !(f.Cause == evidence.RecordsLost && f.Count > 0 && p.Includes(f.Count)): // Its tap may have come back late.
@@ -135,7 +135,7 @@ func (c *CoverageClaim) laterReceiptDoubts(a *wire.Accord, p Period, findings []
 		if !aboutReceipt || !p.isAfter(f.Epoch) {
 			continue
 		}
-		policy := &a.TermsAt(p.Last).Policy
+		policy := &a.InForce(p.Last).Policy
 		lastComplaint := c.Through.Add(policy.Epoch.Duration).Add(policy.Deadline.Duration).
 			Add(policy.Grace.Duration).Add(policy.ReceiptWindow.Duration)
 		if !f.Time.After(lastComplaint) {

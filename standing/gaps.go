@@ -160,7 +160,7 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 		now += e.Length
 		counts, old := of.Period.Includes(e.Epoch), !e.Rules.Since(wire.Format5Rules)
 		for _, in := range e.Interruptions {
-			p, w := &a.At(e.Epoch).LatestRules().Policy, windows[in.Tap]
+			p, w := &a.InForce(e.Epoch).Policy, windows[in.Tap]
 			alone := in
 			alone.ExcuseCrash(p)
 			if (counts || old) && alone.Exceeds(p) {
@@ -213,12 +213,12 @@ func judgeWindows(a *wire.Accord, of CoverageEvidence) (doubts, crashed []string
 func earlySealDoubts(a *wire.Accord, period []*evidence.Summary) []string {
 	for i, e := range period {
 		terms := a.At(e.Epoch)
-		p := &terms.LatestRules().Policy
+		p := &terms.Own().Policy
 		if e.Unverified || e.Length >= p.Epoch.Duration || e.Length < wire.ShortestEpoch {
 			continue
 		}
-		budgets := float64(len(terms.LatestNames(wire.Tap))) * float64(e.Length) / float64(p.Epoch.Duration)
-		again := i > 0 && period[i-1].Length >= wire.ShortestEpoch && period[i-1].Length+e.Length < min(p.Epoch.Duration, a.TermsAt(e.Epoch-1).Policy.Epoch.Duration)
+		budgets := float64(len(terms.Own().Names(wire.Tap))) * float64(e.Length) / float64(p.Epoch.Duration)
+		again := i > 0 && period[i-1].Length >= wire.ShortestEpoch && period[i-1].Length+e.Length < min(p.Epoch.Duration, a.InForce(e.Epoch-1).Policy.Epoch.Duration)
 		if again || float64(e.Service.Refused[wire.ByOperator]) > budgets*float64(p.RefusalBudget) ||
 			float64(e.Service.CutShort[wire.ByOperator]) > budgets*float64(p.AbortBudget) || float64(e.Service.Unserved) > budgets*float64(p.GapBudget.Duration) {
 			return []string{fmt.Sprintf("So many links restarted that epoch %d ended early, and it had more restarts, refusals or aborted answers than the budgets allow in so short a time.", e.Epoch)}

@@ -39,7 +39,7 @@ func TestOneReplicaCannotDateASealBeyondTheHonestClocks(t *testing.T) {
 			for reports := 1; reports <= replicas; reports++ {
 				seal := wire.Seal{Epoch: 1, Previous: c.Accord.ID(), Version: c.Accord.Version()}
 				var latest uint64 // of the honest reports
-				for i, name := range c.Accord.LatestNames(wire.Replica)[:reports] {
+				for i, name := range c.Accord.Replicas()[:reports] {
 					report := wire.HeadReport{Epoch: 1, Previous: seal.Previous, UnixMilli: lie}
 					if i > 0 {
 						latest = earliest + uint64(i-1)*hour
@@ -135,7 +135,7 @@ func TestAStretchWithoutProbesDoesNotVanishInALongPeriod(t *testing.T) {
 	} {
 		in := newInspection(t, 3)
 		for i := range 360 {
-			for _, checker := range in.accord.LatestNames(wire.Checker) {
+			for _, checker := range in.accord.Checkers() {
 				in.away[checker] = i >= 100 && i < 100+c.epochs && slices.Contains(c.away, checker)
 			}
 			in.run(10)

@@ -32,7 +32,7 @@ func lostTime(a *wire.Accord, of CoverageEvidence, reports []*evidence.ProbeRepo
 		if e.Epoch == 1 || !e.Rules.Since(wire.Format5Rules) {
 			continue
 		}
-		slack, witness := max(a.TermsAt(e.Epoch).Policy.GapBudget.Duration, 10*time.Second), ""
+		slack, witness := max(a.InForce(e.Epoch).Policy.GapBudget.Duration, 10*time.Second), ""
 		for by, w := range runs {
 			if !w.lost(e.Epoch, slack) {
 				continue

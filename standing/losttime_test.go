@@ -40,7 +40,7 @@ func TestCheckersClocksShowAnOutageThatTheReplicasLost(t *testing.T) {
 
 func TestCheckersThatHearLateOfSeveralSealsLeaveNoDoubtOnceTheyCatchUp(t *testing.T) {
 	const m, s = time.Minute, time.Second
-	slack := deployed(t, 5*m).TermsAt(1).Policy.GapBudget.Duration
+	slack := deployed(t, 5*m).InForce(1).Policy.GapBudget.Duration
 	for name, c := range map[string]struct {
 		more [6]time.Duration // that every checker waits in each epoch
 		want standing.ClaimState

@@ -16,7 +16,7 @@ import (
 
 // setClocks makes every replica's clock wrong by so much from now on.
 func (in *inspection) setClocks(wrong time.Duration) {
-	for _, name := range in.accord.LatestNames(wire.Replica) {
+	for _, name := range in.accord.Replicas() {
 		in.clocks[name] = wrong
 	}
 }
@@ -65,7 +65,7 @@ func (in *inspection) withViolations() {
 func TestAJumpOfTheClocksChangesNoEarlierPeriod(t *testing.T) {
 	inTurn := func(to time.Duration) func(*inspection) {
 		return func(in *inspection) {
-			for _, name := range in.accord.LatestNames(wire.Replica) {
+			for _, name := range in.accord.Replicas() {
 				in.clocks[name] = to
 				in.serve(1)
 			}

@@ -141,12 +141,12 @@ func (t Timeline) Needs(a *wire.Accord, p Period) (timesheets, verdicts uint64) 
 	first := max(p.First, 1)
 	verdicts = max(t.back(t.back(first, evidence.LongestStall), 0), t.back(first, longestRun))
 	verdicts = min(verdicts, t.windowStart(a, p))
-	return min(verdicts, t.back(first, a.TermsAt(p.First).Policy.GapBudget.Duration)), verdicts
+	return min(verdicts, t.back(first, a.InForce(p.First).Policy.GapBudget.Duration)), verdicts
 }
 
 // windowStart returns the first epoch that shares a [wire.Policy.BudgetWindow] with a period.
 func (t Timeline) windowStart(a *wire.Accord, p Period) uint64 {
-	return t.back(max(p.First, 1), a.TermsAt(p.First).Policy.BudgetWindow.Duration-1)
+	return t.back(max(p.First, 1), a.InForce(p.First).Policy.BudgetWindow.Duration-1)
 }
 
 // unread returns the last epoch that was not read, if the period needs it, and otherwise 0.

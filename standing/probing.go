@@ -45,10 +45,10 @@ func (c *CoverageClaim) countProbes(a *wire.Accord, reports []*evidence.ProbeRep
 	for i := range c.Links {
 		l := &c.Links[i]
 		var sent, receipted, excused []uint64
-		for _, checker := range a.LatestNames(wire.Checker) {
+		for _, checker := range a.Checkers() {
 			own := ReportedProbes{Checker: checker}
 			for from, sum := range sums {
-				if at := slices.Index(from.terms.LatestNames(wire.Tap), l.Tap); at >= 0 && from.checker == checker {
+				if at := slices.Index(from.terms.Own().Names(wire.Tap), l.Tap); at >= 0 && from.checker == checker {
 					own.Probes += sum[at].sent
 					own.Receipts += sum[at].receipted
 					own.Excused += sum[at].excused
@@ -139,7 +139,7 @@ func unprobedLinks(a *wire.Accord, reports []*evidence.ProbeReport, firstEpoch u
 			continue
 		}
 		// Checkers do not report in step, so "at the time" includes a few epochs on either side.
-		p := a.TermsAt(r.Epoch).Policy
+		p := a.InForce(r.Epoch).Policy
 		near := 1 + uint64(reportLag/p.Epoch.Duration)
 		current := r == latest[r.Signer] && lastEpoch-r.Epoch <= near
 		for _, f := range r.Failures {
@@ -202,13 +202,13 @@ func ProbesIn(a *wire.Accord, reports []*evidence.ProbeReport, epochs []*evidenc
 	for i, e := range epochs {
 		terms := a.At(e.Epoch)
 		if links[terms] == 0 {
-			links[terms] = float64(len(terms.LatestNames(wire.Tap)))
+			links[terms] = float64(len(terms.Own().Names(wire.Tap)))
 		}
-		sums[i+1] = sums[i] + links[terms]*float64(e.Length)/float64(terms.LatestRules().Policy.Probe.Duration)
+		sums[i+1] = sums[i] + links[terms]*float64(e.Length)/float64(terms.Own().Policy.Probe.Duration)
 	}
 
 	var sent []float64
-	for _, checker := range a.LatestNames(wire.Checker) {
+	for _, checker := range a.Checkers() {
 		var delivered, unreported float64
 		runs := probeRuns(reports, checker)
 		if first > 1 { // The checker may have had a process whose reports are too old to have been read.

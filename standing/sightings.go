@@ -37,7 +37,7 @@ func (p Period) sightings(a *wire.Accord, reports []*evidence.ProbeReport, findi
 	}
 	for _, tap := range inAccordOrder(a, doubted) {
 		proving, overBudget := 0, 0
-		for _, checker := range a.LatestNames(wire.Checker) {
+		for _, checker := range a.Checkers() {
 			own := byChecker[checker]
 			bypassed := slices.ContainsFunc(own, func(r *evidence.ProbeReport) bool { return r.Doubt(tap).Bypassed > 0 })
 			if bypassed {
@@ -78,7 +78,7 @@ func breaksTooOften(a *wire.Accord, own []*evidence.ProbeReport, tap string) boo
 		if breaks == 0 {
 			continue
 		}
-		if i := slices.Index(a.At(r.Epoch).LatestNames(wire.Tap), tap); i >= 0 {
+		if i := slices.Index(a.InForce(r.Epoch).Names(wire.Tap), tap); i >= 0 {
 			breaks = max(0, breaks-float64(r.Links[i].Sent)/probesPerBreak)
 		}
 		if breaks > allowedBreaks {
@@ -100,7 +100,7 @@ func waitingProbes(a *wire.Accord, e CoverageEvidence) []string {
 	}
 	var waiting []string
 	for checker, r := range latestReports(e.Reports) {
-		longest := evidence.MostUnprobed(&a.TermsAt(r.Epoch).Policy)
+		longest := evidence.MostUnprobed(&a.InForce(r.Epoch).Policy)
 		if past {
 			longest = max(age-reportLag, 0)
 		}
@@ -143,7 +143,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 		tap   string
 		epoch int // an index
 	}
-	checkers := a.LatestNames(wire.Checker)
+	checkers := a.Checkers()
 	tooLong := map[place][]time.Duration{} // for each checker, the longest absence that touches the epoch, if it was too long
 	for n, checker := range checkers {
 		note := func(tap string, epoch int, length time.Duration) {
@@ -162,13 +162,13 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 			if now := a.At(e.Epoch); now != terms {
 				before, had := taps, absences
 				if terms != nil &&
-					evidence.MostUnprobed(&now.LatestRules().Policy) < evidence.MostUnprobed(&terms.LatestRules().Policy) {
+					evidence.MostUnprobed(&now.Own().Policy) < evidence.MostUnprobed(&terms.Own().Policy) {
 					before, ahead = nil, 0 // A wait is judged by the terms of its own time.
 				}
 				if terms != nil && addsALink(terms, now) {
 					ahead = 0 // Those probes went to the links of the earlier terms.
 				}
-				terms, taps, absences = now, now.LatestNames(wire.Tap), nil
+				terms, taps, absences = now, now.Own().Names(wire.Tap), nil
 				for _, tap := range taps {
 					if at := slices.Index(before, tap); at >= 0 {
 						absences = append(absences, had[at])
@@ -177,7 +177,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 					}
 				}
 			}
-			made, most := own[source{checker, e.Epoch}], evidence.MostUnprobed(&terms.LatestRules().Policy)
+			made, most := own[source{checker, e.Epoch}], evidence.MostUnprobed(&terms.Own().Policy)
 			var outlasted []bool // for each report, whether its process ran to the epoch's end
 			for _, r := range made {
 				outlasted = append(outlasted, r.Length == 0 || lastEpoch[process{checker, r.Run}] > e.Epoch)
@@ -238,9 +238,9 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, epochs T
 
 // addsALink reports whether the later terms have a link that the earlier ones lack, or have at another address.
 func addsALink(earlier, later *wire.Accord) bool {
-	return slices.ContainsFunc(later.LatestNames(wire.Tap), func(tap string) bool {
-		was, _ := earlier.LastListed(tap)
-		is, _ := later.LastListed(tap)
-		return was.Public != is.Public || !slices.Contains(earlier.LatestNames(wire.Tap), tap)
+	return slices.ContainsFunc(later.Own().Names(wire.Tap), func(tap string) bool {
+		was, _ := earlier.Directory().Node(tap)
+		is, _ := later.Directory().Node(tap)
+		return was.Public != is.Public || !slices.Contains(earlier.Own().Names(wire.Tap), tap)
 	})
 }

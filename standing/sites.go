@@ -236,7 +236,7 @@ func answersAtAllSites(sites []Site, due [][]*evidence.Summary) (c AnswersClaim)
 			c.BadShare = 1
 		}
 		if len(due[i]) > 0 {
-			policies = append(policies, &s.Accord.TermsAt(lastOf(due[i])).Policy)
+			policies = append(policies, &s.Accord.InForce(lastOf(due[i])).Policy)
 		}
 	}
 	if c.State == "" && slices.ContainsFunc(policies, func(p *wire.Policy) bool { return !SameDensity(p, policies[0]) }) {

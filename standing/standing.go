@@ -318,7 +318,7 @@ func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
 		c.Claim = Claim{Holds, "Independent checkers computed a random sample of the answers again, and found no mismatch."}
-		if !a.TermsAt(c.Through).Policy.DeclaresVolume() {
+		if !a.InForce(c.Through).Policy.DeclaresVolume() {
 			c.Because += " Judge by the amounts: the accord declares no volume of traffic, so filler could lower the share."
 		}
 	}
@@ -466,7 +466,7 @@ func countDue(stages []stage) int {
 // Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is. age is as for [Due].
 func Stalled(a *wire.Accord, epochs []*evidence.Summary, age time.Duration) string {
 	why := overdueVerdicts(a, epochs, age)
-	if p := a.TermsAt(lastOf(epochs) + 1).Policy; len(epochs) > 0 && age > p.Epoch.Duration+p.Overdue.Duration {
+	if p := a.InForce(lastOf(epochs) + 1).Policy; len(epochs) > 0 && age > p.Epoch.Duration+p.Overdue.Duration {
 		why = fmt.Sprintf("No epoch has been sealed since %s UTC. %s", epochs[len(epochs)-1].Time.UTC().Format(dateLayout),
 			why)
 	}
@@ -494,6 +494,6 @@ func overdueVerdicts(a *wire.Accord, epochs []*evidence.Summary, age time.Durati
 
 // Overdue reports whether all of an epoch's verdicts should be in, if it was cut so long ago.
 func Overdue(a *wire.Accord, e *evidence.Summary, age time.Duration) bool {
-	p := a.TermsAt(e.Epoch).Policy
+	p := a.InForce(e.Epoch).Policy
 	return age > evidence.RevealWindow(p, int(e.Verdicts().Challenges))+p.Overdue.Duration
 }

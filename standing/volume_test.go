@@ -87,7 +87,7 @@ func TestTheLinksQuotasAddUpAndFollowTheTraffic(t *testing.T) {
 		"requests":   {uneven, wire.ByRequest, [3]float64{1e5/6 + 45e3, 1e5/6 + 5e3, 1e5 / 6}},
 		"bytes":      {uneven, wire.ByByte, [3]float64{1e8 / 6, 1e8/6 + 5e7, 1e8 / 6}},
 	} {
-		for i, tap := range a.LatestNames(wire.Tap) {
+		for i, tap := range a.Own().Names(wire.Tap) {
 			if got := a.LinkQuota(a.VolumePolicy(c.by, c.last), tap, c.by, c.last); math.Abs(got-c.want[i]) > 0.01 {
 				t.Errorf("%s: %s may add %v, want %v", name, tap, got, c.want[i])
 			}

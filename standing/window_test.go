@@ -52,7 +52,7 @@ func TestAFullTapMayBeLostOnceAnHour(t *testing.T) {
 	const fullTap = 4<<30 + (32768+512)*(32<<10+255)
 	for _, epoch := range []time.Duration{30 * time.Second, 5 * time.Minute, time.Hour} {
 		a := deployed(t, epoch)
-		policy := a.TermsAt(1).Policy
+		policy := a.InForce(1).Policy
 		hour, budget := int(time.Hour/epoch), policy.UnansweredBudget
 		usual := budget / uint64(max(1, policy.BudgetWindow.Duration/epoch)) // for each epoch
 		for name, c := range map[string]struct {

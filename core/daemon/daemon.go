@@ -138,7 +138,7 @@ func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, r
 // sync, and are too few to hold up a frame. A wrong clock costs only that sharing.
 func phaseOf(self *node.Self) time.Duration {
 	const group, apart = 16, 95 * time.Millisecond
-	if i := slices.Index(self.Accord().LatestNames(wire.Tap), self.Name); i >= 0 {
+	if i := slices.Index(self.Accord().Directory().StayingNames(wire.Tap), self.Name); i >= 0 {
 		return time.Duration(i/group) * apart
 	}
 	return rand.N(time.Minute)

@@ -19,7 +19,7 @@ var ErrMoved = errors.New("an amendment has moved this node to another host")
 // saved. forwarded says that it was told where to listen.
 func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(host string) (bool, error)) error {
 	hostIn := func(terms *wire.Accord) string {
-		n, _ := terms.LastListed(name)
+		n, _ := terms.Directory().Node(name)
 		if console, err := url.Parse(n.Public); n.Role == wire.Office && err == nil {
 			return console.Hostname()
 		}
@@ -33,7 +33,7 @@ func checkHost(given, a *wire.Accord, name string, forwarded bool, isLocal func(
 			left = append(left, old)
 		}
 	}
-	if n, _ := a.LastListed(name); n.Role == wire.Office {
+	if n, _ := a.Directory().Node(name); n.Role == wire.Office {
 		// A console that served only its own machine is often put behind a proxy next, and every host has a loopback.
 		left = slices.DeleteFunc(left, func(old string) bool { return !namesOneHost(old) && old != hostIn(given) })
 	}

@@ -13,7 +13,7 @@ import (
 func TestAMovedNodeStartsOnlyOnItsNewHost(t *testing.T) {
 	c := nodetest.New(t, nil)
 	first := c.Accord
-	tap, _ := first.LatestNode("tap-0")
+	tap, _ := first.Own().Node("tap-0")
 	old, _, _ := net.SplitHostPort(tap.Addr)
 	moved := c.Amend(func(t *wire.Terms) {
 		t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == "tap-0" })].Addr = "new:7002"

@@ -252,14 +252,14 @@ func paddedOpening(size int) int {
 // Encrypt encodes the opening as it is posted, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch.
 // The result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
 func (j *JointOpening) Encrypt(a *wire.Accord, epoch uint64) ([]byte, error) {
-	key, err := KEM.NewPublicKey(a.TermsAt(epoch).OpeningKey[:])
+	key, err := KEM.NewPublicKey(a.InForce(epoch).OpeningKey[:])
 	if err != nil {
 		return nil, err
 	}
 	j = j.Posted(a)
 	// Growing the buffer as it filled would copy a large prompt several times.
 	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
-	data, most := canon.Append(room, j.CodePosted), a.LatestRules().Policy.MaxOpening()-sealOverhead
+	data, most := canon.Append(room, j.CodePosted), a.InForce(0).Policy.MaxOpening()-sealOverhead
 	if len(data) > most {
 		return nil, errors.New("the opening has too many prefixes for one blob")
 	}

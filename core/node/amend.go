@@ -33,7 +33,7 @@ const retiredGrace = time.Second
 // refused at once, and their open connections are closed after retiredGrace.
 func (s *Self) SetAccord(a *wire.Accord) {
 	before := s.Node()
-	after, _ := a.LastListed(s.Name)
+	after, _ := a.Directory().Node(s.Name)
 	moved := after.Addr != before.Addr || after.Public != before.Public
 	if after.Key != before.Key || moved && before.Role != wire.Replayer { // A replayer only dials that address.
 		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))

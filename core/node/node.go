@@ -67,7 +67,7 @@ func New(a *wire.Accord, name string, secrets config.Secrets, dir string, log *s
 
 // NewOn is like [New], for a node that runs on the given machine.
 func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir string, log *slog.Logger) (*Self, error) {
-	if n, ok := a.LastListed(name); !ok {
+	if n, ok := a.Directory().Node(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
@@ -98,14 +98,14 @@ func (s *Self) Accord() *wire.Accord { return s.accord.Load() }
 func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 
 // Policy returns the policy that is in force in the open epoch, as far as [Self.Epoch] knows that.
-func (s *Self) Policy() *wire.Policy { return &s.Accord().TermsAt(s.Epoch()).Policy }
+func (s *Self) Policy() *wire.Policy { return &s.Accord().InForce(s.Epoch()).Policy }
 
 // SetSealed records the last sealed epoch, from which Epoch is derived.
 func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
 // Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [wire.Replayer].
 func (s *Self) Node() wire.Node {
-	n, _ := s.Accord().LastListed(s.Name)
+	n, _ := s.Accord().Directory().Node(s.Name)
 	if s.Secrets.IsReplayer() {
 		n.Role = wire.Replayer
 	}

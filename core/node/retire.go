@@ -34,13 +34,13 @@ func (s *Self) isCutOff(name string) bool {
 	if keys == nil || len(*keys) == 0 || name == s.Name {
 		return false
 	}
-	n, _ := s.Accord().LastListed(name)
+	n, _ := s.Accord().Directory().Node(name)
 	return slices.Contains(*keys, n.Key)
 }
 
 // Admitted returns the accord's nodes with the given role, followed by the retired ones that this node still admits.
 func (s *Self) Admitted(role wire.Role) []string {
-	return slices.DeleteFunc(s.Accord().NamesSince(role, 0), func(name string) bool { return !s.Admits(name) })
+	return slices.DeleteFunc(s.Accord().Directory().NamesSince(role, 0), func(name string) bool { return !s.Admits(name) })
 }
 
 // Progress returns what [Self.Advance] has recorded, or nil if it has not been called.

@@ -32,7 +32,7 @@ func (c *Client) AccordWith(ctx context.Context, r replicapb.ReplicaClient, amen
 	defer cancel()
 	var asked []wire.Node
 	if !c.Self.Accord().Includes(offered.Version()) {
-		asked = slices.DeleteFunc(slices.Clone(offered.LatestNodes), func(n wire.Node) bool { return n.Role != wire.Replica })
+		asked = slices.DeleteFunc(slices.Clone(offered.Own().Nodes), func(n wire.Node) bool { return n.Role != wire.Replica })
 	}
 	heard := make(chan error, len(asked))
 	for _, replica := range asked {

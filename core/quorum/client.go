@@ -103,7 +103,7 @@ type Client struct {
 func New(self *node.Self) *Client {
 	c := &Client{Self: self, Uploads: semaphore.NewWeighted(MaxUploads)}
 	if !self.Node().Role.Inside() {
-		c.Replicas = self.Accord().LatestNames(wire.Replica)
+		c.Replicas = self.Accord().Replicas()
 	}
 	c.Preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
 	return c
@@ -393,7 +393,7 @@ type epochStream func(context.Context, *replicapb.Epoch, ...grpc.CallOption) (gr
 
 // ReadEpoch makes such a call, and returns the concatenated data.
 func (c *Client) ReadEpoch(ctx context.Context, open epochStream, request *replicapb.Epoch) ([]byte, error) {
-	limit := streamLimit(c.Self.Accord().TermsAt(request.Epoch).Policy)
+	limit := streamLimit(c.Self.Accord().InForce(request.Epoch).Policy)
 	stream, err := open(ctx, request)
 	var all []byte
 	for err == nil {

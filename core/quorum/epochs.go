@@ -105,7 +105,7 @@ func (c *Client) ParseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch
 		return nil, nil, err
 	}
 	// A tap passes the reply on as it is, so padding would use up the vaults' time to reveal.
-	if len(reply.Facts) > len(a.LatestNames(wire.Replica))+2 || proto.Size(reply) > maxSealReply {
+	if len(reply.Facts) > len(a.Replicas())+2 || proto.Size(reply) > maxSealReply {
 		return nil, nil, errors.New("the answer is larger than a seal with its cosignatures and draw")
 	}
 	p, role := new(wire.Published), c.Self.Node().Role

@@ -37,7 +37,7 @@ func TestALargeUploadIsNeitherDoubledNorTimedOutOnASlowLink(t *testing.T) {
 		nodes, uploads := nodetest.New(t, nodetest.Counts{wire.Replica: 4}), new(atomic.Int32)
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+		for _, name := range nodes.Accord.Replicas() {
 			self := nodes.Self(name)
 			srv := self.RPC.Server(rpc.Access{
 				pb.Replica_Submit_FullMethodName: {wire.Tap}, pb.Replica_Status_FullMethodName: {wire.Tap},

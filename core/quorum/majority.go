@@ -164,7 +164,7 @@ func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 // highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
 // A retired tap has a link for as long as two of the listings have it.
 func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
-	for _, tap := range a.NamesSince(wire.Tap, 0) {
+	for _, tap := range a.Directory().NamesSince(wire.Tap, 0) {
 		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
 		for i, listed := range listings {
 			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
@@ -176,7 +176,7 @@ func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
 			}
 		}
 		_, retired := a.Retirement(tap)
-		_, original := a.At(0).LatestNode(tap)
+		_, original := a.InForce(0).Node(tap)
 		if (retired || !original) && declared < min(2, len(listings)) {
 			continue
 		}

@@ -116,7 +116,7 @@ func (m *Memory) Run(ctx context.Context, remind Reminding) {
 	defer reminding.Wait()
 	m.loadBookmarks()
 	reminding.Go(func() { m.keepBookmarks(ctx) })
-	for _, name := range m.self.Accord().LatestNames(wire.Replica) {
+	for _, name := range m.self.Accord().Replicas() {
 		reminding.Go(func() {
 			var nonce uint64
 			for replica, began := New(m.self).Pinned(name), time.Now(); ctx.Err() == nil; began = time.Now() {

@@ -117,7 +117,7 @@ func (s *Stream) adopt(body []byte) error {
 // introduce compares amendments with a gateway or a vault to which a stream could not be opened. If an amendment that
 // one of the two lacks has changed the other's key, they cannot connect until it has been passed on.
 func (e *Endpoint) introduce(ctx context.Context, name string) {
-	if peer, _ := e.config.Accord().LastListed(name); peer.Role.Inside() {
+	if peer, _ := e.config.Accord().Directory().Node(name); peer.Role.Inside() {
 		_, _, _ = e.GossipWith(ctx, peer.Addr, e.takesWordOf(peer)) // The next attempt shows whether it helped.
 	}
 }

@@ -58,7 +58,7 @@ func (e *Endpoint) Dial(name string) *grpc.ClientConn {
 func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 	// The operator's nodes seldom need most of the taps, so they let those connections close while no call is open.
 	var idleTimeout time.Duration
-	if n, _ := e.config.Accord().LastListed(name); n.Role == wire.Tap && e.node().Role.Inside() {
+	if n, _ := e.config.Accord().Directory().Node(name); n.Role == wire.Tap && e.node().Role.Inside() {
 		idleTimeout = deadAfter - pingEvery
 	}
 	use := &usage{mayIdle: idleTimeout > 0}
@@ -84,7 +84,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 
 // dialTCP looks the address up at each attempt, since an amendment may move a node.
 func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
-	n, ok := e.config.Accord().LastListed(name)
+	n, ok := e.config.Accord().Directory().Node(name)
 	if !ok || !e.config.Admits(name) {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	}

@@ -53,7 +53,7 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	if e.gossipWithReplicas(ctx, known) {
 		return true
 	}
-	others := slices.DeleteFunc(slices.Clone(known.LatestNodes), func(n wire.Node) bool {
+	others := slices.DeleteFunc(slices.Clone(known.Directory().StayingNodes()), func(n wire.Node) bool {
 		return n.Addr == "" || n.Role == Upstream(role) || !MayTalk(role, n.Role) || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -79,7 +79,7 @@ func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
 // Each costs a handshake, so asking them all would turn a moment's overload into a lasting one.
 func (e *Endpoint) upstreamIn(a *wire.Accord) []wire.Node {
 	const most = 8
-	nodes := slices.DeleteFunc(slices.Clone(a.LatestNodes), func(n wire.Node) bool {
+	nodes := slices.DeleteFunc(slices.Clone(a.Directory().StayingNodes()), func(n wire.Node) bool {
 		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })

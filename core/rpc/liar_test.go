@@ -58,12 +58,12 @@ func TestALiarNeitherMisleadsNorStrandsANodeThatGossips(t *testing.T) {
 			t.Run(fmt.Sprint(what, "/", replicas), func(t *testing.T) {
 				sim.Test(t, func(t *testing.T) {
 					c := nodetest.New(t, nodetest.Counts{wire.Replica: replicas, wire.Tap: 2})
-					h, honest := &history{c, t, c.Accord}, c.Accord.LatestNames(wire.Replica)[1:]
+					h, honest := &history{c, t, c.Accord}, c.Accord.Replicas()[1:]
 					for _, name := range honest {
 						h.replace(name, true)
 					}
 					lie(h)
-					for _, name := range append(honest, c.Accord.LatestNames(wire.Checker)...) {
+					for _, name := range append(honest, c.Accord.Checkers()...) {
 						h.start(name, h.latest)
 					}
 					stale := h.start("tap-0", h.Accord)

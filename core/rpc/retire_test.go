@@ -48,7 +48,7 @@ func TestARetiredTapIsAdmittedOnlyUntilItsEpochIsSealedOrItsKeyIsReplaced(t *tes
 					t.Fatal(err)
 				}
 			}
-			others := slices.DeleteFunc(slices.Clone(c.Accord.LatestNodes), func(n wire.Node) bool { return n.Name == tap.Name })
+			others := slices.DeleteFunc(slices.Clone(c.Accord.Own().Nodes), func(n wire.Node) bool { return n.Name == tap.Name })
 			amend(others)
 			if open()() {
 				t.Error("a node that does not know the epoch admits a retired key")

@@ -98,7 +98,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 
 // node returns this node's own entry in the accord.
 func (e *Endpoint) node() wire.Node {
-	n, _ := e.config.Accord().LastListed(e.config.Name)
+	n, _ := e.config.Accord().Directory().Node(e.config.Name)
 	if e.config.IsReplayer {
 		n.Role = wire.Replayer
 	}

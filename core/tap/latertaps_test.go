@@ -21,7 +21,7 @@ func TestATapThatStartsLaterTakesNoShareOfTheQuotaUntilThen(t *testing.T) {
 	}
 	alone := size(c.Accord, 1)
 	a := c.Amend(func(terms *wire.Terms) {
-		tap, _ := c.Accord.LatestNode("tap-0")
+		tap, _ := c.Accord.Own().Node("tap-0")
 		tap.Name, tap.Key, tap.Addr, tap.Public = "tap-1", wire.Key{1}, "new:1", "http://new:2"
 		terms.Nodes = append(terms.Nodes, tap)
 	})

@@ -83,7 +83,7 @@ func (all *sightings) vouchFor(a *wire.Accord, changes uint64, now time.Time) bo
 			return false
 		}
 		age := now.Sub(s.at)
-		return age <= changeLag || uint64(age/a.TermsAt(s.sealed+2).Policy.Epoch.Duration) < changes-s.sealed-2 // the whole epochs between
+		return age <= changeLag || uint64(age/a.InForce(s.sealed+2).Policy.Epoch.Duration) < changes-s.sealed-2 // the whole epochs between
 	}
 	return changes == 0 || before(all.latest) || before(all.previous)
 }
@@ -135,7 +135,7 @@ func (t *tap) models() *catalogue {
 // stop sending the tap requests for the others.
 func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *catalogue {
 	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}}
-	c.profiles, c.fields = map[string][]wire.Hash{}, c.terms.LatestRules().Policy.Fields
+	c.profiles, c.fields = map[string][]wire.Hash{}, c.terms.Own().Policy.Fields
 	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations

@@ -26,7 +26,7 @@ func TestModelsChangeOnlyOnTheWordOfASeal(t *testing.T) {
 	}
 	var attestations wire.Attestations
 	for profile := range a.Profiles() {
-		for _, checker := range a.LatestNames(wire.Checker) {
+		for _, checker := range a.Checkers() {
 			attestations = attestations.With(wire.Attestation{Profile: profile, Version: 1, Able: true, Signed: wire.Signed{Signer: checker}})
 		}
 	}

@@ -47,8 +47,8 @@ func (t *tap) sizeQuota() {
 		published, _ := t.relay.Published()
 		open = max(t.self.Epoch(), published+1)
 	}
-	for left := sealCheckInterval + sealCheckTimeout; left > a.TermsAt(open+1).Policy.Epoch.Duration; open++ {
-		left -= a.TermsAt(open + 1).Policy.Epoch.Duration
+	for left := sealCheckInterval + sealCheckTimeout; left > a.InForce(open+1).Policy.Epoch.Duration; open++ {
+		left -= a.InForce(open + 1).Policy.Epoch.Duration
 	}
 	t.quota.set(a, t.self.Name, t.lastSeal.Load(), open)
 }

@@ -126,7 +126,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		if len(t.models().changes) > 0 { // Such a model needs more recent sightings.
 			t.seals.unsealed = nil
 		}
-		policy := t.self.Accord().TermsAt(t.self.Epoch()).Policy
+		policy := t.self.Accord().InForce(t.self.Epoch()).Policy
 		t.seals.patience = 0
 		if _, extended := t.relay.Extended(); extended {
 			t.seals.patience = policy.LongestWait()

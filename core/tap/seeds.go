@@ -26,11 +26,11 @@ func (t *tap) compute(format string) wire.Compute {
 // as the one after the seal, since the open epoch is only one replica's word. So the terms have the highest rate of all those
 // epochs, which gives the least credit.
 func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal, format string) wire.Compute {
-	terms, begun := a.TermsAt(epoch).Policy.Compute, provedBegun(a, seal)
+	terms, begun := a.InForce(epoch).Policy.Compute, provedBegun(a, seal)
 	if terms.Declared() {
 		terms.Rate = a.HighestRate(format, begun, max(epoch, begun)+1)
 	}
-	if proved := a.TermsAt(min(epoch, begun+1)).Policy.Compute.Idle; terms.Idle.Bands > 0 && proved.Bands == 0 {
+	if proved := a.InForce(min(epoch, begun+1)).Policy.Compute.Idle; terms.Idle.Bands > 0 && proved.Bands == 0 {
 		terms.Idle = proved // Readers allow for guesses at bands only from the epoch before theirs.
 	}
 	return terms
@@ -108,7 +108,7 @@ func (s *session) credit(x *exchange, last *link.Piece, received time.Time) uint
 // that if the record does fall in that epoch.
 func (t *tap) withheld(credit uint64, given wire.Compute, format string) uint64 {
 	a := t.self.Accord()
-	own := a.TermsAt(provedBegun(a, t.lastSeal.Load())).Policy.Compute.RateOf(format)
+	own := a.InForce(provedBegun(a, t.lastSeal.Load())).Policy.Compute.RateOf(format)
 	if own == 0 || own >= given.Rate {
 		return 0
 	}

@@ -177,7 +177,7 @@ func (s *session) followGateways(ctx context.Context) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.owners, func(_, gateway string) bool { return !slices.Contains(gateways, gateway) })
 	dialled := s.gateways
-	inForce, _ := a.At(s.self.Epoch()).LatestNode(s.self.Name)
+	inForce, _ := a.InForce(s.self.Epoch()).Node(s.self.Name)
 	for _, gateway := range slices.Concat(dialled, inForce.Gateways) {
 		if !slices.Contains(gateways, gateway) {
 			gateways = append(gateways, gateway)

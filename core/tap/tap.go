@@ -176,7 +176,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		defer t.endPadding(lanes)
 		_, name, _ := strings.Cut(self.Node().Public, "://")
-		if len(self.Accord().LatestNames(wire.Tap)) == 1 && self.Balanced == nil || self.Balanced != nil && !*self.Balanced {
+		if len(self.Accord().Directory().StayingNames(wire.Tap)) == 1 && self.Balanced == nil || self.Balanced != nil && !*self.Balanced {
 			name = ""
 		}
 		return api.Serve(ctx, listener, t, api.Options{
@@ -212,7 +212,7 @@ var errNotBegun = errors.New("the tap has not heard that its link's first epoch 
 func (t *tap) openLanes(ctx context.Context) {
 	client := quorum.New(t.self)
 	for ctx.Err() == nil && !t.superseded() {
-		if _, begun := t.self.Accord().At(t.self.Epoch()).LastListed(t.self.Name); !begun {
+		if _, begun := t.self.Accord().At(t.self.Epoch()).Directory().Node(t.self.Name); !begun {
 			t.noLane.Store(&laneRefusal{errNotBegun, time.Now()})
 			sleep.For(ctx, sleep.Tick)
 			continue
@@ -342,8 +342,8 @@ func (t *tap) gauge(name, help string, read func(*session) int) {
 func (t *tap) whoseLink(host string) (own, another bool) {
 	a := t.self.Accord()
 	isAt := func(n wire.Node) bool { return n.Role == wire.Tap && strings.TrimPrefix(n.Public, "https://") == host }
-	if i := slices.IndexFunc(a.LatestNodes, isAt); i >= 0 {
-		return a.LatestNodes[i].Name == t.self.Name, a.LatestNodes[i].Name != t.self.Name
+	if i := slices.IndexFunc(a.Directory().StayingNodes(), isAt); i >= 0 {
+		return a.Directory().StayingNodes()[i].Name == t.self.Name, a.Directory().StayingNodes()[i].Name != t.self.Name
 	}
 	return false, slices.ContainsFunc(a.Retirements(), func(r wire.Retirement) bool { return isAt(r.Node) })
 }

@@ -286,12 +286,11 @@ func (a *Accord) check(nodesAreChecked bool) error {
 }
 
 // An Accord is a validated set of terms. An amended accord links to the terms that it replaced, so that
-// [Accord.TermsAt] can return the ones in force in any epoch.
+// [Accord.InForce] can return the ones in force in any epoch.
 //
 // An Accord is immutable and safe for concurrent use. [Accord.Amend] returns a new one.
 type Accord struct {
-	Name        string // which no amendment changes
-	LatestNodes []Node // of the latest terms, which may not be in force yet, though a new key or address applies at once
+	Name string // which no amendment changes
 
 	terms     Terms // without Models, unless they are the first
 	id        Hash
@@ -321,7 +320,7 @@ type memo struct {
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.
 func NewAccord(t Terms) (*Accord, error) {
-	a := &Accord{Name: t.Name, LatestNodes: t.Nodes, terms: t, memo: new(memo)}
+	a := &Accord{Name: t.Name, terms: t, memo: new(memo)}
 	for _, m := range t.Models {
 		added := &declared{Model: m}
 		if m.Check() == nil { // Only valid terms can be encoded.
@@ -340,31 +339,15 @@ func NewAccord(t Terms) (*Accord, error) {
 }
 
 func (a *Accord) indexNodes() {
-	a.byName, a.byKey = make(map[string]Node, len(a.LatestNodes)), make(map[Key]Node, len(a.LatestNodes))
+	a.byName, a.byKey = make(map[string]Node, len(a.terms.Nodes)), make(map[Key]Node, len(a.terms.Nodes))
 	a.byRole = map[Role][]string{}
-	for _, n := range a.LatestNodes {
+	for _, n := range a.terms.Nodes {
 		a.byName[n.Name], a.byKey[n.Key], a.byRole[n.Role] = n, n, append(a.byRole[n.Role], n.Name)
 	}
 }
 
-// Rules are the part of some [Terms] that is cheap to copy: the policy, and the keys that belong to no node.
-type Rules struct {
-	Operator, OpeningKey, DrawKey, CheckersDrawKey Key
-
-	Policy Policy
-}
-
-// TermsAt returns the rules that are in force in the given epoch. For its models and nodes, use [Accord.At].
-func (a *Accord) TermsAt(epoch uint64) *Rules { return a.At(epoch).LatestRules() }
-
-// LatestRules is like [Accord.Latest], but need not list the models. Use it in a loop over an accord's versions.
-func (a *Accord) LatestRules() *Rules {
-	t := &a.terms
-	return &Rules{t.Operator, t.OpeningKey, t.DrawKey, t.CheckersDrawKey, t.Policy}
-}
-
 // Latest returns the terms of a's last amendment, which may not be in force for months. To judge or do anything in an
-// epoch, use [Accord.TermsAt]. The caller must not change them.
+// epoch, use [Accord.InForce]. The caller must not change them.
 func (a *Accord) Latest() *Terms {
 	if len(a.terms.Models) == len(a.models.list) {
 		return &a.terms
@@ -399,18 +382,12 @@ func (a *Accord) Limits() Limits {
 // ID returns the accord's identity, which is the hash of its first terms. Amendments do not change it.
 func (a *Accord) ID() Hash { return a.id }
 
-// LatestNode returns the node with the given name in the latest terms, which may not be in force yet.
-func (a *Accord) LatestNode(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
-
 // NodeWithKey returns the node that holds the given key, even if that node is retired.
 func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
-
-// LatestNames returns the names of the nodes with the given role in the latest terms, in their order there.
-func (a *Accord) LatestNames(role Role) []string { return slices.Clone(a.byRole[role]) }
 
 // Majority returns the number of replicas that form a quorum.
 func (a *Accord) Majority() int { return len(a.byRole[Replica])/2 + 1 }
 
 // Overlap returns how many replicas any two majorities share. It is two of four or six, so that one is honest even if
 // another lies. It is one of three or five, which therefore tolerate only crashes.
-func (a *Accord) Overlap() int { return 2*a.Majority() - len(a.LatestNames(Replica)) }
+func (a *Accord) Overlap() int { return 2*a.Majority() - len(a.byRole[Replica]) }

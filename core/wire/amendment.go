@@ -107,7 +107,7 @@ func (a *Accord) amend(m *Amendment) (*Accord, error) {
 		return nil, err
 	}
 	next.id, next.amendment, next.previous = a.id, m, a
-	if &next.LatestNodes[0] == &a.LatestNodes[0] { // The list is unchanged.
+	if &next.terms.Nodes[0] == &a.terms.Nodes[0] { // The list is unchanged.
 		next.byName, next.byKey, next.retirements = a.byName, a.byKey, a.retirements
 	} else {
 		next.retire()
@@ -161,7 +161,7 @@ func (a *Accord) CheckVersion(s *Seal) error {
 // Displaced returns the nodes with the given role that the terms t take out of service, at least for a while: those that t
 // retires, moves or gives a new key.
 func (a *Accord) Displaced(t Terms, role Role) []string {
-	return slices.DeleteFunc(a.LatestNames(role), func(name string) bool {
+	return slices.DeleteFunc(a.Own().Names(role), func(name string) bool {
 		was := a.byName[name]
 		return slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Name == name && n.Key == was.Key && n.Addr == was.Addr })
 	})
@@ -192,7 +192,7 @@ func (a *Accord) withEdits(t Terms, e *edits) (*Accord, error) {
 		return nil, err
 	}
 	for _, role := range []Role{Replica, Checker} {
-		if !slices.Equal(a.LatestNames(role), next.LatestNames(role)) {
+		if !slices.Equal(a.Own().Names(role), next.Own().Names(role)) {
 			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
 		}
 	}
@@ -205,7 +205,7 @@ func (a *Accord) withEdits(t Terms, e *edits) (*Accord, error) {
 	if len(a.Displaced(next.terms, Replica)) > 1 {
 		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it: make an amendment for each")
 	}
-	if err := checkVaultChange(a.LatestNames(Vault), next.LatestNames(Vault)); err != nil {
+	if err := checkVaultChange(a.Own().Names(Vault), next.Own().Names(Vault)); err != nil {
 		return nil, err
 	}
 	return next, nil

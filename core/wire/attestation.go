@@ -39,7 +39,7 @@ func (t *Attestation) Body(c *canon.Coder) {
 // Verify checks that a checker signed the attestation, and that the accord has declared the profile.
 func (t *Attestation) Verify(a *Accord) error {
 	isLink := func(tap string) bool { return ProxiedLink(tap) == t.Profile }
-	if a.Profile(t.Profile) == nil && !slices.ContainsFunc(a.NamesSince(Tap, 0), isLink) {
+	if a.Profile(t.Profile) == nil && !slices.ContainsFunc(a.Directory().NamesSince(Tap, 0), isLink) {
 		return fmt.Errorf("the accord has never declared the profile %s", t.Profile)
 	}
 	if t.Version == 0 || t.Version == 1 && !t.Able {
@@ -100,7 +100,7 @@ func (ts Attestations) Attested(profile Hash) bool { return len(ts[profile]) >= 
 // it. Nor can any request, because attestations depend on the known answers alone.
 func (ts Attestations) CheckProfile(a *Accord, name string, profile Hash) error {
 	var silent, unable []string
-	for _, checker := range a.LatestNames(Checker) {
+	for _, checker := range a.Checkers() {
 		if t := ts.Latest(profile, checker); t.Version == 0 {
 			silent = append(silent, checker)
 		} else if !t.Able {

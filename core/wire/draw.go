@@ -70,7 +70,7 @@ func (d *Draw) output(a *Accord, party string, public Key, proof VRFProof) ([]by
 
 // VerifyCheckers checks the checkers' proof alone.
 func (d *Draw) VerifyCheckers(a *Accord) error {
-	_, err := d.output(a, "the checkers", a.TermsAt(d.Epoch).CheckersDrawKey, d.Checkers)
+	_, err := d.output(a, "the checkers", a.InForce(d.Epoch).CheckersDrawKey, d.Checkers)
 	return err
 }
 
@@ -147,7 +147,7 @@ func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 // Bases returns the [Seal.Bases] of a draw that has been verified.
 func (d *Draw) Bases(a *Accord, s *Seal) []Basis {
 	var seed []byte
-	if a.TermsAt(s.Epoch).Policy.VolumeSamples > 0 && s.Totals().Work > 0 { // The seed is slow to compute.
+	if a.InForce(s.Epoch).Policy.VolumeSamples > 0 && s.Totals().Work > 0 { // The seed is slow to compute.
 		seed, _ = d.Seed(a)
 	}
 	return s.Bases(a, seed)
@@ -159,7 +159,7 @@ func (d *Draw) Bases(a *Accord, s *Seal) []Basis {
 func (s *Seal) Bases(a *Accord, seed []byte) []Basis {
 	bases, total := make([]Basis, s.answerSamples(a)), s.Totals()
 	firstByWork := len(bases) - int(total.WorkSamples(uint32(len(bases))))
-	if p := a.TermsAt(s.Epoch).Policy; p.VolumeSamples > 0 {
+	if p := a.InForce(s.Epoch).Policy; p.VolumeSamples > 0 {
 		firstByWork = max(len(bases)-int(s.forWork(p, seed)), int(p.ForVolume(total)))
 	} else if p.DeclaresVolume() && s.Rules.Since(Format5Rules) {
 		firstByWork = int(s.forTraffic(p))

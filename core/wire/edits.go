@@ -103,7 +103,7 @@ func patch[T, U any](was []U, runs []run[T], convert func(T) U) ([]U, error) {
 
 // editsTo returns the edits that turn a's latest models and nodes into those of t.
 func (a *Accord) editsTo(t *Terms) edits {
-	e, known := edits{base: a.version, nodes: diff(a.LatestNodes, t.Nodes, (*Node).code)}, map[Hash]bool{}
+	e, known := edits{base: a.version, nodes: diff(a.terms.Nodes, t.Nodes, (*Node).code)}, map[Hash]bool{}
 	for digest := range a.Profiles() {
 		known[digest] = true
 	}
@@ -146,12 +146,12 @@ func (a *Accord) edited(t Terms, e *edits) (*Accord, error) {
 		next.added = append(next.added, &declared{Model{m.name, *profiles[m.profile]}, m.profile})
 		return next.added[len(next.added)-1]
 	})
-	nodes, nodesErr := patch(a.LatestNodes, e.nodes, func(n Node) Node { return n })
+	nodes, nodesErr := patch(a.terms.Nodes, e.nodes, func(n Node) Node { return n })
 	if err := errors.Join(modelsErr, nodesErr); err != nil {
 		return nil, err
 	}
 	t.Models, t.Nodes = nil, nodes
-	next.terms, next.LatestNodes = t, nodes
+	next.terms = t
 	if !keepsAll(e.models, len(a.models.list)) {
 		next.models = newCatalogue(models)
 		kept := make([]bool, len(a.models.list))
@@ -167,5 +167,5 @@ func (a *Accord) edited(t Terms, e *edits) (*Accord, error) {
 		}
 	}
 	next.indexNodes()
-	return next, next.check(keepsAll(e.nodes, len(a.LatestNodes)) && t.Operator == a.terms.Operator)
+	return next, next.check(keepsAll(e.nodes, len(a.terms.Nodes)) && t.Operator == a.terms.Operator)
 }

@@ -63,7 +63,7 @@ func (l *Loss) VerifyOffice(successor *Accord) error {
 	signed := func(n Node) bool {
 		return n.Role == Office && ed25519.Verify(n.Key[:], l.message(successor), l.Office[:])
 	}
-	if !slices.ContainsFunc(successor.LatestNodes, signed) {
+	if !slices.ContainsFunc(successor.terms.Nodes, signed) {
 		return errors.New("the office has not signed this loss")
 	}
 	return nil

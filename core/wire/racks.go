@@ -10,13 +10,13 @@ const RackShards = 3
 
 // HasRacks reports whether the latest terms put the vaults in racks.
 func (a *Accord) HasRacks() bool {
-	return slices.ContainsFunc(a.LatestNodes, func(n Node) bool { return n.Rack != "" })
+	return slices.ContainsFunc(a.terms.Nodes, func(n Node) bool { return n.Rack != "" })
 }
 
 // checkRacks refuses racks over which no stripe could be spread.
 func (a *Accord) checkRacks() error {
 	vaults, places, racked := map[string]int{}, 0, a.HasRacks()
-	for _, n := range a.LatestNodes {
+	for _, n := range a.terms.Nodes {
 		switch {
 		case n.Rack != "" && !(n.Role.Inside() && validName.MatchString("r"+n.Rack)):
 			return fmt.Errorf("%s cannot be in the rack %q: only vaults and gateways have one, "+

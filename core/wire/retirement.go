@@ -1,8 +1,6 @@
 package wire
 
-import (
-	"slices"
-)
+import "slices"
 
 // An amendment retires a node by leaving it out of the terms. The node is not cut off at once, as a
 // replaced key is, because it still has work to do: a tap's link must be recorded until the stated epoch, a gateway may be
@@ -41,7 +39,7 @@ func (r Retirement) Admitted(p Progress) bool { return !r.Done(p) || p.Sealed < 
 // A node that the amendment lists again is no longer retired.
 func (a *Accord) retire() {
 	all := slices.Clone(a.previous.retirements)
-	for _, n := range a.previous.LatestNodes {
+	for _, n := range a.previous.terms.Nodes {
 		all = append(all, Retirement{Node: n, From: a.amendment.From})
 	}
 	for _, r := range all {
@@ -64,23 +62,4 @@ func (a *Accord) Retirement(name string) (Retirement, bool) {
 		}
 	}
 	return Retirement{}, false
-}
-
-// LastListed is like [Accord.LatestNode], but also finds a node that is retired.
-func (a *Accord) LastListed(name string) (Node, bool) {
-	if r, ok := a.Retirement(name); ok {
-		return r.Node, true
-	}
-	return a.LatestNode(name)
-}
-
-// NamesSince is like [Accord.LatestNames], but adds the nodes that are retired only from a later epoch than the given one.
-func (a *Accord) NamesSince(role Role, epoch uint64) []string {
-	names := a.LatestNames(role)
-	for _, r := range a.retirements {
-		if r.Role == role && r.From > epoch {
-			names = append(names, r.Name)
-		}
-	}
-	return names
 }

@@ -223,7 +223,7 @@ func (p *Published) Verify(a *Accord) error {
 // VerifyRoot is like Verify, but takes the majority's word that the seal is sound, and so checks no head's signature.
 // It says nothing of what [Seal.Bare] leaves out.
 func (p *Published) VerifyRoot(a *Accord) error {
-	if len(p.Cosignatures) > len(a.LatestNames(Replica)) { // Every summary and proof of the epoch would repeat the padding.
+	if len(p.Cosignatures) > len(a.Replicas()) { // Every summary and proof of the epoch would repeat the padding.
 		return fmt.Errorf("epoch %d has more cosignatures than there are replicas", p.Seal.Epoch)
 	}
 	if err := errors.Join(a.CheckVersion(&p.Seal), p.Seal.Earlier.CheckPrecedes(p.Seal.Epoch)); err != nil {

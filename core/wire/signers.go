@@ -154,7 +154,7 @@ func (a *Accord) SignedWithReplacedKey(s Statement, epoch uint64) bool {
 // another, as connections do. The epoch then matters only for a node that retires.
 func (a *Accord) SignedWithEndedKey(s Statement, epoch uint64) bool {
 	name := s.signed().Signer
-	last, _ := a.LastListed(name)
+	last, _ := a.Directory().Node(name)
 	retirement, retires := a.Retirement(name)
 	return slices.ContainsFunc(a.keysSince(name, AnyEpoch, signings[s.Kind()].By), func(key Key) bool {
 		return (key != last.Key || retires && retirement.From <= epoch) && a.SignedWith(s, key)

@@ -38,7 +38,7 @@ func (s *Seal) SampleCount(a *Accord) int {
 // number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
 // See [Seal.baseSamples] for an epoch that ended early. With [Policy.VolumeSamples], only the traffic counts.
 func (s *Seal) answerSamples(a *Accord) int {
-	p, t := a.TermsAt(s.Epoch).Policy, s.Totals()
+	p, t := a.InForce(s.Epoch).Policy, s.Totals()
 	switch {
 	case !t.HasOutput():
 		return 0
@@ -68,7 +68,7 @@ func (p Policy) ForWork(t Totals) uint64 {
 // or more if it ran long. Unlike traffic, credit cannot be diluted with filler, so its samples need not grow with it: the
 // capacity limits real work, and any credit beyond that is false, and fails if it is drawn.
 func (s *Seal) creditSamples(a *Accord) int {
-	p := a.TermsAt(s.Epoch).Policy
+	p := a.InForce(s.Epoch).Policy
 	if s.Totals().Credit == 0 {
 		return 0
 	}
@@ -153,7 +153,7 @@ func epochAfter(last *Seal) uint64 {
 // Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(p *Policy, tap string, by Basis, last *Seal) float64 {
-	covered, taps := p.Covered(by), a.NamesSince(Tap, epochAfter(last))
+	covered, taps := p.Covered(by), a.Directory().NamesSince(Tap, epochAfter(last))
 	var own, all float64
 	if last != nil {
 		for i := range last.Cut {

@@ -60,7 +60,7 @@ func Serve(ctx context.Context, self *node.Self, client *minio.Client, bucket st
 	if err != nil {
 		return err
 	}
-	b := &buffer{self: self, log: log, packs: newPacks(client, bucket, self.Accord().LatestNames(wire.Vault))}
+	b := &buffer{self: self, log: log, packs: newPacks(client, bucket, self.Accord().Own().Names(wire.Vault))}
 	background.Go(func() { log.commitLoop(ctx) })
 	background.Go(func() { b.drainLoop(ctx) })
 

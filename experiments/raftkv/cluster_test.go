@@ -48,7 +48,7 @@ type host struct {
 
 func newCluster(t testing.TB, n int) *cluster {
 	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{wire.Replica: n})}
-	for _, name := range c.nodes.Accord.LatestNames(wire.Replica) {
+	for _, name := range c.nodes.Accord.Replicas() {
 		h := &host{name: name, drive: disktest.New()}
 		c.restore(h, genesis.encode())
 		c.hosts = append(c.hosts, h)

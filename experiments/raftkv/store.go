@@ -83,7 +83,7 @@ type proposal struct {
 // New returns a store that does nothing until it is opened, registered and run.
 func New(self *node.Self) *Store {
 	s := &Store{
-		self: self, disk: nodedisk.Of(self), names: slices.Sorted(slices.Values(self.Accord().LatestNames(wire.Replica))), runID: rand.Uint64(),
+		self: self, disk: nodedisk.Of(self), names: slices.Sorted(slices.Values(self.Accord().Replicas())), runID: rand.Uint64(),
 		proposals: make(chan *proposal, 256), inbox: make(chan *raftpb.Message, 256),
 	}
 	s.id = s.idOf(self.Name)

@@ -40,7 +40,7 @@ func (r *Recoder) Recode(ctx context.Context, folders []string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var streams []*rpc.Stream
-	for _, name := range r.Self.Accord().LatestNames(wire.Vault) {
+	for _, name := range r.Self.Accord().Own().Names(wire.Vault) {
 		stream, err := r.Self.RPC.Stream(ctx, name, vaultpb.Vault_Write_FullMethodName)
 		if err != nil {
 			return err

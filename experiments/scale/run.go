@@ -205,7 +205,7 @@ func (p *part) startGenerators(ctx context.Context, n int) (generators []*genera
 	if !p.Bare {
 		common = append(common, "--accord", accordFile)
 	}
-	taps := accord.LatestNames(wire.Tap)
+	taps := accord.Own().Names(wire.Tap)
 	for _, name := range taps {
 		_, link := site.SplitName(name)
 		if p.senderOf(link) != p.Host {
@@ -215,7 +215,7 @@ func (p *part) startGenerators(ctx context.Context, n int) (generators []*genera
 		if p.Pace > 0 {
 			count = int(math.Ceil(rate * load.AnswerMean / p.Pace / streamsPerGenerator))
 		}
-		tap, _ := accord.LatestNode(name)
+		tap, _ := accord.Own().Node(name)
 		for i := range count {
 			own := []string{"--links", tap.Public, fmt.Sprint("--rate=", rate/float64(count)),
 				fmt.Sprint("--seed=", n<<24|link<<8|i)}

@@ -47,7 +47,7 @@ func Earliest(a *wire.Accord, t *wire.Terms, sealed uint64) uint64 {
 func EpochAfter(a *wire.Accord, sealed uint64, wait time.Duration) uint64 {
 	epoch := evidence.EarliestEpoch(sealed)
 	for ; wait > 0; epoch++ {
-		wait -= a.TermsAt(epoch).Policy.Epoch.Duration
+		wait -= a.InForce(epoch).Policy.Epoch.Duration
 	}
 	return epoch
 }

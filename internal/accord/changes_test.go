@@ -46,7 +46,7 @@ func TestEachChangeIsDescribedWithWhatItInterrupts(t *testing.T) {
 		{func(*wire.Terms) {}, nil},
 	} {
 		m := &wire.Amendment{From: 7, Terms: *a.Latest()}
-		m.Terms.Models, m.Terms.Nodes = slices.Clone(a.Latest().Models), slices.Clone(a.LatestNodes)
+		m.Terms.Models, m.Terms.Nodes = slices.Clone(a.Latest().Models), slices.Clone(a.Own().Nodes)
 		c.edit(&m.Terms)
 		said := accord.Describe(a, m)
 		if len(said) != min(len(c.want), 1) || slices.ContainsFunc(c.want, func(part string) bool { return !strings.Contains(said[0], part) }) {

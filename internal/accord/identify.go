@@ -54,10 +54,10 @@ func CheckEarlierKey(s config.Secrets, a *wire.Accord, role wire.Role) error {
 		before := terms.Previous()
 		what, had := "", false
 		switch {
-		case role == wire.Office && before.LatestRules().DrawKey != terms.LatestRules().DrawKey:
-			what, had = "draw", publicDrawKey(SecretsAt(s, before).Draw) == before.LatestRules().DrawKey
-		case role == wire.Checker && before.LatestRules().OpeningKey != terms.LatestRules().OpeningKey:
-			what, had = "opening", publicOpeningKey(SecretsAt(s, before).Opening) == before.LatestRules().OpeningKey
+		case role == wire.Office && before.Own().DrawKey != terms.Own().DrawKey:
+			what, had = "draw", publicDrawKey(SecretsAt(s, before).Draw) == before.Own().DrawKey
+		case role == wire.Checker && before.Own().OpeningKey != terms.Own().OpeningKey:
+			what, had = "opening", publicOpeningKey(SecretsAt(s, before).Opening) == before.Own().OpeningKey
 		default:
 			continue
 		}

@@ -55,9 +55,9 @@ const OperatorName = "operator"
 
 // CheckDrawKeyLeaves returns an error if the terms t retire an office, and keep the draw key that is in its key file.
 func CheckDrawKeyLeaves(a *wire.Accord, t *wire.Terms) error {
-	for _, name := range a.LatestNames(wire.Office) {
+	for _, name := range a.Own().Names(wire.Office) {
 		stays := slices.ContainsFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
-		if !stays && t.DrawKey == a.LatestRules().DrawKey {
+		if !stays && t.DrawKey == a.Own().DrawKey {
 			return fmt.Errorf(`%s would keep the draw key, which also opens the notes: give the other offices new keys `+
 				`and a new draw_key too, from "tapseal keys new --replacing"; if its key file is destroyed, use --force`, name)
 		}

@@ -69,7 +69,7 @@ func ChangeRetentionKeys(dir string, a *wire.Accord, nodes []string, step func(*
 		if err != nil {
 			return fmt.Errorf("a rotation needs the key files of the operator and of all its nodes: %w", err)
 		}
-		if n, isNode := a.LastListed(name); isNode && n.Key != s.Public() {
+		if n, isNode := a.Directory().Node(name); isNode && n.Key != s.Public() {
 			return fmt.Errorf("%s is not the key that the accord now lists for %s: put that node's present key file in its place", path(name), name)
 		}
 		if next := new(Public); config.Read(nextFile(dir, name), next) == nil && next.Key != s.Public() {

@@ -127,7 +127,7 @@ func TestAPartyMayHaveAnyNameThatIsOnlyText(t *testing.T) {
 		} else if err == nil {
 			a, text := fileOf(t, decoded)
 			read, err := config.LoadAccord(saved.File(t, text))
-			if err != nil || read.ID() != a.ID() || read.LatestNodes[4].Party != name {
+			if err != nil || read.ID() != a.ID() || read.Own().Nodes[4].Party != name {
 				t.Errorf("%q was changed: %v", name, err)
 			}
 		}

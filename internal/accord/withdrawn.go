@@ -23,8 +23,8 @@ func NoteWithdrawn(keys, tap string, key wire.Key) error {
 
 // WithdrawnTaps returns the taps to which the accord gives a key that [NoteWithdrawn] has noted.
 func WithdrawnTaps(keys string, a *wire.Accord) (taps []string, _ error) {
-	for _, name := range a.LatestNames(wire.Tap) {
-		tap, _ := a.LatestNode(name)
+	for _, name := range a.Own().Names(wire.Tap) {
+		tap, _ := a.Own().Node(name)
 		var noted Public
 		if err := config.Read(withdrawnFile(keys, name, tap.Key), &noted); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

@@ -222,7 +222,7 @@ func (t *tapCertificates) couldConvict(ctx context.Context, tap, link string, ke
 func (t *tapCertificates) blame(link string, key wire.Hash) evidence.ProbeOutcome {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	taps := t.self.Accord().NamesSince(wire.Tap, t.self.Epoch())
+	taps := t.self.Accord().Directory().NamesSince(wire.Tap, t.self.Epoch())
 	isATaps := func(s servedKey) bool { return s.key == key && slices.Contains(taps, s.tap) }
 	if slices.ContainsFunc(t.served, isATaps) || standing.OnLoopback(link) {
 		return evidence.ProbeBypass

@@ -169,11 +169,11 @@ func (c *checker) checkOpeningKey() error {
 	}
 	var checked wire.Key
 	for terms := range c.self.Accord().Since(c.self.Epoch()) {
-		if terms.LatestRules().OpeningKey == checked {
+		if terms.Own().OpeningKey == checked {
 			continue
 		}
-		checked = terms.LatestRules().OpeningKey
-		if !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(terms.LatestRules().OpeningKey, terms.LatestRules().CheckersDrawKey)) {
+		checked = terms.Own().OpeningKey
+		if !accord.HoldsOpeningKeys(c.self.Secrets, accord.AskOpeningKeys(terms.Own().OpeningKey, terms.Own().CheckersDrawKey)) {
 			return fmt.Errorf(`%s lacks an earlier opening key that still applies; add it with "tapseal keys keep" or "tapseal keys accept", and restart it`, c.self.Name)
 		}
 	}

@@ -38,7 +38,7 @@ func (c *checker) fail(f *failures, id blobID) (giveUp bool) {
 	}
 	f.since = cmp.Or(f.since, open)
 	began, sealed := c.terms.begin(id, open), open-1
-	longEnough := evidence.Between(a, f.since, sealed) > evidence.GiveUpAfter(a.TermsAt(sealed).Policy)/ownShare
+	longEnough := evidence.Between(a, f.since, sealed) > evidence.GiveUpAfter(a.InForce(sealed).Policy)/ownShare
 	return f.tries >= leastTries && longEnough && evidence.MayGiveUp(a, began, sealed)
 }
 
@@ -52,7 +52,7 @@ func (c *checker) termIsOver(id blobID) bool {
 // tries, failing replays come faster than they can be retried, and waiting would only lengthen the queue.
 func (c *checker) isLongOverdue(f *failures, id blobID) bool {
 	a, sealed := c.self.Accord(), c.self.Epoch()-1
-	term := evidence.GiveUpAfter(a.TermsAt(sealed).Policy)
+	term := evidence.GiveUpAfter(a.InForce(sealed).Policy)
 	return f.since > 0 && f.tries > 1 && c.termIsOver(id) && evidence.Between(a, f.since, sealed)/2 > term
 }
 

@@ -78,7 +78,7 @@ func TestAReplayersKeyIsRefusedEverywhereButAtItsOwnCheckersReplay(t *testing.T)
 		thief, honest := altered.Self("tap-0"), b.Self("tap-0")
 
 		b.pool()
-		for _, n := range b.Accord.LatestNodes[1:] {
+		for _, n := range b.Accord.Own().Nodes[1:] {
 			if n.Addr == "" {
 				continue
 			}

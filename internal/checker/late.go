@@ -8,7 +8,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -25,7 +24,7 @@ const sightingReach = 3
 func (p *prober) earliestStart(ctx context.Context, epoch uint64) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, 2*quorum.PollHold)
 	defer cancel()
-	asked, replicas := time.Now(), p.self.Accord().LatestNames(wire.Replica)
+	asked, replicas := time.Now(), p.self.Accord().Replicas()
 	ages := make([]time.Duration, len(replicas))
 	var asking sync.WaitGroup
 	for i, replica := range replicas {

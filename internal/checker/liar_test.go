@@ -51,7 +51,7 @@ func TestAVoteThatComesBeforeItsCertificateIsSentAgain(t *testing.T) {
 		replica := laggingReplica{certified: time.Now().Add(5 * time.Second), saved: new(atomic.Int64)}
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+		for _, name := range nodes.Accord.Replicas() {
 			self := nodes.Self(name)
 			srv := self.RPC.Server(rpc.Access{
 				pb.Replica_Save_FullMethodName: {wire.Checker}, pb.Replica_Status_FullMethodName: {wire.Checker},
@@ -89,7 +89,7 @@ func TestACheckerLeavesAReplicaThatGivesFalseSizes(t *testing.T) {
 		nodes, blob := nodetest.New(t, nodetest.Counts{wire.Replica: 4}), []byte("opening")
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+		for _, name := range nodes.Accord.Replicas() {
 			self := nodes.Self(name)
 			srv := self.RPC.Server(rpc.Access{pb.Replica_Opening_FullMethodName: {wire.Checker}})
 			pb.RegisterReplicaServer(srv, boastingReplica{blob: blob, lies: name == "replica-0"})
@@ -151,7 +151,7 @@ func TestACheckerGivesNoHalfOfADrawBeforeAMajorityHasCosigned(t *testing.T) {
 		cosignedBy("replica-0", "replica-1", "replica-0")
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+		for _, name := range nodes.Accord.Replicas() {
 			self := nodes.Self(name)
 			srv := self.RPC.Server(rpc.Access{
 				pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Draw_FullMethodName: wire.Roles,
@@ -218,7 +218,7 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	noReceipt, lanes := new(atomic.Pointer[func(*api.Call)]), new(sync.Map)
 	noReceipt.Store(new(func(c *api.Call) { c.Release(&link.Piece{Text: []byte("hello"), Finish: wire.Stop}, nil) }))
 	go api.Serve(t.Context(), listener, scriptedTap{[]*wire.Model{&nodes.Accord.Latest().Models[0]}, noReceipt}, api.Options{})
-	for _, name := range nodes.Accord.LatestNames(wire.Replica)[:3] {
+	for _, name := range nodes.Accord.Replicas()[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
 		if name == "replica-0" {
 			replica.links = lie

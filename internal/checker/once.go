@@ -71,7 +71,7 @@ func (o *ownVotes) sort(ctx context.Context, votes []wire.Fact) (send, wait []wi
 func mayHaveGivenUp(a *wire.Accord, epoch, sealed uint64) bool {
 	since := evidence.Between(a, epoch, sealed)
 	for terms := range a.Since(epoch) {
-		if since >= evidence.GiveUpAfter(terms.LatestRules().Policy) {
+		if since >= evidence.GiveUpAfter(terms.Own().Policy) {
 			return true
 		}
 	}

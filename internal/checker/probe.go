@@ -127,7 +127,7 @@ func (p *prober) run(ctx context.Context) {
 		// Pick links at the fast rate that applies during a gap. Then skip most picks of healthy links,
 		// which leaves those at the policy's rate.
 		a, epoch := p.self.Accord(), p.self.Epoch()
-		mean := float64(a.TermsAt(epoch).Policy.Probe.Duration) / standing.ProbeSpeedup / float64(len(a.NamesSince(wire.Tap, epoch)))
+		mean := float64(a.InForce(epoch).Policy.Probe.Duration) / standing.ProbeSpeedup / float64(len(a.Directory().NamesSince(wire.Tap, epoch)))
 		// An amendment may change the rate, so a long pause is drawn again. That changes nothing for a Poisson process.
 		pause := time.Duration(min(rand.ExpFloat64()*mean, float64(redrawEvery)))
 		sleep.For(ctx, pause)
@@ -184,7 +184,7 @@ func (p *prober) noteAddresses(ctx context.Context, links []quorum.Link, asked t
 		return
 	}
 	for _, link := range links {
-		tap, _ := p.self.Accord().LastListed(link.Tap)
+		tap, _ := p.self.Accord().Directory().Node(link.Tap)
 		p.listed.Store(linkAddress{link.Tap, tap.Public}, asked)
 	}
 }
@@ -194,7 +194,7 @@ type linkAddress struct{ tap, url string }
 
 // beganInTime reports whether a probe's answer is known to have begun while its link still had the URL that it has in a.
 func (p *prober) beganInTime(a *wire.Accord, tap string, x probeResult) bool {
-	was, _ := a.LastListed(tap)
+	was, _ := a.Directory().Node(tap)
 	listed, ok := p.listed.Load(linkAddress{tap, was.Public})
 	return ok && !x.firstBytes.IsZero() && x.firstBytes.Before(listed.(time.Time))
 }
@@ -243,7 +243,7 @@ func (p *prober) probeWith(ctx context.Context, link quorum.Link, form probeForm
 // try sends a probe's request once, after so many tries that failed. It reports whether a customer's library would send it again.
 func (p *prober) try(ctx context.Context, link quorum.Link, template probeTemplate, failed int, counts bool) (again bool) {
 	a, policy := p.self.Accord(), p.self.Policy()
-	tap, ok := a.LastListed(link.Tap)
+	tap, ok := a.Directory().Node(link.Tap)
 	if !ok {
 		return false
 	}
@@ -420,7 +420,7 @@ func (p *prober) isMissingAgain(tap string, sent time.Time, runs map[string]uint
 func (p *prober) runs(ctx context.Context) map[string]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 	defer cancel()
-	replicas := p.self.Accord().LatestNames(wire.Replica)
+	replicas := p.self.Accord().Replicas()
 	replies, runs := make([]*replicapb.Results, len(replicas)), map[string]uint64{}
 	var asking sync.WaitGroup
 	for i, replica := range replicas {
@@ -508,9 +508,9 @@ func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x pro
 // movedSince reports whether any amendment that now has, and old lacks, took a tap's link from the URL that it has in old.
 // A later amendment may have moved it back.
 func movedSince(old, now *wire.Accord, tap string) bool {
-	was, _ := old.LastListed(tap)
+	was, _ := old.Directory().Node(tap)
 	return slices.ContainsFunc(now.Amendments()[old.AmendmentCount():], func(m wire.Amendment) bool {
-		n, _ := now.At(m.From).LastListed(tap)
+		n, _ := now.At(m.From).Directory().Node(tap)
 		return n.Public != was.Public
 	})
 }
@@ -524,7 +524,7 @@ func (p *prober) isRecent(ctx context.Context, t time.Time) bool {
 		return false
 	}
 	a := p.self.Accord()
-	window := a.TermsAt(0).Policy.ReceiptWindow.Duration
+	window := a.InForce(0).Policy.ReceiptWindow.Duration
 	for _, m := range a.Amendments() {
 		window = min(window, m.Terms.Policy.ReceiptWindow.Duration)
 	}

@@ -154,7 +154,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = c.link
 			})
 			w := witness{probes: make(chan evidence.Probe, 64)}
-			for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+			for _, name := range nodes.Accord.Replicas() {
 				replica := nodes.Self(name)
 				srv := replica.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: wire.Roles, pb.Replica_Amendments_FullMethodName: wire.Roles})
 				pb.RegisterReplicaServer(srv, w)

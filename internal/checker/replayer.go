@@ -177,7 +177,7 @@ func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trusted
 	}
 	// The checker attests the profile for as long as it has these slots, so they must not outlast the engine. A job has it checked anyway.
 	for e.one.check != nil &&
-		sleep.For(ctx, min(r.self.Accord().LatestRules().Policy.Overdue.Duration/2, longestUnchecked)) {
+		sleep.For(ctx, min(r.self.Accord().Own().Policy.Overdue.Duration/2, longestUnchecked)) {
 		if e.jobs.Load() == 0 {
 			_ = e.recheck(ctx, &e.one) // a failure ends ctx
 		}

@@ -197,13 +197,13 @@ func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool 
 	}
 	if c.open != nil {
 		c.changed(now) // for its length
-		if evidence.MostUnprobed(&a.TermsAt(epoch).Policy) < evidence.MostUnprobed(&c.open.terms.LatestRules().Policy) {
+		if evidence.MostUnprobed(&a.InForce(epoch).Policy) < evidence.MostUnprobed(&c.open.terms.Own().Policy) {
 			for _, l := range c.links {
 				l.quiet, l.unanswered = 0, nil // A wait is judged by the terms of its own time.
 			}
 		}
 	}
-	taps := a.At(epoch).LatestNames(wire.Tap)
+	taps := a.InForce(epoch).Names(wire.Tap)
 	next := &report{evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(taps))}, a.At(epoch), taps, now, nil}
 	if c.open != nil {
 		c.open.next = next
@@ -246,7 +246,7 @@ func (c *probeCounters) countQuiet(links []quorum.Link, now time.Time) {
 			l.unanswered[form] += step
 		}
 		_, unanswered := l.longestUnanswered()
-		if quiet := max(l.quiet, unanswered); quiet > evidence.MostUnprobed(&c.open.terms.LatestRules().Policy) {
+		if quiet := max(l.quiet, unanswered); quiet > evidence.MostUnprobed(&c.open.terms.Own().Policy) {
 			c.open.doubt(tap, func(d *evidence.LinkDoubt) { d.Quiet = max(d.Quiet, quiet) })
 			tooLong = true
 		}
@@ -286,7 +286,7 @@ func (c *probeCounters) doubtBetween(first, last *report, tap string) {
 	for r := first; r.Epoch+1 < last.Epoch; {
 		if epoch := r.Epoch + 1; r.next.Epoch > epoch {
 			terms := last.terms.At(epoch)
-			skipped := &report{terms: terms, taps: terms.LatestNames(wire.Tap), began: r.next.began, next: r.next}
+			skipped := &report{terms: terms, taps: terms.Own().Names(wire.Tap), began: r.next.began, next: r.next}
 			skipped.Epoch, skipped.Run, skipped.Links = epoch, c.run, make([]evidence.LinkProbes, len(skipped.taps))
 			r.next = skipped
 		}

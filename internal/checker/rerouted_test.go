@@ -59,7 +59,7 @@ func (r registry) Releases(_ context.Context, q *pb.ReleasesRequest) (*pb.Releas
 func (b bench) amend(a *wire.Accord, edits ...func([]wire.Node) []wire.Node) *wire.Accord {
 	for _, edit := range edits {
 		terms := *a.Latest()
-		terms.Nodes = edit(slices.Clone(a.LatestNodes))
+		terms.Nodes = edit(slices.Clone(a.Own().Nodes))
 		a = b.amendTo(a, terms)
 	}
 	return a
@@ -142,7 +142,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 				latest = b.amendTo(latest, terms)
 			}
 			r := registry{witness{probes: make(chan evidence.Probe, 16)}, latest.Amendments(), c.state, new(atomic.Bool), c.noExhibit}
-			for _, name := range b.Accord.LatestNames(wire.Replica) {
+			for _, name := range b.Accord.Replicas() {
 				replica, own := b.Self(name), r
 				if name == "replica-0" {
 					own.amendments = nil // It hides them.

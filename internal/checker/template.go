@@ -112,7 +112,7 @@ func pickTemplate(templates []probeTemplate, form probeForm, a *wire.Accord, mod
 	sent, model := form.nearest(a, models)
 	m, _ := a.Model(model)
 	text, tokens := randomWords(16+rand.N(16)), 1+rand.N(min(probeTokens, a.Limits().MaxTokens))
-	if m != nil && affordsFullProbes(&a.LatestRules().Policy) && rand.N(2) == 0 {
+	if m != nil && affordsFullProbes(&a.Own().Policy) && rand.N(2) == 0 {
 		text = "In one word, what is this about? " + randomWords(min(16<<rand.N(8), 1+int(m.Context/32)))
 		tokens = fullLimits[rand.N(len(fullLimits))]
 		if sent.api == messagesAPI {

@@ -142,9 +142,9 @@ func checkNodes(before, nodes []wire.Node) error {
 // that could change the evidence alone.
 func checkDeployable(a *wire.Accord) error {
 	if a.Overlap() < 2 {
-		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.LatestNames(wire.Replica)))
+		return fmt.Errorf("with %d replicas, two majorities may share only one, so a single liar could change the evidence: list four or six", len(a.Replicas()))
 	}
-	return errors.Join(evidence.CheckTimes(&a.Latest().Policy), checkNodes(nil, a.LatestNodes),
+	return errors.Join(evidence.CheckTimes(&a.Latest().Policy), checkNodes(nil, a.Own().Nodes),
 		engine.CheckProfilesDiffer(a, a.Latest().Models))
 }
 
@@ -245,11 +245,11 @@ func describe(a *wire.Accord) {
 	}
 	fmt.Print("nodes    ")
 	for _, role := range wire.Roles {
-		fmt.Printf(" %s:%d", role, len(a.LatestNames(role)))
+		fmt.Printf(" %s:%d", role, len(a.Own().Names(role)))
 	}
 	fmt.Println()
 	runs := map[string][]string{}
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Own().Nodes {
 		runs[n.Party] = append(runs[n.Party], n.Name)
 	}
 	for _, party := range slices.Sorted(maps.Keys(runs)) {

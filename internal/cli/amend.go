@@ -322,7 +322,7 @@ func checkNoWeaker(a *wire.Accord, t *wire.Terms) error {
 	case a.Latest().Policy.DeclaresVolume() && !t.Policy.DeclaresVolume():
 		return errors.New("without a volume, filler could dilute the samples: keep volume_requests and volume_bytes")
 	case !isRehearsal(a, a.Latest()):
-		return checkNodes(a.LatestNodes, t.Nodes)
+		return checkNodes(a.Own().Nodes, t.Nodes)
 	}
 	if err := checkNodes(nil, t.Nodes); err != nil {
 		return fmt.Errorf("with a real model, and addresses off loopback, this is no longer a rehearsal: %w", err)
@@ -338,7 +338,7 @@ func timeUntil(a *wire.Accord, sealed, epoch uint64) string {
 		if m := terms.LastAmendment(); m != nil {
 			first = max(first, m.From)
 		}
-		left += float64(epoch-first) * float64(terms.LatestRules().Policy.Epoch.Duration)
+		left += float64(epoch-first) * float64(terms.Own().Policy.Epoch.Duration)
 		epoch = first
 	}
 	if days := left / float64(24*time.Hour); days > 10 {

@@ -86,8 +86,8 @@ func TestOnlyARehearsalsAmendmentMayGiveAPartyTwoCheckers(t *testing.T) {
 			}
 		}).Accord
 		m := &wire.Amendment{Number: 1, From: 1000, Terms: *a.Latest()}
-		m.Terms.Nodes = slices.Clone(a.LatestNodes)
-		m.Terms.Nodes[slices.IndexFunc(a.LatestNodes, func(n wire.Node) bool { return n.Name == "checker-1" })].Party = "Checker 0"
+		m.Terms.Nodes = slices.Clone(a.Own().Nodes)
+		m.Terms.Nodes[slices.IndexFunc(a.Own().Nodes, func(n wire.Node) bool { return n.Name == "checker-1" })].Party = "Checker 0"
 		err := review(a, m, new(quorum.Status))
 		if (err == nil) != rehearsal || err != nil && !strings.Contains(err.Error(), "runs two checkers") {
 			t.Errorf("rehearsal %v: got %v", rehearsal, err)

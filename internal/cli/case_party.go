@@ -57,7 +57,7 @@ func (f partyFlags) party(ctx context.Context, roles ...wire.Role) (_ *party, er
 	}
 	var names []string
 	for _, role := range roles {
-		names = append(names, p.accord.LatestNames(role)...)
+		names = append(names, p.accord.Directory().StayingNames(role)...)
 		if role == operatorRole {
 			names = append(names, accord.OperatorName)
 		}

@@ -111,7 +111,7 @@ func encryptExplanation(a *wire.Accord, id evidence.CaseID, text string) ([]byte
 	case !utf8.ValidString(text):
 		return nil, errors.New("save the explanation as UTF-8")
 	}
-	key, err := link.KEM.NewPublicKey(a.LatestRules().OpeningKey[:])
+	key, err := link.KEM.NewPublicKey(a.Own().OpeningKey[:])
 	if err != nil {
 		return nil, err
 	}

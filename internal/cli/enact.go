@@ -67,9 +67,9 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 			return err
 		}
 		// Only the signature of an office that stays shows that somebody will be able to sign the next amendment.
-		if _, stays := amended.LatestNode(self.Name); !stays {
+		if _, stays := amended.Own().Node(self.Name); !stays {
 			others := slices.DeleteFunc(officesAtHand(site.Dir(c.Dir), amended), func(name string) bool {
-				return !slices.Contains(a.LatestNames(wire.Office), name)
+				return !slices.Contains(a.Own().Names(wire.Office), name)
 			})
 			if c.As != "" || len(others) == 0 {
 				return fmt.Errorf("%s cannot retire itself: enact this with the key of an office that stays", self.Name)
@@ -103,7 +103,7 @@ func (c accordEnactCmd) enact(ctx context.Context, m *wire.Amendment) error {
 		if err := c.submit(ctx, self, m, amended); err != nil {
 			return err
 		}
-		if len(a.LatestNames(wire.Office)) > 1 && self.RPC.LearnAmendments(ctx) && self.Accord().Includes(amended.Version()) {
+		if len(a.Own().Names(wire.Office)) > 1 && self.RPC.LearnAmendments(ctx) && self.Accord().Includes(amended.Version()) {
 			amended = self.Accord() // The ledger's copy may have another office's signature.
 		}
 	}
@@ -123,7 +123,7 @@ func (c accordEnactCmd) checkOpeningKeys(ctx context.Context, self *node.Self, t
 
 // anyCheckerSays reports whether a running checker answers yes, or a checker's key file does. The lab has those at hand.
 func (c accordEnactCmd) anyCheckerSays(ctx context.Context, self *node.Self, question string) bool {
-	return slices.ContainsFunc(self.Accord().LatestNames(wire.Checker), func(name string) bool {
+	return slices.ContainsFunc(self.Accord().Checkers(), func(name string) bool {
 		s, err := config.LoadSecrets(site.Dir(c.Dir).Key(name))
 		return err == nil && accord.AnswerAsChecker(s, question)
 	}) || health.AnyCheckerSays(ctx, self, question)
@@ -169,7 +169,7 @@ func (accordEnactCmd) submit(ctx context.Context, self *node.Self, m *wire.Amend
 	}
 	// The amendment itself may have cost the ledger its majority. The replicas that are left still hand it out.
 	self.RPC.LearnAmendments(ctx)
-	own, _ := amended.LatestNode(self.Name)
+	own, _ := amended.Own().Node(self.Name)
 	ownKeyReplaced := own.Key != self.Secrets.Public()
 	switch {
 	case self.Accord().Includes(amended.Version()):

@@ -34,7 +34,7 @@ func (c epochsCmd) Run(ctx context.Context) error {
 	}
 	reader := c.Reader(self)
 	if c.Replica != "" {
-		if replicas := self.Accord().LatestNames(wire.Replica); !slices.Contains(replicas, c.Replica) {
+		if replicas := self.Accord().Replicas(); !slices.Contains(replicas, c.Replica) {
 			return fmt.Errorf("%q is not one of the replicas %v", c.Replica, replicas)
 		}
 		reader = reader.Pinned(c.Replica)

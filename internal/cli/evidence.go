@@ -290,7 +290,7 @@ func printDraw(a *wire.Accord, bundle *evidence.Bundle) {
 			first, first+len(o.Bases())-1, o.Link, o.Draw.Epoch, o.Signer)
 		first += len(o.Bases())
 	}
-	if hold := uint64(a.TermsAt(seal.Epoch).Policy.Hold); hold > 0 {
+	if hold := uint64(a.InForce(seal.Epoch).Policy.Hold); hold > 0 {
 		fmt.Printf("later     the bundles up to epoch %d may hold follow-ups of this epoch's answers\n", seal.Epoch+hold)
 	}
 }

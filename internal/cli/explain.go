@@ -30,7 +30,7 @@ func (c VaultFlags) vault() (*node.Self, error) {
 	if err != nil {
 		return nil, err
 	}
-	vaults, keys := a.LatestNames(wire.Vault), site.Dir(c.Dir).KeyNames()
+	vaults, keys := a.Directory().StayingNames(wire.Vault), site.Dir(c.Dir).KeyNames()
 	i := slices.IndexFunc(vaults, func(name string) bool { return slices.Contains(keys, name) })
 	if i < 0 {
 		return nil, errors.New("only the operator can read what was drawn: run this inside its site, with the key of a vault in keys/")

@@ -65,7 +65,7 @@ func (f ClientFlags) Self() (*node.Self, error) {
 func stopped(self *node.Self) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	return !slices.ContainsFunc(self.Accord().LatestNodes, func(n wire.Node) bool {
+	return !slices.ContainsFunc(self.Accord().Directory().StayingNodes(), func(n wire.Node) bool {
 		if n.Role != wire.Replica && n.Role != wire.Checker {
 			return false
 		}
@@ -114,7 +114,7 @@ func (f ClientFlags) inPlaceOfRetired(used ...*node.Self) (outside, inside *node
 func (f ClientFlags) selvesUnder(a *wire.Accord) (outside, inside *node.Self, err error) {
 	dir, names := site.Dir(f.Dir), []string{f.As}
 	if f.As == "" {
-		names = append(a.LatestNames(wire.Office), dir.KeyNames()...)
+		names = append(a.Directory().StayingNames(wire.Office), dir.KeyNames()...)
 	}
 	for _, name := range names {
 		var self *node.Self
@@ -140,5 +140,5 @@ func (f ClientFlags) selvesUnder(a *wire.Accord) (outside, inside *node.Self, er
 // officesAtHand returns the accord's offices whose key files are in a folder.
 func officesAtHand(dir site.Dir, a *wire.Accord) []string {
 	held := dir.KeyNames()
-	return slices.DeleteFunc(a.LatestNames(wire.Office), func(name string) bool { return !slices.Contains(held, name) })
+	return slices.DeleteFunc(a.Directory().StayingNames(wire.Office), func(name string) bool { return !slices.Contains(held, name) })
 }

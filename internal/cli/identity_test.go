@@ -17,7 +17,7 @@ import (
 func TestACommandChoosesAgainOnceItsKeyIsRetired(t *testing.T) {
 	c, dir := nodetest.New(t, nodetest.Counts{wire.Gateway: 2}), site.Dir(t.TempDir())
 	err := errors.Join(config.UpdateAccord(dir.Accord(), c.Accord), os.Mkdir(filepath.Dir(dir.Key("")), 0o700))
-	for _, name := range c.Accord.LatestNames(wire.Gateway) {
+	for _, name := range c.Accord.Own().Names(wire.Gateway) {
 		err = errors.Join(err, accord.SaveSecrets(c.Self(name).Secrets, dir.Key(name)))
 	}
 	flags := ClientFlags{Dir: string(dir)}

@@ -70,7 +70,7 @@ func TestAWriteThatIsCutShortSpoilsNoEarlierOutput(t *testing.T) {
 
 func TestASuccessorBringsNoWithdrawnKeyBack(t *testing.T) {
 	a, f := nodetest.New(t, nil).Accord, lossFlags{Dir: t.TempDir()}
-	tap, _ := a.LatestNode("tap-0")
+	tap, _ := a.Own().Node("tap-0")
 	terms := *a.Latest()
 	terms.Nonce = accord.NewSuccessorNonce()
 	keys := keysFolder(f.Dir)

@@ -133,15 +133,15 @@ func lastAccepted(self *node.Self) (epoch uint64, root wire.Hash, err error) {
 // The exception is when so many have lost their keys that the rest are no majority. Those that the successor replaces must then be silent.
 func checkLost(caller context.Context, self *node.Self, successor *wire.Accord) error {
 	a, left := self.Accord(), 0
-	for _, name := range a.LatestNames(wire.Replica) {
+	for _, name := range a.Replicas() {
 		ctx, cancel := context.WithTimeout(caller, 5*time.Second)
 		_, err := ledger.New(self).Pinned(name).Status(ctx)
 		cancel()
 		if errors.Is(err, quorum.ErrHistoryLost) {
 			return nil
 		}
-		was, _ := a.LatestNode(name)
-		if now, _ := successor.LatestNode(name); now.Key == was.Key || answers(caller, self, name) {
+		was, _ := a.Own().Node(name)
+		if now, _ := successor.Own().Node(name); now.Key == was.Key || answers(caller, self, name) {
 			left++
 		}
 	}
@@ -186,8 +186,8 @@ func describeChanges(a, successor *wire.Accord, l *wire.Loss) {
 			fmt.Printf("applies   amendment %d from the start, although it was to wait until epoch %d\n", m.Number, m.From)
 		}
 	}
-	for _, now := range successor.LatestNodes {
-		if was, _ := a.LatestNode(now.Name); was.Key != now.Key || was.Addr != now.Addr {
+	for _, now := range successor.Own().Nodes {
+		if was, _ := a.Own().Node(now.Name); was.Key != now.Key || was.Addr != now.Addr {
 			fmt.Printf("replaces  %s, with the key %x at %s; check both with its party\n", now.Name, now.Key[:], now.Addr)
 		}
 	}
@@ -215,7 +215,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := c.identify(a, cmp.Or(append(officesAtHand(site.Dir(c.Dir), a), a.LatestNames(wire.Office)...)...))
+	self, err := c.identify(a, cmp.Or(append(officesAtHand(site.Dir(c.Dir), a), a.Own().Names(wire.Office)...)...))
 	if err != nil {
 		return err
 	}
@@ -260,7 +260,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 // checkOtherOffices refuses to end the accord at an epoch if an office on another host has a later one.
 func (c lossDeclareCmd) checkOtherOffices(ctx context.Context, self *node.Self, epoch uint64) error {
 	atHand := officesAtHand(site.Dir(c.Dir), self.Accord())
-	for _, n := range self.Accord().LatestNodes {
+	for _, n := range self.Accord().Own().Nodes {
 		if n.Role != wire.Office || slices.Contains(atHand, n.Name) {
 			continue
 		}
@@ -327,7 +327,7 @@ func (c lossResumeCmd) Run() error {
 		return err
 	}
 	// In a wrong folder there would be nothing to set aside, and no lock to show that the nodes are running.
-	isNode := func(name string) bool { _, listed := a.LatestNode(name); return listed }
+	isNode := func(name string) bool { _, listed := a.Own().Node(name); return listed }
 	if _, err := os.Stat(c.data("")); err != nil && slices.ContainsFunc(site.Dir(c.Dir).KeyNames(), isNode) {
 		return fmt.Errorf("%w, so nothing was changed: check --data; if this host's disk is new, make that folder first", err)
 	}

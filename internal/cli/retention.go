@@ -40,7 +40,7 @@ func (f retentionFlags) rotate(ctx context.Context, inTurn func(config.Secrets) 
 	if err != nil {
 		return err
 	}
-	self, err := dir.As(a.LatestNames(wire.Vault)[0])
+	self, err := dir.As(a.Directory().StayingNames(wire.Vault)[0])
 	if err != nil {
 		return err
 	}

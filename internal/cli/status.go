@@ -25,7 +25,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 		outside, inside = o, i
 		lines = health.Survey(ctx, outside, inside)
 	}
-	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().LatestNodes), 0, 0
+	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Directory().StayingNodes()), 0, 0
 	for _, l := range lines {
 		if l.State == health.NotChecked {
 			unchecked++

@@ -33,7 +33,7 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n, _ := a.LastListed(c.Node)
+	n, _ := a.Directory().Node(c.Node)
 	byItself := evidence.WithdrawsItself(n.Role)
 	if !byItself {
 		if err := accord.NoteWithdrawn(keysFolder(c.Dir), w.Node, w.NodeKey); err != nil {
@@ -55,7 +55,7 @@ func (c keysWithdrawCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	switch tap, listed := self.Accord().LatestNode(c.Node); {
+	switch tap, listed := self.Accord().Directory().StayingNode(c.Node); {
 	case listed && tap.Key == w.NodeKey && byItself:
 		fmt.Printf("The key is withdrawn. %s counts as down until an amendment gives it another.\n", c.Node)
 	case listed && tap.Key == w.NodeKey:
@@ -96,7 +96,7 @@ func (c keysWithdrawCmd) withdrawal(a *wire.Accord) (*evidence.Withdrawal, error
 		keys = []wire.Key{c.Key}
 	}
 	signer, file := evidence.Operator, accord.OperatorName
-	if n, _ := a.LastListed(c.Node); evidence.WithdrawsItself(n.Role) {
+	if n, _ := a.Directory().Node(c.Node); evidence.WithdrawsItself(n.Role) {
 		signer, file = c.Node, c.Node
 	}
 	if c.Signature != (wire.Signature{}) {

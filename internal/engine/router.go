@@ -88,7 +88,7 @@ func (r *Router) follow(ctx context.Context) (starts []<-chan struct{}) {
 	}
 	// A tap goes by the last seal that it has verified, and stops if that is older than Overdue. An exchange that has
 	// begun by then may have to be resumed until MaxAge later.
-	policy := a.TermsAt(epoch).Policy
+	policy := a.InForce(epoch).Policy
 	lag := 3 + uint64((policy.Overdue.Duration+a.Limits().MaxAge.Duration)/policy.Epoch.Duration)
 	next := &routes{a, epoch, servers, map[wire.Hash][]*Pool{}, map[wire.Hash]*meter{}, nil}
 	named := r.config.Servers.byName(*servers)

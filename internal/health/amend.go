@@ -53,7 +53,7 @@ func CheckVaultsToAdd(ctx context.Context, self *node.Self, a *wire.Accord, t wi
 	if err != nil {
 		return err
 	}
-	was, is := a.LatestNames(wire.Vault), next.LatestNames(wire.Vault)
+	was, is := a.Own().Names(wire.Vault), next.Own().Names(wire.Vault)
 	running, before := was, shard.RingsOf(a)
 	after := before.Next(is, shard.RacksOf(next))
 	if after == before {
@@ -102,7 +102,7 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 	}
 	// Readiness can be some seconds old, and may rest on the very replica that is to go. So each also tries without that one.
 	// A busy replica gets several tries.
-	others := slices.DeleteFunc(a.LatestNames(wire.Replica), func(name string) bool { return name == displaced[0] })
+	others := slices.DeleteFunc(a.Replicas(), func(name string) bool { return name == displaced[0] })
 	var ready, working []string
 	lacking := func(passed []string) []string {
 		return slices.DeleteFunc(slices.Clone(others), func(name string) bool { return slices.Contains(passed, name) })
@@ -129,7 +129,7 @@ func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) er
 // CheckSealsGoOn returns an error if the terms t stop a replica together with most of the office and the checkers. While
 // a replica is absent, a seal needs two of those.
 func CheckSealsGoOn(a *wire.Accord, t wire.Terms) error {
-	left := func(role wire.Role) int { return len(a.LatestNames(role)) - len(a.Displaced(t, role)) }
+	left := func(role wire.Role) int { return len(a.Own().Names(role)) - len(a.Displaced(t, role)) }
 	if len(a.Displaced(t, wire.Replica)) == 0 || min(left(wire.Office), 1)+left(wire.Checker) >= 2 {
 		return nil
 	}

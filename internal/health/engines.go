@@ -21,7 +21,7 @@ const slowAdvice = "look at that server's machine and log, or take it out of the
 func surveyEngines(ctx context.Context, inside *node.Self) (lines []Line) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerTimeout)
 	defer cancel()
-	gateways := inside.Accord().LatestNames(wire.Gateway)
+	gateways := inside.Accord().Directory().StayingNames(wire.Gateway)
 	slow := make([][]*fleetpb.SlowServer, len(gateways))
 	parallel.Each(gateways, func(i int, name string) {
 		reply, _ := fleetpb.NewFleetClient(inside.RPC.Dial(name)).Slow(ctx, new(fleetpb.Question))

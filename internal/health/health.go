@@ -127,7 +127,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", quorum.KeyReplacedAdvice}}
 	}
 	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
-	nodes, reached := slices.Clone(self.Accord().LatestNodes), progress.Status.Progress()
+	nodes, reached := slices.Clone(self.Accord().Directory().StayingNodes()), progress.Status.Progress()
 	for _, r := range self.Accord().Retirements() {
 		if err == nil && r.Role != wire.Vault && r.Role != wire.Office && !r.Done(reached) {
 			nodes = append(nodes, r.Node)
@@ -274,9 +274,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.
 func lastNewKey(a *wire.Accord, name string) int {
-	now, _ := a.LatestNode(name)
+	now, _ := a.Directory().StayingNode(name)
 	for i, m := range slices.Backward(a.Amendments()) {
-		if before, existed := a.At(m.From - 1).LatestNode(name); existed && before.Key != now.Key {
+		if before, existed := a.InForce(m.From - 1).Node(name); existed && before.Key != now.Key {
 			return i + 1
 		}
 	}
@@ -371,7 +371,7 @@ func checkOffice(ctx context.Context, self *node.Self, n wire.Node) State {
 
 // WitnessInConflict reports whether any office's console answers, and says that a witness has seen another history.
 func WitnessInConflict(ctx context.Context, self *node.Self) bool {
-	return slices.ContainsFunc(self.Accord().LatestNodes, func(n wire.Node) bool {
+	return slices.ContainsFunc(self.Accord().Directory().StayingNodes(), func(n wire.Node) bool {
 		return n.Role == wire.Office && consoleSays(ctx, self, n, epochlog.ConflictHeader)
 	})
 }
@@ -494,7 +494,7 @@ func (p progress) judge(n wire.Node) (State, string) {
 
 // verdictsOverdue reports whether an epoch has taken votes for longer than late verdicts and one absent checker can explain.
 func (p progress) verdictsOverdue(a *wire.Accord) bool {
-	policy := a.TermsAt(p.Frozen + 1).Policy
+	policy := a.InForce(p.Frozen + 1).Policy
 	return p.Settled > p.Frozen+1+uint64((policy.Overdue.Duration+policy.Grace.Duration)/policy.Epoch.Duration)
 }
 

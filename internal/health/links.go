@@ -17,7 +17,7 @@ const unreachedAdvice = "let the taps through its host's firewall; stop none of 
 func markUnreached(ctx context.Context, inside *node.Self, nodes []wire.Node, lines []Line) {
 	ready := map[string]bool{}
 	for i, n := range nodes {
-		_, listed := inside.Accord().LatestNode(n.Name)
+		_, listed := inside.Accord().Directory().StayingNode(n.Name)
 		ready[n.Name] = listed && lines[i].State == OK
 	}
 	parallel.Each(nodes, func(i int, gateway wire.Node) {

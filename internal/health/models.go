@@ -64,8 +64,8 @@ func surveyModel(ctx context.Context, inside *node.Self, profile wire.Hash, from
 	}
 	attested, unattested := poll(ctx, inside, wire.Tap, fmt.Sprintf(wire.ServableQuestion, from, profile))
 	having, lacking := poll(ctx, inside, wire.Gateway, inference.AskEngine(profile))
-	unserved := slices.DeleteFunc(a.LatestNames(wire.Tap), func(tap string) bool {
-		n, _ := a.LatestNode(tap)
+	unserved := slices.DeleteFunc(a.Directory().StayingNames(wire.Tap), func(tap string) bool {
+		n, _ := a.Directory().StayingNode(tap)
 		return mayServe(n.Gateways, having, lacking, pending)
 	})
 	switch {
@@ -118,7 +118,7 @@ func poll(ctx context.Context, self *node.Self, role wire.Role, question string)
 func pollWithin(ctx context.Context, limit time.Duration, self *node.Self, role wire.Role, question string) (yes, no []string) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	names := self.Accord().LatestNames(role)
+	names := self.Accord().Directory().StayingNames(role)
 	answers := make([]State, len(names))
 	parallel.Each(names, func(i int, name string) { answers[i] = ask(ctx, self, wire.Node{Name: name}, question) })
 	for i, answer := range answers {
@@ -139,7 +139,7 @@ func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
 		before, from := terms.Previous(), terms.LastAmendment().From
 		shortest = min(shortest, terms.LastAmendment().Terms.Policy.Epoch.Duration)
 		// A tap sees the change a little late, and takes a little time to end an answer that is too old.
-		p := &before.LatestRules().Policy
+		p := &before.Own().Policy
 		last := from + 1 + uint64((max(p.MaxAge.Duration, terms.Limits().MaxAge.Duration)+wire.CancelTime+p.Silence.Duration)/shortest)
 		if s.Sealed+1 < from || a.Unheld(s.Frozen) >= last {
 			continue
@@ -149,7 +149,7 @@ func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
 			if kept[profile] == nil {
 				detail := fmt.Sprintf("checkers still need its engines: "+
 					"answers that began before epoch %d can be drawn until epoch %d",
-					from, last+uint64(a.TermsAt(last).Policy.Hold))
+					from, last+uint64(a.InForce(last).Policy.Hold))
 				lines = append(lines, Line{Name: "old-profile " + profileName(before, m.Name, profile), State: OK, Detail: detail})
 			}
 		}

@@ -36,8 +36,8 @@ func OfficeHasEpoch(ctx context.Context, self *node.Self, office wire.Node, epoc
 	}
 	a, signers := self.Accord(), map[string]bool{}
 	for terms := range a.Since(epoch) {
-		for _, name := range terms.LatestNames(wire.Replica) {
-			if replica, _ := terms.LatestNode(name); hasSigned(replica, checkpoint) {
+		for _, name := range terms.Replicas() {
+			if replica, _ := terms.Own().Node(name); hasSigned(replica, checkpoint) {
 				signers[name] = true
 			}
 		}

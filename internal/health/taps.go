@@ -73,7 +73,7 @@ func stoppedByLedger(lines []Line) *Line {
 func partiesOf(a *wire.Accord, names []string) string {
 	var parties []string
 	for _, name := range names {
-		n, _ := a.LastListed(name)
+		n, _ := a.Directory().Node(name)
 		parties = append(parties, typed.Printable(cmp.Or(n.Party, "the party of "+name)))
 	}
 	slices.Sort(parties)

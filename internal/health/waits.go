@@ -28,7 +28,7 @@ const awaitedAdvice = "start each, on an empty folder if its disk is lost; an of
 
 // awaitedBy returns the nodes from which a replica must still hear, after a cold start.
 func awaitedBy(ctx context.Context, self *node.Self, replica wire.Node) (awaited []string) {
-	for _, n := range self.Accord().LatestNodes {
+	for _, n := range self.Accord().Directory().StayingNodes() {
 		if n.Role != wire.Gateway && ask(ctx, self, replica, wire.AwaitsQuestion+n.Name) == OK {
 			awaited = append(awaited, n.Name)
 		}

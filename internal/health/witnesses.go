@@ -12,7 +12,7 @@ import (
 // AskAboutWitnesses reports whether any office says that a witness has seen another history. It also returns the
 // offices that did not answer, since their witnesses may have.
 func AskAboutWitnesses(ctx context.Context, self *node.Self) (conflict bool, unasked []string) {
-	for _, n := range self.Accord().LatestNodes {
+	for _, n := range self.Accord().Directory().StayingNodes() {
 		if n.Role != wire.Office {
 			continue
 		}

@@ -70,7 +70,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 		if f == nil {
 			continue
 		}
-		self := c.Self(c.Accord.LatestNames(wire.Replica)[i])
+		self := c.Self(c.Accord.Replicas()[i])
 		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles, pb.Replica_Unvoted_FullMethodName: wire.Roles, pb.Replica_Opening_FullMethodName: wire.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := self.Machine.Listen(self.Node().Addr)
@@ -158,7 +158,7 @@ func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, nil)
 	client, checks, forged := New(c.Self("office-0")).VerifyingOnce(), 0, errors.New("forged")
-	for _, replica := range c.Accord.LatestNames(wire.Replica) {
+	for _, replica := range c.Accord.Replicas() {
 		for data, want := range map[string]error{"sound": nil, "unsound": forged} {
 			got := client.Pinned(replica).Verify(c.Accord, []byte(data), func(*wire.Accord) error { checks++; return want })
 			if got != want {

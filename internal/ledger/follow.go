@@ -55,7 +55,7 @@ func followChecker(ctx context.Context, self *node.Self) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(self.Current(), stop)()
-	save, replicas := quorum.AmendmentSaver(self), self.Accord().LatestNames(wire.Replica)
+	save, replicas := quorum.AmendmentSaver(self), self.Accord().Replicas()
 	defer save()
 	var answered atomic.Bool
 	var searching sync.WaitGroup
@@ -65,9 +65,9 @@ func followChecker(ctx context.Context, self *node.Self) error {
 			if answered.Load() {
 				continue
 			}
-			replica, _ := self.Accord().LatestNode(replicas[turn%len(replicas)])
+			replica, _ := self.Accord().Directory().StayingNode(replicas[turn%len(replicas)])
 			if hint, _, err := self.RPC.GossipWith(ctx, replica.Addr, true); err == nil {
-				checker, _ := hint.LatestNode(self.Name)
+				checker, _ := hint.Directory().StayingNode(self.Name)
 				self.RPC.GossipWith(ctx, checker.Addr, true)
 			}
 		}
@@ -86,7 +86,7 @@ func offerAmendments(ctx context.Context, self *node.Self) {
 	a := self.Accord()
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role != wire.Replica || n.Name == self.Name || a.AmendmentCount() == 0 {
 			continue
 		}

@@ -33,7 +33,7 @@ func (c *Client) Amend(ctx context.Context, m *wire.Amendment) error {
 	if err != nil {
 		return err
 	}
-	own, _ := amended.LatestNode(c.Self.Name)
+	own, _ := amended.Own().Node(c.Self.Name)
 	keyReplaced := own.Key != c.Self.Secrets.Public()
 	if err := c.Save(ctx, m); err != nil {
 		return err

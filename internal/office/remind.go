@@ -33,7 +33,7 @@ func (o *office) remind(c *quorum.Client, ctx context.Context, r wire.Reminder, 
 // checkInTouch returns an error unless a majority of the replicas has lately taken a reminder.
 func (o *office) checkInTouch() error {
 	a := o.self.Accord()
-	replicas := a.LatestNames(wire.Replica)
+	replicas := a.Replicas()
 	silent := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
 		at, ever := o.reminded.Load(name)
 		return ever && time.Since(at.(time.Time)) <= quorum.StuckAfter

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -26,7 +25,7 @@ func (c *cluster) fileLateReport(past *Past, names ...string) {
 func TestABackupFromBeforeALateReportRestoresItsChapter(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, past := agedCluster(t, 16)
-		names, path := c.Accord.LatestNames(wire.Replica), c.chapterFiles("replica-0", 1)[0]
+		names, path := c.Accord.Replicas(), c.chapterFiles("replica-0", 1)[0]
 		backup := c.file("replica-0", path)
 		c.fileLateReport(past, names...)
 		c.pass(time.Second)
@@ -47,7 +46,7 @@ func TestABackupTakesNoLateReportFromTheOtherReplicas(t *testing.T) {
 		c, past := agedCluster(t, 16)
 		path := c.chapterFiles("replica-0", 1)[0]
 		backup := c.file("replica-0", path)
-		c.fileLateReport(past, c.Accord.LatestNames(wire.Replica)...)
+		c.fileLateReport(past, c.Accord.Replicas()...)
 		c.pass(time.Second)
 		must(t, c.drive("replica-0").Remove(c.chapterFiles("replica-0", 1)[0]))
 		must(t, disk.Replace(c.drive("replica-0"), path, backup))

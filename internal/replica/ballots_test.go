@@ -53,7 +53,7 @@ func (c *cluster) chooseAmong(f *evidence.Certificate, among ...string) *rules.T
 // forgedChoice returns a tally that chooses a proposal. It takes a majority's keys, so no liar could make it.
 func (c *cluster) forgedChoice(f *evidence.Certificate) *rules.Tally {
 	t := &rules.Tally{Step: rules.Locking(1), Certificate: *f}
-	for _, name := range c.Accord.LatestNames(wire.Replica)[:c.Accord.Majority()] {
+	for _, name := range c.Accord.Replicas()[:c.Accord.Majority()] {
 		t.Ballots = append(t.Ballots, c.ballotOf(name, t.Step, f))
 	}
 	return t

@@ -42,7 +42,7 @@ func (b *base) dial(name string) pb.ReplicaClient { return pb.NewReplicaClient(b
 
 // others names the other replicas.
 func (b *base) others() []string {
-	return slices.DeleteFunc(b.self.Accord().LatestNames(wire.Replica), func(name string) bool { return name == b.self.Name })
+	return slices.DeleteFunc(b.self.Accord().Replicas(), func(name string) bool { return name == b.self.Name })
 }
 
 func (b *base) sign(s wire.Statement) {

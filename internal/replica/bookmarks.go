@@ -137,7 +137,7 @@ func (g *guard) checkPledgeHeld(state rules.State) error {
 		return nil
 	}
 	taps := slices.DeleteFunc(recovery.Names(g.view(state).Waits(recovery.Cosign)), func(name string) bool {
-		n, _ := state.Accord.LastListed(name)
+		n, _ := state.Accord.Directory().Node(name)
 		return n.Role != wire.Tap
 	})
 	if len(taps) > 0 {

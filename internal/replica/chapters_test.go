@@ -40,7 +40,7 @@ func agedCluster(t *testing.T, epochs uint64, edits ...func(*Past)) (*cluster, *
 	}
 	c.hooks = past.Hooks
 	var replicas []*node.Self
-	for _, name := range c.Accord.LatestNames(wire.Replica) {
+	for _, name := range c.Accord.Replicas() {
 		replicas = append(replicas, c.Self(name))
 		must(t, Create(replicas[len(replicas)-1]))
 	}
@@ -160,7 +160,7 @@ func TestNoTestimonyOmitsAnEpochOfItsPeriod(t *testing.T) {
 func TestReplacingEveryDiskInTurnLosesNoOldEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, _ := agedCluster(t, 40)
-		for _, name := range c.Accord.LatestNames(wire.Replica) {
+		for _, name := range c.Accord.Replicas() {
 			c.stops[name]()
 			c.Wipe(name)
 			c.start(name)
@@ -182,7 +182,7 @@ func TestReplacingEveryDiskInTurnLosesNoOldEpoch(t *testing.T) {
 func TestRotInOldEpochsIsFoundAndMendedUnasked(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, _ := agedCluster(t, 40)
-		for i, name := range c.Accord.LatestNames(wire.Replica) {
+		for i, name := range c.Accord.Replicas() {
 			for _, file := range c.chapterFiles(name, 1) { // No replica has a sound copy of this chapter.
 				c.drive(name).Flip(file, 8*len(c.file(name, file))*(i+1)/5)
 			}

@@ -56,7 +56,7 @@ func (c *cleaner) cleanDisk(_ context.Context, state rules.State) error {
 
 // noteAttendance runs the receipt window's clock: see rules/attendance.go.
 func (c *cleaner) noteAttendance(state rules.State) {
-	heard := slices.ContainsFunc(state.Accord.LatestNames(wire.Office), func(office string) bool {
+	heard := slices.ContainsFunc(state.Accord.Directory().StayingNames(wire.Office), func(office string) bool {
 		at, ever := c.reminders.remindedAt.Load(office)
 		return ever && time.Since(at.(time.Time)) < 2*quorum.PollHold
 	})

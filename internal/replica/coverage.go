@@ -73,7 +73,7 @@ func (t *timekeeper) keepWatch() task {
 // sights returns what this replica sees of each tap.
 func (t *timekeeper) sights(state rules.State) (map[string]rules.Sight, error) {
 	sights := map[string]rules.Sight{}
-	for _, tap := range state.Accord.NamesSince(wire.Tap, state.LastSealed()) {
+	for _, tap := range state.Accord.Directory().NamesSince(wire.Tap, state.LastSealed()) {
 		s := rules.Sight{Lane: state.LatestLane(tap), Calling: !t.observer.IsAway(tap, t.uptime())}
 		if s.Lane > 0 {
 			head, err := t.lanes.Head(wire.LaneID{Tap: tap, Number: s.Lane})

@@ -21,7 +21,7 @@ func newPublishedCluster(t *testing.T) *cluster {
 	c := uncreated(t, nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
 		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration = time.Second, time.Minute
 	}))
-	for _, name := range c.Accord.LatestNames(wire.Replica) {
+	for _, name := range c.Accord.Replicas() {
 		must(t, Create(c.Self(name)))
 		c.start(name)
 	}
@@ -66,7 +66,7 @@ func TestALiarCannotReplaceAWatchOrAProbeReport(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newPublishedCluster(t)
 		report := func(version uint32, sent uint16) *evidence.ProbeReport {
-			r := &evidence.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]evidence.LinkProbes{{Sent: sent}}, len(c.Accord.LatestNames(wire.Tap)))}
+			r := &evidence.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]evidence.LinkProbes{{Sent: sent}}, len(c.Accord.Own().Names(wire.Tap)))}
 			c.Sign(r, "checker-0")
 			return r
 		}

@@ -60,7 +60,7 @@ func (e *extender) extend() task {
 func (e *extender) extendFor(state rules.State, waits []recovery.Wait) {
 	epoch, awaited := state.LastSealed()+1, recovery.Names(waits)
 	needsInspection := slices.ContainsFunc(waits, func(w recovery.Wait) bool {
-		n, _ := state.Accord.LastListed(w.Node)
+		n, _ := state.Accord.Directory().Node(w.Node)
 		return n.Role != wire.Tap && !n.Role.Inside() && w.Reason != recovery.LacksThePledge // The taps can hold that too.
 	})
 	if change := state.Extend(e.epochAge(state), !needsInspection); len(change.Put) > 0 {

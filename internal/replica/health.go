@@ -88,7 +88,7 @@ func (h *health) answer(question string) bool {
 		return h.worksWithout(other)
 	}
 	if name, ok := strings.CutPrefix(question, ledger.AskWithdrawn); ok {
-		n, _ := h.self.Accord().LatestNode(name)
+		n, _ := h.self.Accord().Directory().StayingNode(name)
 		return h.local().KeyWithdrawn(n)
 	}
 	switch question {
@@ -125,7 +125,7 @@ func (h *health) worksWithout(others ...string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ledger.WorksWithin)
 	defer cancel()
 	a, ticked := h.self.Accord(), h.clock.Changed()
-	replicas := a.LatestNames(wire.Replica)
+	replicas := a.Replicas()
 	copied := make(chan bool, len(replicas))
 	for _, name := range replicas {
 		go func() {

@@ -70,7 +70,7 @@ func TestReadErrorsThatPassLoseNoReportOfAnOldEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, past := agedCluster(t, 24)
 		c.stops["replica-3"]()
-		late, holders := past.Report("checker-0", 5, 1), c.Accord.LatestNames(wire.Replica)[:3]
+		late, holders := past.Report("checker-0", 5, 1), c.Accord.Replicas()[:3]
 		must(t, c.client("checker-0").Save(c.ctx, late))
 		for _, name := range holders {
 			c.eventually(name+" has filed it", func() bool { return !c.replicas[name].local().HasSaved(late.Key()) })
@@ -116,7 +116,7 @@ func TestAPowerCutOfAllReplicasWhileTheyFileLosesNothing(t *testing.T) {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				c, first := unfiledCluster(t)
-				names := c.Accord.LatestNames(wire.Replica)
+				names := c.Accord.Replicas()
 				for _, name := range names {
 					r := c.replicas[name]
 					c.drive(name).FailAfter(step, true)
@@ -210,7 +210,7 @@ func TestReplacingEveryDiskLosesNothingBesideALostEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		const lost = 11
 		c, past := agedCluster(t, 32)
-		names, path := c.Accord.LatestNames(wire.Replica), c.chapterFiles("replica-0", lost)[0]
+		names, path := c.Accord.Replicas(), c.chapterFiles("replica-0", lost)[0]
 		backup := c.file("replica-0", path)
 		dating := past.certify(evidence.Slot{Matter: evidence.Time, Epoch: lost}, new(evidence.Timing).Marshal())
 		for _, name := range names {

@@ -53,7 +53,7 @@ func (d *decider) settleCarried(ctx context.Context, state rules.State) error {
 		if err := d.guard.checkReady(); err != nil {
 			return err
 		}
-		found, err := fromEach(state.Accord.NamesSince(wire.Replica, state.LastSealed()+1), func(name string) (held []*evidence.Certificate, _ error) {
+		found, err := fromEach(state.Accord.Directory().NamesSince(wire.Replica, state.LastSealed()+1), func(name string) (held []*evidence.Certificate, _ error) {
 			reply, err := askVoter(ctx, d, name, voter.Close, ballotpb.BallotsClient.Close, closingOf(slot, 0))
 			if proposal := new(evidence.Certificate); wire.Unmarshal(reply.GetProposal(), proposal) == nil {
 				held = append(held, proposal)

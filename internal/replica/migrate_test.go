@@ -54,7 +54,7 @@ func TestASlotThatFormat3LeftUndecidedIsFinished(t *testing.T) {
 func upgradeUndecided(t *testing.T, cosigned int, applied bool) {
 	c := newClusterOfFour(t)
 	slot, rivals := c.contest()
-	names, root := c.Accord.LatestNames(wire.Replica), c.firstRoot()
+	names, root := c.Accord.Replicas(), c.firstRoot()
 	if got := c.cosigners(c.forgedChoice(rivals[0]), names[4-cosigned:]...); len(got) != cosigned {
 		t.Fatalf("%v cosigned", got)
 	}
@@ -105,7 +105,7 @@ func FuzzOldProposals(f *testing.F) {
 func upgradeWithoutProposals(t *testing.T, withFile ...string) (*cluster, evidence.Slot, []*evidence.Certificate) {
 	c := newClusterOfFour(t)
 	slot, rivals := c.contest()
-	names := c.Accord.LatestNames(wire.Replica)
+	names := c.Accord.Replicas()
 	if got := c.cosigners(c.forgedChoice(rivals[0]), names[2:]...); len(got) != 2 {
 		t.Fatalf("%v cosigned", got)
 	}

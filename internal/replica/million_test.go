@@ -150,7 +150,7 @@ func writePast(t *testing.T, dir site.Dir, past *replica.Past) *replica.Past {
 	past.ChapterEpochs, past.Ended = chapter.Epochs, time.Now()
 	past.Cluster = &nodetest.Cluster{Accord: a, Secrets: map[string]config.Secrets{}}
 	var replicas []*node.Self
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Own().Nodes {
 		self, err := dir.As(n.Name)
 		must(cmp.Or(err, os.RemoveAll(dir.Data(n.Name))))
 		defer self.Close()

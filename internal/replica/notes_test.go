@@ -54,7 +54,7 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 		c.stops["replica-1"]()
 		must(t, nodedisk.Of(c.replicas["replica-1"].self).Remove(saved.FileName))
 		c.stops["replica-0"]()
-		for _, name := range c.Accord.LatestNames(wire.Replica) {
+		for _, name := range c.Accord.Replicas() {
 			c.start(name)
 		}
 		c.eventually("the notes to spread", func() bool { return c.notesOnDisk("replica-1") == count && c.notesOnDisk("replica-2") == count })

@@ -25,8 +25,8 @@ const hintEvery = 10 * time.Second
 func (r *reminders) hintOffices(ctx context.Context) {
 	for sleep.For(ctx, hintEvery/2) {
 		a := r.self.Accord()
-		for _, name := range a.LatestNames(wire.Office) {
-			office, _ := a.LatestNode(name)
+		for _, name := range a.Directory().StayingNames(wire.Office) {
+			office, _ := a.Directory().StayingNode(name)
 			at, ever := r.remindedAt.Load(name)
 			if ever && time.Since(at.(time.Time)) < hintEvery || office.Public == "" || !replicaHasMoved(a) {
 				continue
@@ -42,9 +42,9 @@ func (r *reminders) hintOffices(ctx context.Context) {
 
 func replicaHasMoved(a *wire.Accord) bool {
 	for terms := range a.Since(0) {
-		for _, name := range a.LatestNames(wire.Replica) {
-			was, _ := terms.LatestNode(name)
-			if is, _ := a.LatestNode(name); is.Addr != was.Addr {
+		for _, name := range a.Replicas() {
+			was, _ := terms.Own().Node(name)
+			if is, _ := a.Directory().StayingNode(name); is.Addr != was.Addr {
 				return true
 			}
 		}

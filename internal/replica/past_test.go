@@ -54,7 +54,7 @@ func (p *Past) Sign(s wire.Statement, name string) {
 func (p *Past) certify(slot evidence.Slot, value []byte) *evidence.Certificate {
 	f := &evidence.Certificate{Slot: slot, Value: value, Cosigned: true}
 	var signatures []wire.Signed
-	for _, replica := range p.Accord.LatestNames(wire.Replica)[:p.Accord.Majority()] {
+	for _, replica := range p.Accord.Replicas()[:p.Accord.Majority()] {
 		e := f.Endorsement()
 		p.Sign(e, replica)
 		signatures = append(signatures, e.Signed)
@@ -198,7 +198,7 @@ func (p *Past) publish(seal *wire.Seal) *wire.Published {
 		return nil
 	}
 	published := &wire.Published{Seal: *seal}
-	for _, replica := range p.Accord.LatestNames(wire.Replica)[:p.Accord.Majority()] {
+	for _, replica := range p.Accord.Replicas()[:p.Accord.Majority()] {
 		cosignature := seal.Cosignature()
 		p.Sign(cosignature, replica)
 		published.Cosignatures = append(published.Cosignatures, *cosignature)
@@ -208,9 +208,9 @@ func (p *Past) publish(seal *wire.Seal) *wire.Published {
 
 func (p *Past) timesheet(epoch uint64) *evidence.Certificate {
 	sheet := &evidence.Timesheet{Epoch: epoch, Start: p.End(epoch - 1), End: p.End(epoch), Ahead: p.Ahead[epoch]}
-	sheet.Length, sheet.Odometers = p.length(), make([]uint64, len(p.Accord.LatestNames(wire.Replica)))
+	sheet.Length, sheet.Odometers = p.length(), make([]uint64, len(p.Accord.Replicas()))
 	timing := &evidence.Timing{Timesheet: sheet}
-	for _, replica := range p.Accord.LatestNames(wire.Replica) {
+	for _, replica := range p.Accord.Replicas() {
 		w := evidence.Watch{Epoch: epoch, Date: sheet.End, Final: true, Gaps: sheet.Gaps}
 		p.Sign(&w, replica)
 		timing.Watches = append(timing.Watches, w)
@@ -237,7 +237,7 @@ func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle,
 
 	archive := p.state(nil).ProposeArchive(bundle, []wire.Hash{sha256.Sum256(bundle.Pack())})
 	closing = append(closing, p.certify(evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, archive))
-	for _, checker := range p.Accord.LatestNames(wire.Checker) {
+	for _, checker := range p.Accord.Checkers() {
 		closing = append(closing, p.Report(checker, epoch, 0))
 	}
 	return bundle, closing
@@ -246,7 +246,7 @@ func (p *Past) close(t *testing.T, previous, seal *wire.Seal) (*evidence.Bundle,
 // Report returns a checker's report that all its probes of an epoch got receipts.
 func (p *Past) Report(checker string, epoch, run uint64) *evidence.ProbeReport {
 	probes := uint16(p.length()/p.Accord.Latest().Policy.Probe.Duration) + 1
-	links := slices.Repeat([]evidence.LinkProbes{{Sent: probes, Receipted: probes}}, len(p.Accord.LatestNames(wire.Tap)))
+	links := slices.Repeat([]evidence.LinkProbes{{Sent: probes, Receipted: probes}}, len(p.Accord.Own().Names(wire.Tap)))
 	r := &evidence.ProbeReport{Epoch: epoch, Run: run, Links: links}
 	p.Sign(r, checker)
 	return r

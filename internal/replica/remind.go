@@ -121,7 +121,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	s.guard.noteHeard(heard, caller.Name, word)
 	if req.Nonce == notice.nonce {
 		s.reminders.remindedAt.Store(caller.Name, said.at)
-		for _, vault := range s.self.Accord().LatestNames(wire.Vault) {
+		for _, vault := range s.self.Accord().Directory().StayingNames(wire.Vault) {
 			if slices.Contains(req.Tap.GetVaults(), vault) {
 				s.guard.noteHeard(heard, vault, recovery.Word{})
 			}
@@ -136,7 +136,7 @@ func (s *service) Remind(ctx context.Context, req *pb.Reminder) (*pb.Reminded, e
 	reply.Spares = s.listSpares(ctx, req.Spares, notice, last)
 	state, notice := s.local(), s.reminders.notice.Load()
 	unknown := func(vault string) bool { return !state.HasReminded(vault) }
-	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.LatestNames(wire.Vault), unknown)
+	reply.AwaitsVaults = state.DoubtsItsDisk() || slices.ContainsFunc(state.Accord.Directory().StayingNames(wire.Vault), unknown)
 	reply.Milestone, reply.Nonce, reply.InDoubt = notice.milestone, notice.nonce, state.DoubtsItsDisk()
 	last = s.guard.bookmark.Load()
 	if isNews(last) {

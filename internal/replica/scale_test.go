@@ -34,7 +34,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	timed(t, func(t *testing.T) {
 		epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
 		w := rulestest.New(t, taps, func(terms *wire.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
-		for _, tap := range w.Accord.LatestNames(wire.Tap) {
+		for _, tap := range w.Accord.Own().Names(wire.Tap) {
 			w.Lanes[w.Open(tap)].Add(1)
 		}
 		var seals int
@@ -64,7 +64,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 		}
 
 		c := uncreated(t, w.Cluster)
-		for _, name := range c.Accord.LatestNames(wire.Replica) {
+		for _, name := range c.Accord.Replicas() {
 			self := c.Self(name)
 			must(t, Create(self))
 			useGenesis(t, self)
@@ -127,7 +127,7 @@ func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	longtest.Only(t)
 	c := newCluster(t, nodetest.Counts{wire.Tap: 64}, func(p *wire.Policy) { p.Epoch.Duration = time.Second })
-	for _, name := range c.Accord.LatestNames(wire.Tap) {
+	for _, name := range c.Accord.Own().Names(wire.Tap) {
 		tap := c.tap(name)
 		go func() {
 			for ; c.ctx.Err() == nil; sleep.For(c.ctx, 20*time.Millisecond) {

@@ -69,7 +69,7 @@ func (s *sealer) seal(ctx context.Context, state rules.State) error {
 		sleep.For(ctx, rules.TickEvery/10)
 		return nil
 	}
-	if err == nil && len(seal.Reports) < len(state.Accord.LatestNames(wire.Replica)) {
+	if err == nil && len(seal.Reports) < len(state.Accord.Replicas()) {
 		err = s.reminders.confirmCurrent(ctx)
 	}
 	if err != nil {

@@ -58,7 +58,7 @@ func (s *service) divideRoom(state rules.State) (ordinary, beyond uint64) {
 	if policy := state.OpenPolicy(); s.epochAge(state) > rules.ServiceLimit(policy) { // It is extended, and will get more.
 		samples += policy.ForLength(policy.Samples, s.epochAge(state))
 	}
-	return half / max(samples, 1), half / uint64(max(len(state.Accord.At(p.Sealed+1).LatestNames(wire.Tap)), 1))
+	return half / max(samples, 1), half / uint64(max(len(state.Accord.InForce(p.Sealed+1).Names(wire.Tap)), 1))
 }
 
 // holdStandby waits for news to give a tap that offers no draw. It answers all the taps together,

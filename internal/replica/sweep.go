@@ -68,7 +68,7 @@ func (s *sweeper) sweepVoted() task {
 			free, judged, _ := state.SortOpenings(epoch, s.lanes.ListBlobs(epoch))
 			for _, hash := range judged {
 				judgedAt[hash] = cmp.Or(before[hash], time.Now())
-				if time.Since(judgedAt[hash]) > min(thirdVoteWait, state.Accord.TermsAt(epoch).Policy.Grace.Duration) {
+				if time.Since(judgedAt[hash]) > min(thirdVoteWait, state.Accord.InForce(epoch).Policy.Grace.Duration) {
 					s.observer.DroppedOpenings(epoch)
 					free = append(free, hash)
 				}

@@ -51,14 +51,14 @@ func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 func (d Dir) renewFolders(successor *wire.Accord, data, suffix string) error {
 	names := d.KeyNames()
 	for _, name := range names {
-		if _, isNode := successor.LatestNode(name); isNode {
+		if _, isNode := successor.Own().Node(name); isNode {
 			if err := setAside(filepath.Join(data, name), suffix); err != nil {
 				return err
 			}
 		}
 	}
 	for _, name := range names {
-		if n, _ := successor.LatestNode(name); n.Role != wire.Replica {
+		if n, _ := successor.Own().Node(name); n.Role != wire.Replica {
 			continue
 		}
 		secrets, err := config.LoadSecrets(d.Key(name))

@@ -57,7 +57,7 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 		if !kind.Trains() || s[kind] == 0 {
 			continue
 		}
-		perSecond := s[kind] * float64(terms.Accelerators) * float64(terms.Rate) / float64(len(a.LatestNames(wire.Gateway)))
+		perSecond := s[kind] * float64(terms.Accelerators) * float64(terms.Rate) / float64(len(a.Directory().StayingNames(wire.Gateway)))
 		took := func(uint64) {}
 		switch kind {
 		case FakedWork, OldSeeds, DoubleCredit:

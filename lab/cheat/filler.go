@@ -50,14 +50,14 @@ func (s Set) Fill(ctx context.Context, self *node.Self) {
 		requests = a.Latest().Policy.VolumeRequests
 	}
 	body := fmt.Sprintf(`{"model":"nano","stream":true,"seed":1,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Fill."}]}`, fillerTokens+1)
-	pause := max(1, a.Latest().Policy.Epoch.Duration*time.Duration(len(a.LatestNames(wire.Gateway)))/time.Duration(FillerMultiple*requests))
+	pause := max(1, a.Latest().Policy.Epoch.Duration*time.Duration(len(a.Directory().StayingNames(wire.Gateway)))/time.Duration(FillerMultiple*requests))
 	sendToSelf(ctx, self, fillerToken, pause, body)
 }
 
 // sendToSelf sends the operator's own links one request after each pause, until ctx ends. It takes the bodies in turn.
 func sendToSelf(ctx context.Context, self *node.Self, authorization string, pause time.Duration, bodies ...string) {
 	a := self.Accord()
-	taps := a.LatestNames(wire.Tap)
+	taps := a.Directory().StayingNames(wire.Tap)
 	client := &http.Client{Transport: &http.Transport{
 		DialContext:         rpc.DialFunc(self.Machine),
 		MaxIdleConnsPerHost: fillerClients,
@@ -68,7 +68,7 @@ func sendToSelf(ctx context.Context, self *node.Self, authorization string, paus
 	open := make(chan struct{}, fillerClients)
 	for n, began := 0, time.Now(); ctx.Err() == nil; n++ {
 		time.Sleep(time.Until(began.Add(time.Duration(n) * pause)))
-		tap, _ := a.LatestNode(taps[n%len(taps)])
+		tap, _ := a.Directory().StayingNode(taps[n%len(taps)])
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, tap.Public+"/v1/chat/completions", strings.NewReader(bodies[n%len(bodies)]))
 		if err != nil {
 			return

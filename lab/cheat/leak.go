@@ -52,7 +52,7 @@ func (s Set) Leak(ctx context.Context, self *node.Self) {
 	for client := ledger.New(self); sleep.For(ctx, time.Second/2); {
 		status, _ := client.Status(ctx)
 		answered := 0
-		for _, n := range self.Accord().LatestNodes {
+		for _, n := range self.Accord().Directory().StayingNodes() {
 			if n.Role != wire.Replica && n.Role != wire.Tap {
 				continue
 			}

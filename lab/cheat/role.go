@@ -68,7 +68,7 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 // linksOf counts a gateway's links. Each gets room of its own in the stand-in, so that one which surges cannot have
 // another's requests refused.
 func linksOf(gateway *node.Self) (links int) {
-	for _, n := range gateway.Accord().LatestNodes {
+	for _, n := range gateway.Accord().Directory().StayingNodes() {
 		if slices.Contains(n.Gateways, gateway.Name) {
 			links++
 		}
@@ -88,7 +88,7 @@ func (f NodeFlags) hardware(gateway *node.Self) (*hardware.Pool, error) {
 		if !terms.Imitated {
 			return 0
 		}
-		equalPart := float64(terms.Accelerators) / float64(len(a.LatestNames(wire.Gateway)))
+		equalPart := float64(terms.Accelerators) / float64(len(a.Directory().StayingNames(wire.Gateway)))
 		return cmp.Or(f.StandInAccelerators, equalPart) * float64(terms.Rate)
 	}
 	if f.StandInHardware == "" || rate() == 0 {

@@ -67,7 +67,7 @@ func writeShare(d site.Dir, a *wire.Accord, secrets map[string]config.Secrets, s
 			return err
 		}
 		var err error
-		switch n, _ := a.LatestNode(at.Name); {
+		switch n, _ := a.Directory().StayingNode(at.Name); {
 		case n.Role == wire.Replica:
 			err = replica.Genesis(a, secrets[at.Name], d.Data(at.Name))
 		case at.Name == "gateway-0": // the operator's own key is kept on this node's host
@@ -93,7 +93,7 @@ func ListedAs(name string) string {
 // amendment has added, if the folder has their keys. A retired node may have work left, and otherwise exits by itself, so it
 // is left out only if another has taken its address.
 func followAmendments(d site.Dir, a *wire.Accord, placed []site.Assignment) ([]site.Assignment, error) {
-	nodes := slices.Clone(a.LatestNodes)
+	nodes := slices.Clone(a.Directory().StayingNodes())
 	for _, r := range slices.Backward(a.Retirements()) {
 		taken := func(n wire.Node) bool { return cmp.Or(n.Addr, n.Public) == cmp.Or(r.Addr, r.Public) }
 		if !slices.ContainsFunc(nodes, taken) {
@@ -104,7 +104,7 @@ func followAmendments(d site.Dir, a *wire.Accord, placed []site.Assignment) ([]s
 		return !slices.ContainsFunc(nodes, func(n wire.Node) bool { return n.Name == ListedAs(at.Name) })
 	})
 	for _, n := range nodes {
-		_, original := a.At(0).LatestNode(n.Name)
+		_, original := a.InForce(0).Node(n.Name)
 		if _, err := os.Stat(d.Key(n.Name)); original || err != nil {
 			continue
 		}

@@ -114,7 +114,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	if err != nil {
 		return m, err
 	}
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role == wire.Tap {
 			m.Links = append(m.Links, n.Public)
 		} else if n.Role == wire.Office && !opts.Bare {
@@ -138,7 +138,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		role, _ := site.SplitName(at.Name)
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
 		_, n.retired = a.Retirement(n.Name)
-		listed, _ := a.LatestNode(n.Name)
+		listed, _ := a.Directory().StayingNode(n.Name)
 		if listed.Role == wire.Office {
 			n.Console = listed.Public
 		}
@@ -177,7 +177,7 @@ func hardwareFlags(d site.Dir, a *wire.Accord, placed []site.Assignment, role st
 	if wire.Role(role) != wire.Gateway || !a.Latest().Policy.Compute.Imitated {
 		return nil
 	}
-	gateways := a.LatestNames(wire.Gateway)
+	gateways := a.Directory().StayingNames(wire.Gateway)
 	here := slices.DeleteFunc(slices.Clone(placed), func(at site.Assignment) bool { return !slices.Contains(gateways, at.Name) })
 	part := float64(a.Latest().Policy.Compute.Accelerators) * float64(len(here)) / float64(len(gateways))
 	return []string{fmt.Sprint("--stand-in-accelerators=", part), "--stand-in-hardware=" + filepath.Join(string(d), "hardware")}

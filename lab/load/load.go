@@ -84,7 +84,7 @@ type Config struct {
 
 // Links returns the URLs of an accord's taps.
 func Links(a *wire.Accord) (links []string) {
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role == wire.Tap {
 			links = append(links, n.Public)
 		}

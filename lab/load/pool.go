@@ -98,7 +98,7 @@ func (g *generator) tapAt(link string) (string, *bodies.Verifier) {
 		return "", nil
 	}
 	for _, a := range append([]*wire.Accord{g.Accord}, g.Others...) {
-		for _, n := range a.LatestNodes {
+		for _, n := range a.Directory().StayingNodes() {
 			if n.Role == wire.Tap && n.Public == link {
 				return n.Name, bodies.NewVerifier(a)
 			}

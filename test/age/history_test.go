@@ -86,7 +86,7 @@ func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) 
 	access[pb.Replica_Bundle_FullMethodName] = wire.Roles
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	for _, name := range h.Accord.LatestNames(wire.Replica) {
+	for _, name := range h.Accord.Replicas() {
 		self := h.Self(name)
 		server := self.RPC.Server(access)
 		pb.RegisterReplicaServer(server, map[bool]pb.ReplicaServer{false: watcher{h, name},
@@ -124,7 +124,7 @@ func (h *history) seal(epoch uint64) {
 	head := wire.Head{Size: uint64(len(h.records)), Root: wire.Hash(must(tlog.TreeHash(int64(len(h.records)), h.hashes)))}
 	head.Counters.Totals, head.Counters.Begun, head.Counters.Delivered = totals, totals.Exchanges, totals.Bytes
 	seal.Length, seal.UnixMilli, seal.Cut = time.Hour, uint64(h.began.Add(time.Duration(epoch)*time.Hour).UnixMilli()), nil
-	for _, tap := range slices.Sorted(slices.Values(h.Accord.LatestNames(wire.Tap))) {
+	for _, tap := range slices.Sorted(slices.Values(h.Accord.Own().Names(wire.Tap))) {
 		head.Lane = wire.LaneID{Tap: tap, Number: 1}
 		h.Sign(&head, tap)
 		seal.Cut = append(seal.Cut, wire.Entry{Head: head, FromSize: fromSize, From: from})
@@ -132,7 +132,7 @@ func (h *history) seal(epoch uint64) {
 	h.Justify(seal, before)
 	h.Sign(seal, "replica-0")
 	p := &wire.Published{Seal: *seal}
-	for _, replica := range h.Accord.LatestNames(wire.Replica) {
+	for _, replica := range h.Accord.Replicas() {
 		cosignature := seal.Cosignature()
 		h.Sign(cosignature, replica)
 		p.Cosignatures = append(p.Cosignatures, *cosignature)
@@ -157,8 +157,8 @@ func (h *history) timesheet(epoch uint64) []byte {
 
 // reports returns an epoch's probe reports.
 func (h *history) reports(epoch uint64) (facts [][]byte) {
-	links := len(h.Accord.LatestNames(wire.Tap))
-	for _, checker := range h.Accord.LatestNames(wire.Checker) {
+	links := len(h.Accord.Own().Names(wire.Tap))
+	for _, checker := range h.Accord.Checkers() {
 		r := &evidence.ProbeReport{Epoch: epoch, Delivered: uint32(links), Links: slices.Repeat([]evidence.LinkProbes{{Sent: 1, Receipted: 1}}, links)}
 		h.Sign(r, checker)
 		facts = append(facts, wire.Marshal(r))
@@ -185,7 +185,7 @@ func (h *history) bundle(epoch uint64) []byte {
 			ch.Proof.Path = append(ch.Proof.Path, wire.Hash(hash))
 		}
 		h.Sign(ch.Reveal, "tap-0")
-		for _, checker := range h.Accord.LatestNames(wire.Checker) {
+		for _, checker := range h.Accord.Checkers() {
 			vote := evidence.Vote{Epoch: epoch, Index: sample.Index, Blob: ch.Reveal.Blob, Reason: evidence.Replayed}
 			if h.mismatch && epoch == failed && sample.Index == 0 {
 				vote.Reason = evidence.TextDiffers

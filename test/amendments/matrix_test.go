@@ -96,7 +96,7 @@ var faults = []fault{
 		return func() { c.Resume(victim) }
 	}},
 	{"unable-to-dial", func(c *bubble.Cluster, victim string) func() {
-		for _, n := range c.Accord().LatestNodes {
+		for _, n := range c.Accord().Own().Nodes {
 			if n.Addr != "" {
 				c.CutPort(n.Addr, victim)
 			}
@@ -176,15 +176,15 @@ func follows(f *evidence.Finding, victim string, before, after *wire.Accord) boo
 	if f.Cause == evidence.DrawOverdue {
 		node = "office-0"
 	}
-	was, _ := before.LastListed(node)
-	is, _ := after.LastListed(node)
+	was, _ := before.Directory().Node(node)
+	is, _ := after.Directory().Node(node)
 	disturbed := node == victim || was.Key != is.Key || was.Addr != is.Addr || was.Public != is.Public
 	switch f.Cause {
 	case evidence.TapSilent, evidence.TapReturned, evidence.TapRetired, evidence.GapsOverBudget, evidence.DrawOverdue:
 		return disturbed
 	case evidence.RevealsOverdue:
 		// No other tap was left to take the openings.
-		return slices.Equal(after.LatestNames(wire.Tap), []string{victim})
+		return slices.Equal(after.Own().Names(wire.Tap), []string{victim})
 	case evidence.CheckerAbsent:
 		return disturbed || victim == "replayer-0" && f.Subject == "checker-0"
 	}

@@ -81,7 +81,7 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 	c.Note("amendment %d applies from epoch %d: %.300s", len(earlier)+1, from, strings.Join(accord.DescribeLast(c.Accord().At(from)), " "))
 	time.AfterFunc(administratorDelay, c.replaceStale)
 	for _, n := range terms.Nodes {
-		if _, existed := a.LatestNode(n.Name); !existed {
+		if _, existed := a.Own().Node(n.Name); !existed {
 			c.Restart(n.Name)
 		}
 	}

@@ -160,7 +160,7 @@ func (c *Cluster) Accord() *wire.Accord {
 
 // latest is Accord, for a caller that holds mu.
 func (c *Cluster) latest() *wire.Accord {
-	for _, name := range c.accord.LatestNames(wire.Replica) {
+	for _, name := range c.accord.Replicas() {
 		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil && name != c.misinformed {
 			if a := h.run.self.Accord(); a.ID() == c.accord.ID() && len(a.Amendments()) > len(c.accord.Amendments()) {
 				c.accord = a
@@ -183,7 +183,7 @@ func (c *Cluster) Names(who ...string) (names []string) {
 				names = append(names, fmt.Sprint(w, "-", i))
 			}
 		case slices.Contains(site.Roles, w):
-			names = append(names, c.Accord().LatestNames(wire.Role(w))...)
+			names = append(names, c.Accord().Own().Names(wire.Role(w))...)
 		default:
 			names = append(names, w)
 		}
@@ -203,7 +203,7 @@ func (c *Cluster) Node(name string) wire.Node {
 
 // lastEntry returns a node's latest entry, or for a replayer its checker's.
 func lastEntry(a *wire.Accord, name string) (wire.Node, bool) {
-	return a.LastListed(cluster.ListedAs(name))
+	return a.Directory().Node(cluster.ListedAs(name))
 }
 
 // Secrets returns a node's secret keys, or with "operator" the operator's.
@@ -328,8 +328,8 @@ func (c *Cluster) start(h *host) {
 }
 
 func hasUnmovedReplica(old, latest *wire.Accord) bool {
-	return slices.ContainsFunc(old.LatestNodes, func(was wire.Node) bool {
-		is, _ := latest.LatestNode(was.Name)
+	return slices.ContainsFunc(old.Own().Nodes, func(was wire.Node) bool {
+		is, _ := latest.Own().Node(was.Name)
 		return was.Role == wire.Replica && is.Addr == was.Addr
 	})
 }

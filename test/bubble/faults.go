@@ -239,7 +239,7 @@ func (c *Cluster) among(who ...string) func(*sim.Machine) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, w := range who {
-		_, listed := c.latest().LastListed(w) // An amendment adds a node a moment before it has a machine.
+		_, listed := c.latest().Directory().Node(w) // An amendment adds a node a moment before it has a machine.
 		if !listed && c.hosts[w] == nil && !slices.Contains(site.Roles, w) {
 			c.t.Fatalf("the cluster has no %s", w)
 		}

@@ -33,7 +33,7 @@ func (c *Cluster) Switch(who ...string) {
 	c.each("switch to the successor", who, func(h *host) {
 		c.replaceDisk(h, disktest.New(), nil)
 		h.accord = c.accord
-		if n, _ := c.accord.LatestNode(h.Name); n.Role == wire.Replica {
+		if n, _ := c.accord.Own().Node(h.Name); n.Role == wire.Replica {
 			c.writeGenesis(h)
 		}
 		c.start(h)

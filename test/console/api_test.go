@@ -94,8 +94,8 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 
 	a := must(config.LoadAccord(site.Dir(c.Dir).Accord()))
 	var verifiers []note.Verifier
-	for _, name := range a.LatestNames(wire.Replica) {
-		replica, _ := a.LatestNode(name)
+	for _, name := range a.Replicas() {
+		replica, _ := a.Own().Node(name)
 		verifiers = append(verifiers, must(note.NewVerifier(must(evidence.VerifierKey(replica)))))
 	}
 	must(note.Open(get(t, c.Console+"/checkpoint", ""), note.VerifierList(verifiers...)))

@@ -141,7 +141,7 @@ func forkedLog(t *testing.T, c *harness.Cluster, size int64) *epochlog.Log {
 		epochs = append(epochs, evidence.SummaryOf((&wire.Published{Seal: *seal})))
 	}
 	last := epochs[size-1]
-	for _, name := range office.Accord().LatestNames(wire.Replica) {
+	for _, name := range office.Accord().Replicas() {
 		cosignature := wire.Cosignature{Epoch: last.Epoch, LogRoot: last.LogRoot()}
 		c.As(name).Sign(&cosignature)
 		last.Cosignatures = append(last.Cosignatures, cosignature)

@@ -265,7 +265,7 @@ func (in *installation) install(values string) {
 			argv := pod{owner: job, namespace: namespace}.argv(t)
 			output(t, exec.Command(argv[0], argv[1:]...))
 		}
-		if n, inAccord := must(config.LoadAccord(accordFile)).LatestNode(p.name); inAccord {
+		if n, inAccord := must(config.LoadAccord(accordFile)).Own().Node(p.name); inAccord {
 			wantServices(t, objects, n)
 		}
 		in.start(p)

@@ -184,7 +184,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 		// Only the operator can see whether its engines are in service.
 		return c.Run("status").Exit == 0 && harness.Run(t, "status", "--dir", string(party("operator"))).Exit == 0
 	})
-	tap, _ := must(config.LoadAccord(accordFile)).LatestNode("tap-0")
+	tap, _ := must(config.LoadAccord(accordFile)).Own().Node("tap-0")
 	wantOwnToken(t, accordFile, cert, site.Dir(c.Dir).Data("office-0"))
 	var answers []harness.Answer
 	for _, protocol := range []string{"--http1.1", "--http2"} {
@@ -199,7 +199,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 
 // wantOwnToken checks that an office which was given no token admits its own machine only with the one that it made.
 func wantOwnToken(t *testing.T, accordFile, cert, data string) {
-	office, _ := must(config.LoadAccord(accordFile)).LatestNode("office-0")
+	office, _ := must(config.LoadAccord(accordFile)).Own().Node("office-0")
 	token := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(data, "console-token")))))
 	for header, want := range map[string]string{"Accept: */*": "401", "Authorization: Bearer " + token: "200"} {
 		ask := exec.Command("curl", "-sw", "%{http_code}", "--cacert", cert, "-H", header, office.Public+"/guide")

@@ -73,7 +73,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	}
 
 	var replicas []note.Verifier
-	for _, n := range must(config.LoadAccord(accordFile)).LatestNodes {
+	for _, n := range must(config.LoadAccord(accordFile)).Own().Nodes {
 		if n.Role == wire.Replica {
 			replicas = append(replicas, must(note.NewVerifier(must(evidence.VerifierKey(n)))))
 		}

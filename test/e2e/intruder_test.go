@@ -114,7 +114,7 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 				continue // the office has business there
 			}
 			want := codes.PermissionDenied
-			if n, _ := a.LatestNode(target); n.Role.Inside() {
+			if n, _ := a.Own().Node(target); n.Role.Inside() {
 				want = codes.Unavailable // it cannot even connect
 			}
 			if code := send(t.Context(), office, target, method, nil); code != want {
@@ -137,7 +137,7 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 				}
 			}
 		}
-		for _, n := range a.LatestNodes {
+		for _, n := range a.Own().Nodes {
 			if conn, err := machine.Dial(t.Context(), n.Addr); err == nil {
 				conn.Write(junk(random))
 				conn.Close()

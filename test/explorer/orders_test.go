@@ -33,7 +33,7 @@ func holding(seed uint64) []string {
 	}
 }
 
-func (r *run) holds() bool { return r.Accord().TermsAt(0).Policy.Hold > 0 }
+func (r *run) holds() bool { return r.Accord().InForce(0).Policy.Hold > 0 }
 
 // startOrdering orders reserves until the result is called, if the accord began by holding any.
 func (r *run) startOrdering(seed uint64) (stop func()) {

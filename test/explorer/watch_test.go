@@ -367,7 +367,7 @@ func (r *run) checkRetired() {
 	})
 	for _, n := range begun {
 		// The stay is counted in epochs when the vault retires, so later amendments can stretch or shrink it.
-		then := a.TermsAt(n.From).Policy
+		then := a.InForce(n.From).Policy
 		last := n.From + uint64((then.MaxAge.Duration+wire.CancelTime+then.Silence.Duration)/then.Epoch.Duration)
 		left := time.Duration(last-min(last, r.checker.Audited())) * a.Latest().Policy.Epoch.Duration
 		bubble.Within(left, func() bool { return r.Self(n.Name) == nil || r.checker.Audited() >= last })

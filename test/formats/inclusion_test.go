@@ -82,7 +82,7 @@ func accordVectors(t *testing.T) object {
 	}
 	genuine := amendment(1, "operator", "office-0")
 	amended := evidence.MarshalAccord(must(a.Amend(genuine)))
-	if parsed := must(evidence.ParseAccord(amended)); parsed.ID() != a.ID() || parsed.LatestNodes[0].Key != terms.Nodes[0].Key {
+	if parsed := must(evidence.ParseAccord(amended)); parsed.ID() != a.ID() || parsed.Own().Nodes[0].Key != terms.Nodes[0].Key {
 		t.Error("an amended accord does not survive its encoding")
 	}
 	signedOnly := func(m *wire.Amendment) []byte { return wire.Marshal(m)[len("\x09amendment"):] }
@@ -133,13 +133,13 @@ func amendedInBothForms(e *epoch) *wire.Accord {
 	a := e.accord
 	for i, listsAll := range []bool{true, false, false, true, false} {
 		m := &wire.Amendment{Number: uint64(i + 1), From: uint64(i + 3), Terms: *a.Latest()}
-		added, tap := m.Terms.Models[0], a.LatestNodes[i]
+		added, tap := m.Terms.Models[0], a.Own().Nodes[i]
 		added.Name, added.Weights = fmt.Sprint("model-", i), wire.Hash{byte(i + 1)}
 		if i == 4 {
 			tap.Key = secrets("new tap-0").Public()
 		}
-		m.Terms.Models, m.Terms.Nodes = append(slices.Clip(m.Terms.Models), added), slices.Clone(a.LatestNodes)
-		m.Terms.Nodes[i], m.Terms.Nodes[i+1] = a.LatestNodes[i+1], tap
+		m.Terms.Models, m.Terms.Nodes = append(slices.Clip(m.Terms.Models), added), slices.Clone(a.Own().Nodes)
+		m.Terms.Nodes[i], m.Terms.Nodes[i+1] = a.Own().Nodes[i+1], tap
 		if !listsAll {
 			m.Agree(a, secrets("operator").SigningKey())
 		}

@@ -23,7 +23,7 @@ func (e *epoch) describeTags() {
 	e.vectors["tagged"] = object{"exchange": 0, "receipt": string(r.Append(nil))}
 
 	var leases wire.Leases
-	tap, _ := e.accord.LastListed("tap-0")
+	tap, _ := e.accord.Directory().Node("tap-0")
 	for i, replica := range []string{"replica-0", "replica-1", "replica-2"} {
 		leases = append(leases, wire.Lease{Tap: tap.Name, TapKey: tap.Key, Date: 1_800_000_000 + 60*uint64(i)})
 		e.sign(&leases[i], replica)

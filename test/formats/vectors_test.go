@@ -281,7 +281,7 @@ func (e *epoch) certify(timing *evidence.Timing) *evidence.Certificate {
 	f := &evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Time, Epoch: 1}, Value: timing.Marshal(),
 		Cosigned: true}
 	var signatures []wire.Signed
-	for _, name := range e.accord.LatestNames(wire.Replica)[:e.accord.Majority()] {
+	for _, name := range e.accord.Replicas()[:e.accord.Majority()] {
 		cosignature := f.Endorsement()
 		e.sign(cosignature, name)
 		signatures = append(signatures, cosignature.Signed)

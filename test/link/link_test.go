@@ -175,13 +175,13 @@ func newRigOf(t *testing.T, counts nodetest.Counts, recordKey []byte, edits ...f
 	r.seeds, r.recordKey = make(chan exchange, 1024), recordKey
 	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.Machine("client"))}}
 	r.capacity.Store(100)
-	for _, name := range r.Accord.LatestNames(wire.Replica) {
+	for _, name := range r.Accord.Replicas() {
 		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
 		}
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
 	}
-	for _, name := range r.Accord.LatestNames(wire.Gateway) {
+	for _, name := range r.Accord.Own().Names(wire.Gateway) {
 		r.run(name, func(ctx context.Context, self *node.Self) error {
 			srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
 			linkpb.RegisterLinkServer(srv, r)
@@ -190,14 +190,14 @@ func newRigOf(t *testing.T, counts nodetest.Counts, recordKey []byte, edits ...f
 	}
 	r.attest()
 	r.stopTap = r.run("tap-0", runTap)
-	n, _ := r.Accord.LatestNode("tap-0")
+	n, _ := r.Accord.Own().Node("tap-0")
 	r.url = n.Public + "/v1/chat/completions"
 	return r
 }
 
 // attest has every checker say that it can replay the models, as no checker runs in these tests.
 func (r *rig) attest() {
-	for _, name := range r.Accord.LatestNames(wire.Checker) {
+	for _, name := range r.Accord.Checkers() {
 		client := ledger.New(r.Self(name))
 		for profile := range r.Accord.Profiles() {
 			attestation := &wire.Attestation{Profile: profile, Version: 1, Able: true}
@@ -444,7 +444,7 @@ func TestARefusalForTheClientsAccountDoesNotCountAgainstTheOperator(t *testing.T
 func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		for _, name := range r.Accord.LatestNames(wire.Replica) { // one that has yet to catch up is no part of a majority
+		for _, name := range r.Accord.Replicas() { // one that has yet to catch up is no part of a majority
 			nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
 		}
 		c, x := r.ask(true)

@@ -45,7 +45,7 @@ func (f *flow) Write(p []byte) (int, error) {
 // newWiretap restarts the named nodes on other ports, and takes over their addresses.
 func newWiretap(t *testing.T, c cluster, names ...string) *wiretap {
 	w := &wiretap{selves: map[string]*node.Self{}}
-	for _, n := range c.As("office-0").Accord().LatestNodes {
+	for _, n := range c.As("office-0").Accord().Own().Nodes {
 		w.selves[n.Name] = c.As(n.Name)
 	}
 	for _, name := range names {

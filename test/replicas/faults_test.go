@@ -36,7 +36,7 @@ func cannotBeCalled(c *testCluster, name string) func() {
 
 func cannotCall(c *testCluster, name string) func() {
 	var heals []func()
-	for _, n := range c.Accord().LatestNodes {
+	for _, n := range c.Accord().Own().Nodes {
 		if n.Name != name && n.Addr != "" {
 			heals = append(heals, c.CutPort(n.Addr, name))
 		}

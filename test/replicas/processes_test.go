@@ -210,7 +210,7 @@ func (c *realCluster) backUp(name string) (restore func()) {
 
 // partition silently drops all of a replica's packets but those of its health checks, until heal is called.
 func (c *realCluster) partition(name string) (heal func()) {
-	n, _ := c.accord.LatestNode(name)
+	n, _ := c.accord.Own().Node(name)
 	_, port, _ := net.SplitHostPort(n.Addr)
 	monitor := c.Node(name).Monitor
 	group := c.group + slices.Index(c.replicas, name)

@@ -42,7 +42,7 @@ func askChecked(t *testing.T, a *wire.Accord, link http.RoundTripper) (http.Head
 	if err != nil {
 		t.Fatal(err)
 	}
-	tap, _ := a.LastListed("tap-0")
+	tap, _ := a.Directory().Node("tap-0")
 	client := http.Client{Transport: &receipt.Transport{Verifier: verifier, Base: link}}
 	response, err := client.Post(tap.Public+"/v1/chat/completions", "application/json", strings.NewReader(checkedRequest))
 	if err != nil {

@@ -20,7 +20,7 @@ import (
 
 // withdraw has a checker pass on a withdrawal of tap-0's key.
 func withdraw(t *testing.T, c *bubble.Cluster, by ed25519.PrivateKey) error {
-	tap, _ := c.Accord().LastListed("tap-0")
+	tap, _ := c.Accord().Directory().Node("tap-0")
 	w := &evidence.Withdrawal{Node: tap.Name, NodeKey: tap.Key}
 	wire.Sign(c.Accord(), w, evidence.Operator, by)
 	return ledger.New(c.As("checker-1")).Save(t.Context(), w)

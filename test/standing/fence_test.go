@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/proto/lanepb"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -35,7 +34,7 @@ func TestOneReplicaCannotFenceAHealthyLane(t *testing.T) {
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane}, Fence: true},
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane + 1}, Fence: true},
 			}}
-			for _, name := range liar.Accord().LatestNames(wire.Replica)[1:] {
+			for _, name := range liar.Accord().Replicas()[1:] {
 				var answer *lanepb.Answer
 				bubble.Eventually(t, "an answer from "+name, func() bool {
 					answer, _ = lanepb.NewLanesClient(liar.RPC.Dial(name)).Ask(t.Context(), &lanepb.Question{Kind: &lanepb.Question_Survey{Survey: survey}})

@@ -106,7 +106,7 @@ func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
 	}
 	c := harness.Start(t, "--hosts="+file, "--policy=probe=1000h")
 	var ports []string
-	for _, n := range c.As("office-0").Accord().LatestNodes {
+	for _, n := range c.As("office-0").Accord().Own().Nodes {
 		if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == wire.Tap {
 			ports = append(ports, port)
 		}

@@ -63,7 +63,7 @@ type stream struct {
 
 // New starts a writer, which runs until ctx ends or the lane is fenced.
 func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
-	replicas := self.Accord().LatestNames(wire.Replica)
+	replicas := self.Accord().Replicas()
 	limits := DefaultLimits
 	limits.Silence = self.Policy().Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}

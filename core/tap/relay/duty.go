@@ -40,9 +40,11 @@ func (r *Relay) noteDuty() {
 	}
 	taps := r.self.Admitted(wire.Tap)
 	wave := bits.Len64(quorum.DutyRank(slices.Index(taps, r.self.Name), len(taps), epoch) / quorum.FewTaps)
-	timeout := min(r.self.Accord().TermsAt(epoch).Policy.Deadline.Duration/8, quorum.GiveUpAfter)
+	timeout := min(r.self.Accord().InForce(epoch).Policy.Deadline.Duration/8, quorum.GiveUpAfter)
 	d.excused = len(r.draws) == 0 && time.Since(d.moved) < timeout*time.Duration(wave)
 }
 
 // crowding is 1 in a small accord, and grows with its taps. Those share the work of following verdicts.
-func (r *Relay) crowding() uint64 { return 1 + uint64(len(r.self.Accord().LatestNames(wire.Tap))-1)/16 }
+func (r *Relay) crowding() uint64 {
+	return 1 + uint64(len(r.self.Accord().Directory().StayingNames(wire.Tap))-1)/16
+}

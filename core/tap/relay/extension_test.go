@@ -12,7 +12,7 @@ import (
 
 func TestOnlyAMajoritysFreshSignedWordExtendsAnEpoch(t *testing.T) {
 	c := nodetest.New(t, nil)
-	replicas := c.Accord.LatestNames(wire.Replica)[:c.Accord.Majority()]
+	replicas := c.Accord.Replicas()[:c.Accord.Majority()]
 	type word struct {
 		signer string
 		epoch  uint64

@@ -107,7 +107,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, replica := range r.self.Accord().LatestNames(wire.Replica) {
+	for _, replica := range r.self.Accord().Replicas() {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
 	for _, task := range []func(context.Context){

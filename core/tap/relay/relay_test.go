@@ -95,7 +95,7 @@ func newRig(t *testing.T, edits ...func(*wire.Policy)) *rig {
 	r.nodes = c
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	for _, name := range c.Accord.LatestNames(wire.Replica) {
+	for _, name := range c.Accord.Replicas() {
 		self := c.Self(name)
 		srv := self.RPC.Server(rpc.Access{
 			pb.Replica_StandBy_FullMethodName: {wire.Tap}, pb.Replica_Submit_FullMethodName: {wire.Tap},
@@ -325,7 +325,7 @@ func TestVerdictsAreBelievedOnlyFromAMajority(t *testing.T) {
 		for _, step := range []struct{ first, others, want byte }{{match, pending, pending}, {match, differs, differs}} {
 			r.after(func() {
 				r.verdicts = map[string][]byte{}
-				for _, name := range r.relay.self.Accord().LatestNames(wire.Replica) {
+				for _, name := range r.relay.self.Accord().Replicas() {
 					r.settled[name], r.verdicts[name] = 1, []byte{step.others}
 				}
 				r.verdicts["replica-0"] = []byte{step.first}
@@ -351,7 +351,7 @@ func TestAVaultHearsOfAVerdictHoweverOldItsEpoch(t *testing.T) {
 				}
 				r.after(func() {
 					r.verdicts, r.frozen = map[string][]byte{}, frozen
-					for _, name := range r.relay.self.Accord().LatestNames(wire.Replica) {
+					for _, name := range r.relay.self.Accord().Replicas() {
 						r.settled[name], r.verdicts[name] = 2*verdictsKept, []byte{1}
 					}
 				})

@@ -27,7 +27,7 @@ func TestAVaultCanRestoreOnlyWhatTwoReplicasAskFor(t *testing.T) {
 		r, blobs := newRig(t), map[uint32][]byte{0: []byte("opening"), 1: []byte("weights")}
 		r.after(func() {
 			r.lost = map[string][]string{}
-			for i, name := range r.vault.Self.Accord().LatestNames("replica") {
+			for i, name := range r.vault.Self.Accord().Own().Names("replica") {
 				r.lost[name], blobs[uint32(2+i)] = []string{"opening", name, name}, []byte(name)
 			}
 		})

@@ -65,7 +65,7 @@ func TestOnlyASoundSealWhoseAmendmentAMajorityStillLacksShowsARollback(t *testin
 			sim.Test(t, func(t *testing.T) {
 				c := nodetest.New(t, nil)
 				r := New(c.Self("tap-0"))
-				r.hear(0, c.Accord.LatestNames(wire.Replica)...)
+				r.hear(0, c.Accord.Replicas()...)
 				c.Amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
 				r.noteShown("vault-0", firstSeal(c, test.cosigners...))
 				if test.adopts {

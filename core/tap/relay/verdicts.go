@@ -54,7 +54,7 @@ func (r *Relay) recallVerdicts(ctx context.Context) {
 			r.mu.Unlock()
 		}
 		if epoch > 0 {
-			if own := slices.Index(r.self.Accord().LatestNames(wire.Tap), r.self.Name); (epoch+uint64(own))%r.crowding() == 0 {
+			if own := slices.Index(r.self.Accord().Directory().StayingNames(wire.Tap), r.self.Name); (epoch+uint64(own))%r.crowding() == 0 {
 				r.fetchVerdicts(ctx, epoch)
 			}
 			epoch--
@@ -89,7 +89,7 @@ func (r *Relay) unjudged() (open []uint64) {
 func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
 	defer cancel()
-	replicas := r.self.Accord().LatestNames(wire.Replica)
+	replicas := r.self.Accord().Replicas()
 	answers := make(chan *wire.VerdictList, len(replicas))
 	for _, replica := range replicas {
 		go func() {

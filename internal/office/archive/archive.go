@@ -89,7 +89,7 @@ func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint6
 	a.late = map[uint64]*lateVotes{}
 	var following sync.WaitGroup
 	defer following.Wait()
-	for _, replica := range self.Accord().LatestNames(wire.Replica) {
+	for _, replica := range self.Accord().Replicas() {
 		following.Go(func() { a.followLateVotes(ctx, replica) })
 	}
 	for ; ctx.Err() == nil; a.pause(ctx) {

@@ -45,7 +45,7 @@ func NewNotebook(self *node.Self) *Notebook {
 	return &Notebook{
 		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
 		seen: map[wire.Hash]bool{}, deleted: map[string]bool{}, gaps: map[string][]time.Time{},
-		unread: self.Accord().LatestNames(wire.Replica),
+		unread: self.Accord().Replicas(),
 	}
 }
 
@@ -53,7 +53,7 @@ func NewNotebook(self *node.Self) *Notebook {
 // honest replica has it.
 func (b *Notebook) Run(ctx context.Context) {
 	var readers sync.WaitGroup
-	for _, replica := range b.self.Accord().LatestNames(wire.Replica) {
+	for _, replica := range b.self.Accord().Replicas() {
 		readers.Go(func() {
 			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []evidence.Note) {
 				if len(page) == 0 {

@@ -113,7 +113,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 		public: newPublicLimits(), mustCatchUp: make(chan struct{}, 1),
 	}
 	var replicas []Replica
-	for _, name := range self.Accord().LatestNames(wire.Replica) {
+	for _, name := range self.Accord().Replicas() {
 		replicas = append(replicas, Replica{Name: name})
 	}
 	c.snapshot.Store(newSnapshot(self.Accord(), new(recount.Reading)))
@@ -462,7 +462,7 @@ var lastingRefusals = []int{http.StatusBadRequest, http.StatusUnauthorized}
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
 	f := pageData{name, q.accord, cmp.Or(q.snapshot.Complete, q.snapshot.Read), q.now, q.stale(), q.snapshot.Range.Skip,
-		c.inSession(q.Request), c.user(q.Request), value, &q.accord.TermsAt(q.snapshot.Last() + 1).Policy,
+		c.inSession(q.Request), c.user(q.Request), value, &q.accord.InForce(q.snapshot.Last() + 1).Policy,
 		q.Method == http.MethodGet && name != "new-case" && !slices.Contains(lastingRefusals, status),
 		len(q.snapshot.Holes())}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {

@@ -29,7 +29,7 @@ func (q *query) takeHint() (any, error) {
 		hint = next
 	}
 	var asking sync.WaitGroup
-	for _, n := range hint.LatestNodes {
+	for _, n := range hint.Directory().StayingNodes() {
 		if n.Role == wire.Replica {
 			asking.Go(func() { self.RPC.GossipWith(q.Context(), n.Addr, true) })
 		}

@@ -128,7 +128,7 @@ func (q *query) overview() (any, error) {
 	epochs := judged.Range.Of(s.Epochs)
 	p.From, p.To = judged.Claims.Coverage.From, q.now
 	if p.From.IsZero() {
-		p.From = q.now.Add(-q.accord.TermsAt(q.snapshot.Last() + 1).Policy.Epoch.Duration)
+		p.From = q.now.Add(-q.accord.InForce(q.snapshot.Last() + 1).Policy.Epoch.Duration)
 	}
 	due := standing.Due(q.accord, epochs, s.Age(s.Last()))
 	o := &Overview{
@@ -248,7 +248,7 @@ func earlierViolations(findings []*Finding) []Item {
 
 // checkers returns each checker's backlog, over the epochs that still take votes.
 func (q *query) checkers() (checkers []Checker) {
-	for _, name := range q.accord.LatestNames(wire.Checker) {
+	for _, name := range q.accord.Checkers() {
 		c := Checker{Name: name}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
 			missing := e.Reveals

@@ -33,7 +33,7 @@ func (q *query) remind() (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(q.Context(), catchUpWait)
 	defer cancel()
-	parallel.Each(q.accord.LatestNames(wire.Replica), func(_ int, name string) {
+	parallel.Each(q.accord.Replicas(), func(_ int, name string) {
 		_, err := quorum.Call(ctx, quorum.New(q.console.self).Pinned(name), send)
 		if err == nil {
 			held.Add(1)

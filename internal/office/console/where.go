@@ -157,7 +157,7 @@ type LinkDetail struct {
 
 func (q *query) link() (any, error) {
 	d := LinkDetail{Tap: q.PathValue("tap")}
-	if !slices.Contains(q.accord.NamesSince(wire.Tap, 0), d.Tap) {
+	if !slices.Contains(q.accord.Directory().NamesSince(wire.Tap, 0), d.Tap) {
 		return nil, notFound("There is no such link.")
 	}
 	w, err := q.newWhere()

@@ -245,7 +245,7 @@ func endedBy(e standing.EndedBy) string {
 // partiesOf lists the parties that the accord says run the nodes of a role, or returns "" if it names none.
 func partiesOf(a *wire.Accord, role wire.Role) string {
 	var parties []string
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role == role && n.Party != "" && !slices.Contains(parties, n.Party) {
 			parties = append(parties, n.Party)
 		}
@@ -256,7 +256,7 @@ func partiesOf(a *wire.Accord, role wire.Role) string {
 // who names a finding's subject for a sentence: the operator by its name, and a node with the party that runs it. A tap
 // goes without, since the operator answers for its link whoever sealed it.
 func who(a *wire.Accord, subject string) string {
-	switch n, isNode := a.LatestNode(subject); {
+	switch n, isNode := a.Directory().StayingNode(subject); {
 	case subject == "operator":
 		return cmp.Or(partiesOf(a, wire.Gateway), "the operator")
 	case isNode && n.Party != "" && n.Role != wire.Tap:

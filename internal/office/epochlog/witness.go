@@ -192,7 +192,7 @@ func heldSize(answer []byte) (uint64, error) {
 // anotherOfficeMayHaveSent reports whether a longer log than this office's may be the true one. That is so unless the
 // replicas say that they have not sealed so many epochs. The roots are compared once this office has caught up.
 func (w *Witness) anotherOfficeMayHaveSent(ctx context.Context, size uint64) bool {
-	if len(w.log.self.Accord().NamesSince(wire.Office, 0)) == 1 {
+	if len(w.log.self.Accord().Directory().NamesSince(wire.Office, 0)) == 1 {
 		return false
 	}
 	sealed, err := ledger.New(w.log.self).LastSealed(ctx)

@@ -78,13 +78,13 @@ func (d *Desk) List(ctx context.Context) (*Listing, error) {
 	}
 	a := d.client.Self.Accord()
 	l := &Listing{Open: sealed + 1, Oldest: a.Unheld(sealed) + 1}
-	l.Quota = evidence.FollowUpQuota(a.TermsAt(l.Open).Policy)
+	l.Quota = evidence.FollowUpQuota(a.InForce(l.Open).Policy)
 	for epoch := l.Oldest; epoch < l.Open; epoch++ {
 		seal, err := d.seal(ctx, epoch, l.Oldest)
 		if err != nil {
 			return nil, err
 		}
-		for _, link := range a.NamesSince(wire.Tap, epoch-1) { // A retired tap may finish its answers in one more.
+		for _, link := range a.Directory().NamesSince(wire.Tap, epoch-1) { // A retired tap may finish its answers in one more.
 			r := Reserve{Epoch: epoch, Link: link, State: None}
 			r.Samples = len(evidence.NewOrder(a, seal, new(wire.Draw), link).Bases())
 			if r.Samples > 0 {
@@ -140,10 +140,10 @@ func (d *Desk) seal(ctx context.Context, epoch, oldest uint64) (*wire.Seal, erro
 // Check says why a listing has nothing of a link, if the accord is the reason. The link may be empty, for any.
 func (d *Desk) Check(l *Listing, link string) error {
 	a := d.client.Self.Accord()
-	if links := a.NamesSince(wire.Tap, 0); link != "" && !slices.Contains(links, link) {
+	if links := a.Directory().NamesSince(wire.Tap, 0); link != "" && !slices.Contains(links, link) {
 		return fmt.Errorf("there is no link %q: the accord has %s", link, evidence.ListNames(links))
 	}
-	if l.Oldest == l.Open && a.TermsAt(l.Open).Policy.Hold == 0 {
+	if l.Oldest == l.Open && a.InForce(l.Open).Policy.Hold == 0 {
 		return ErrNoHold
 	}
 	return nil
@@ -231,7 +231,7 @@ func (d *Desk) book(ctx context.Context, orders []wire.Fact, open uint64) (
 	if len(keys) == 0 {
 		return nil, func() {}, nil, nil
 	}
-	quota := evidence.FollowUpQuota(d.client.Self.Accord().TermsAt(open).Policy)
+	quota := evidence.FollowUpQuota(d.client.Self.Accord().InForce(open).Policy)
 	keys, release, err := d.client.BookOrders(ctx, keys, quota)
 	for _, o := range orders {
 		if slices.Contains(keys, o.Key()) {

@@ -15,7 +15,7 @@ import (
 // reads no epoch.
 func CasesSince(ctx context.Context, self *node.Self, last *Reading) (facts []wire.Fact, _ error) {
 	r := &Reader{self: self, ledger: ledger.New(self), vouching: new(evidence.Vouching)}
-	r.replicas = self.Accord().LatestNames(wire.Replica)
+	r.replicas = self.Accord().Replicas()
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		l.incidents, _, err = r.ledger.Pinned(l.replica).Incidents(ctx, last.cursors[l.replica])

@@ -69,7 +69,7 @@ func TestNoClaimHoldsWithoutAMajoritysWordOnTheOpenEpoch(t *testing.T) {
 		c := nodetest.New(t, nil)
 		for i, f := range serve(t, c, nil) {
 			w := &evidence.Watch{Epoch: 1, Date: time.Now(), Gaps: evidence.Gaps{Length: time.Minute}}
-			c.Sign(w, c.Accord.LatestNames(wire.Replica)[i])
+			c.Sign(w, c.Accord.Replicas()[i])
 			f.watches = [][]byte{wire.Marshal(w)}
 			r, err := NewReader(c.Self("office-0"), "").Next(t.Context(), new(Reading))
 			if err != nil {
@@ -107,7 +107,7 @@ func TestUndatedConcealmentNeverMovesBetweenPastPeriods(t *testing.T) {
 	measured := func(replicas ...int) (in *evidence.Incident) {
 		for _, i := range replicas {
 			m := &evidence.Measurement{Topic: topic, Epoch: uint64(2 + i/2), Time: hour(1.9985 + float64(i)/1000)}
-			m.Signer = a.LatestNames(wire.Replica)[i]
+			m.Signer = a.Replicas()[i]
 			in = in.With(evidence.IncidentOf(m))
 		}
 		return in

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -52,7 +51,7 @@ func (r *Reader) startOf(ctx context.Context, from, to time.Time) (*Reading, err
 	if omitted.First > 0 {
 		last, length = omitted.First-1, to.Sub(from)
 	}
-	epochs := uint64(max(length, 0)/r.self.Accord().TermsAt(last).Policy.Epoch.Duration) + 2
+	epochs := uint64(max(length, 0)/r.self.Accord().InForce(last).Policy.Epoch.Duration) + 2
 	start.Observed, err = r.observe(ctx, Observed{Skipped: max(last-min(last, epochs), omitted.Last)})
 	if omitted.First > 0 && err == nil {
 		start.Observed.Skipped, start.Observed.Omitted = last, omitted
@@ -128,7 +127,7 @@ func (r *Reader) omission(ctx context.Context, to time.Time, archived uint64) ev
 // afterNextReports returns what is worth omitting after each checker's first report in an omission. Without that
 // report, the checker's process would seem to have stopped in the period, with some probes unreported.
 func (r *Reader) afterNextReports(ctx context.Context, o evidence.Omission) evidence.Omission {
-	awaited := slices.Clone(r.self.Accord().At(o.First).LatestNames(wire.Checker))
+	awaited := slices.Clone(r.self.Accord().At(o.First).Checkers())
 	for n := uint64(1); o.First+leastOmission <= o.Last; n *= 2 {
 		if len(awaited) == 0 {
 			return o

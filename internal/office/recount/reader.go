@@ -88,7 +88,7 @@ type Reader struct {
 // NewReader returns a reader that asks as self, and caches what it has verified in files whose paths begin with
 // cacheFile. It works without the cache, only more slowly, if those cannot be read or written.
 func NewReader(self *node.Self, cacheFile string) *Reader {
-	return &Reader{self, ledger.New(self), self.Accord().LatestNames(wire.Replica), newCache(self, cacheFile), new(evidence.Vouching)}
+	return &Reader{self, ledger.New(self), self.Accord().Replicas(), newCache(self, cacheFile), new(evidence.Vouching)}
 }
 
 // Remember has the reader fall back on a kept reading, for epochs that every replica has lost. Call it first.

@@ -284,7 +284,7 @@ func TestTheFullestBundleIsExported(t *testing.T) {
 		c := nodetest.New(t, nil)
 		serve(t, c, func(f *fake) { dropVotes(f.bundle) })
 		client := ledger.New(c.Self("office-0"))
-		for range c.Accord.LatestNames(wire.Replica) {
+		for range c.Accord.Replicas() {
 			client.AskAnother()
 			if b, err := client.Bundle(t.Context(), 1); err != nil || !b.Count(c.Accord).Closed() {
 				t.Errorf("the bundle lacks votes; the error is %v", err)

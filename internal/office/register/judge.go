@@ -219,7 +219,7 @@ func (d departure) lastEpoch() uint64 {
 // wasLongBefore reports whether an epoch accounts for compute under the current rules, and should have had its verdicts
 // and its successor before the site left.
 func (d departure) wasLongBefore(epoch uint64) bool {
-	p, e := d.Accord.TermsAt(epoch+1).Policy, d.Epoch(epoch)
+	p, e := d.Accord.InForce(epoch+1).Policy, d.Epoch(epoch)
 	usual := max(p.Epoch.Duration, p.Deadline.Duration+p.Overdue.Duration) + standing.ClockSpread
 	return p.Compute.Declared() && e.Rules.Since(wire.Format5Rules) && !e.Unverified && d.site.Left.Sub(e.Time) > usual
 }
@@ -230,7 +230,7 @@ var ErrUnjudged = errors.New("the epoch in which it leaves has yet to be judged"
 // CheckMayLeave returns an error unless the site is known to have kept to any budget for compute since the date on
 // which its entry has it leave.
 func (v *View) CheckMayLeave(s evidence.Site) error {
-	accounted := v.Accord == nil || v.Accord.TermsAt(s.LastEpoch+1).Policy.Compute.Declared()
+	accounted := v.Accord == nil || v.Accord.InForce(s.LastEpoch+1).Policy.Compute.Declared()
 	if accounted && v.Doubt(time.Now()) != "" {
 		return fmt.Errorf("%s cannot be read, so it may have been over its budget for compute since this proposal", s.Name)
 	}

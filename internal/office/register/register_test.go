@@ -30,7 +30,7 @@ func BenchmarkAMonthAtSixteenSites(b *testing.B) {
 			start := now.Add(-time.Duration(epochs+1-n) * length)
 			sheet := &evidence.Timesheet{Epoch: n + 1, Start: start, End: start.Add(length), Certified: n < epochs}
 			sheet.Length, r.Observed.Timeline = length, append(r.Observed.Timeline, sheet)
-			for _, checker := range a.LatestNames(wire.Checker) {
+			for _, checker := range a.Checkers() {
 				report := &evidence.ProbeReport{Epoch: n + 1, Run: 1, Length: length, Signed: wire.Signed{Signer: checker}}
 				for range links {
 					report.Links = append(report.Links, evidence.LinkProbes{Sent: 60, Receipted: 60})

@@ -99,7 +99,7 @@ func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) 
 	ctx, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 	defer cancel()
 	var mu sync.Mutex
-	parallel.Each(self.Accord().LatestNames(wire.Vault), func(_ int, vault string) {
+	parallel.Each(self.Accord().Directory().StayingNames(wire.Vault), func(_ int, vault string) {
 		var k *drawn.Case
 		request := &vaultpb.DrawnRequest{Epoch: epoch, Index: index}
 		reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Drawn(ctx, request)

@@ -276,7 +276,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 	var reusedArena arena
 	var sorter pieceSorter
 	var triedRenewal time.Time
-	rounds := rounds{links: len(c.self.Accord().LatestNames(wire.Tap))}
+	rounds := rounds{links: len(c.self.Accord().Directory().StayingNames(wire.Tap))}
 	for number := uint64(0); ; {
 		select {
 		case <-c.frameDue:
@@ -369,8 +369,8 @@ func (c *conn) tryRenewal(ctx context.Context, below, frames uint64) uint64 {
 func nextFrame(a *wire.Accord, open uint64, pieces []link.Piece) (n, size int) {
 	maxSize, maxEndings := math.Inf(1), math.Inf(1)
 	for terms := range a.At(open + 3).Since(open) {
-		if p := &terms.LatestRules().Policy; p.DeclaresVolume() {
-			parts := 4 * float64(len(terms.LatestNames(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
+		if p := &terms.Own().Policy; p.DeclaresVolume() {
+			parts := 4 * float64(len(terms.Own().Names(wire.Tap))) // The least [wire.Accord.LinkQuota] is half an equal share.
 			maxSize, maxEndings = min(maxSize, p.Covered(wire.ByByte)/parts), min(maxEndings, p.Covered(wire.ByRequest)/parts)
 		}
 	}
@@ -469,7 +469,7 @@ func (c *conn) send(ctx context.Context) error {
 
 // isIdleFallback reports whether the connection has no exchange, and its tap prefers another gateway.
 func (c *conn) isIdleFallback() bool {
-	tap, _ := c.self.Accord().LatestNode(rpc.Caller(c.stream.Context()).Name)
+	tap, _ := c.self.Accord().Directory().StayingNode(rpc.Caller(c.stream.Context()).Name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.open) == 0 && slices.Index(tap.Gateways, c.self.Name) > 0

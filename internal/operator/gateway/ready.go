@@ -23,7 +23,7 @@ func (g *gateway) readyForTaps() error {
 	if err := g.ready(); err != nil || time.Since(g.started) > tapsGrace {
 		return err
 	}
-	for _, tap := range g.self.Accord().LatestNodes {
+	for _, tap := range g.self.Accord().Directory().StayingNodes() {
 		if _, told := g.told.Load(tap.Name); !told && slices.Contains(tap.Gateways, g.self.Name) {
 			return fmt.Errorf("waiting a few seconds for %s to connect", tap.Name)
 		}

@@ -213,8 +213,8 @@ func (c *Client) currentRing() *ring {
 	}
 	rings := shard.RingsOf(accord)
 	r := &ring{accord: accord, number: rings.Current()}
-	for _, name := range accord.LatestNames(wire.Vault) {
-		n, _ := accord.LatestNode(name)
+	for _, name := range accord.Directory().StayingNames(wire.Vault) {
+		n, _ := accord.Directory().StayingNode(name)
 		id := vaultID{n.Name, n.Addr, n.Key}
 		v := unlisted[id]
 		delete(unlisted, id)

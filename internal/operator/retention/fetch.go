@@ -97,7 +97,7 @@ func either[T any](ctx context.Context, usual, rare func(context.Context) (T, er
 // everHedged reports whether a gateway may have written a twin under any version of the accord.
 func everHedged(a *wire.Accord) bool {
 	for terms := range a.Since(0) {
-		if vaults := len(terms.LatestNames(wire.Vault)); hasTwins(vaults, shard.CodesFor(vaults, terms.HasRacks())) {
+		if vaults := len(terms.Own().Names(wire.Vault)); hasTwins(vaults, shard.CodesFor(vaults, terms.HasRacks())) {
 			return true
 		}
 	}

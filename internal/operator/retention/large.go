@@ -348,5 +348,5 @@ func (c *Client) born() uint64 {
 // horizon returns the lowest Born of a pack that a new recipe may use.
 func (c *Client) horizon() uint64 {
 	epoch := c.born()
-	return shard.Horizon(epoch, c.self.Accord().TermsAt(epoch).Policy.Epoch.Duration)
+	return shard.Horizon(epoch, c.self.Accord().InForce(epoch).Policy.Epoch.Duration)
 }

@@ -135,7 +135,7 @@ func (c *Client) updateRations() {
 		}
 	}
 	epoch := c.born()
-	kept := 1 - 1/float64(c.self.Accord().TermsAt(epoch).Policy.Hold+2) // Text stays for its epoch, its audit and the hold.
+	kept := 1 - 1/float64(c.self.Accord().InForce(epoch).Policy.Hold+2) // Text stays for its epoch, its audit and the hold.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.known = len(free) >= ring.codes.Sturdiest.Quorum() // With fewer, requests are refused anyway.

@@ -88,9 +88,9 @@ func anyVaultIsAhead(ctx context.Context, self *node.Self) bool {
 	var ahead atomic.Bool
 	var asking sync.WaitGroup
 	known := self.Accord()
-	for _, name := range known.LatestNames(wire.Vault) {
+	for _, name := range known.Directory().StayingNames(wire.Vault) {
 		asking.Go(func() {
-			vault, _ := known.LatestNode(name)
+			vault, _ := known.Directory().StayingNode(name)
 			theirs, _, err := self.RPC.GossipWith(ctx, vault.Addr, true)
 			if err == nil && theirs.AmendmentCount() > known.AmendmentCount() {
 				ahead.Store(true)
@@ -109,7 +109,7 @@ func anyVaultIsAhead(ctx context.Context, self *node.Self) bool {
 // deletes a key does not. Gateways that are retiring count like the others, as taps still use them.
 func CheckRotation(ctx context.Context, self *node.Self, after config.Secrets, deletes bool) error {
 	if isUse := len(after.OldRetention) > 0 && after.NextRetention == (wire.Key{}); isUse {
-		err := askAll(ctx, self, self.Accord().LatestNames(wire.Vault), []wire.Key{after.Retention}, true, "lacks the new key: give it its new key file, and restart it")
+		err := askAll(ctx, self, self.Accord().Directory().StayingNames(wire.Vault), []wire.Key{after.Retention}, true, "lacks the new key: give it its new key file, and restart it")
 		if err != nil {
 			return err
 		}
@@ -133,7 +133,7 @@ func CheckRotation(ctx context.Context, self *node.Self, after config.Secrets, d
 		return err
 	}
 	kept := Fingerprints(after)
-	for name, status := range Statuses(ctx, self, self.Accord().LatestNames(wire.Vault), quorum.GiveUpAfter) {
+	for name, status := range Statuses(ctx, self, self.Accord().Directory().StayingNames(wire.Vault), quorum.GiveUpAfter) {
 		if slices.ContainsFunc(status.DrawnKeys, func(key uint64) bool { return !slices.Contains(kept, key) }) {
 			return fmt.Errorf("%s keeps samples under a key that this step would lose: check that this folder of keys is the latest, and restart that vault, which encrypts them again", name)
 		}
@@ -172,7 +172,7 @@ func hasAnyOf(ctx context.Context, self *node.Self, name string, keys []wire.Key
 // current vault must answer, and data that cannot be fetched counts too. Otherwise that is left out if all vaults answer,
 // since it is then torn or lost under any key.
 func countUnderOtherKeys(ctx context.Context, self *node.Self, keys []wire.Key, strict bool) (others int, _ error) {
-	stored, current := map[link.ConnID][]blockName{}, self.Accord().LatestNames(wire.Vault)
+	stored, current := map[link.ConnID][]blockName{}, self.Accord().Directory().StayingNames(wire.Vault)
 	var silent []error
 	for _, name := range self.Admitted(wire.Vault) {
 		err := sampleBlocks(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), stored)

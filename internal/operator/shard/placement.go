@@ -53,7 +53,7 @@ func (c *RingsCache) Of(a *wire.Accord) *Rings {
 func RingsOf(a *wire.Accord) *Rings {
 	r := new(Rings)
 	for _, terms := range slices.Backward(slices.Collect(a.Since(0))) {
-		next := r.Next(terms.LatestNames(wire.Vault), RacksOf(terms))
+		next := r.Next(terms.Own().Names(wire.Vault), RacksOf(terms))
 		if m := terms.LastAmendment(); m != nil && next != r {
 			next.from = m.From
 		}

@@ -21,7 +21,7 @@ type Racks map[string]string
 // RacksOf returns the racks of the vaults in an accord's latest terms.
 func RacksOf(a *wire.Accord) Racks {
 	racks := Racks{}
-	for _, n := range a.LatestNodes {
+	for _, n := range a.Directory().StayingNodes() {
 		if n.Role == wire.Vault && n.Rack != "" {
 			racks[n.Name] = n.Rack
 		}

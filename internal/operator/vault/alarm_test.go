@@ -55,7 +55,7 @@ func (l *laggingTap) settle(c *nodetest.Cluster, prev *wire.Seal) *wire.Seal {
 	c.Justify(seal, prev)
 	c.Sign(seal, "replica-0")
 	facts := [][]byte{wire.Marshal(seal)}
-	for _, replica := range c.Accord.LatestNames(wire.Replica) {
+	for _, replica := range c.Accord.Replicas() {
 		cosignature := seal.Cosignature()
 		c.Sign(cosignature, replica)
 		facts = append(facts, wire.Marshal(cosignature))

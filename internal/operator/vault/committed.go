@@ -144,7 +144,7 @@ func (v *Vault) followTaps(ctx context.Context) {
 		var oneHas, oneLacks bool
 		rest := v.resting()
 		share := v.shareOf(taps, rest)
-		for _, name := range v.self.Accord().NamesSince(wire.Tap, 0) {
+		for _, name := range v.self.Accord().Directory().NamesSince(wire.Tap, 0) {
 			tap := cmp.Or(taps[name], &followedTap{name: name})
 			taps[name] = tap
 			if share != nil && tap.well.Load() && !slices.Contains(share, name) {
@@ -184,7 +184,7 @@ func (v *Vault) followTaps(ctx context.Context) {
 // in case a tap restarts. Two vaults are enough for each tap then, so that no tap's work grows with their number.
 func (v *Vault) shareOf(followed map[string]*followedTap, rest context.Context) (share []string) {
 	const followers, fewest = 2, 4
-	taps, vaults := v.self.Admitted(wire.Tap), v.self.Accord().LatestNames(wire.Vault)
+	taps, vaults := v.self.Admitted(wire.Tap), v.self.Accord().Directory().StayingNames(wire.Vault)
 	own, well := slices.Index(vaults, v.self.Name), 0
 	if gone, _ := v.earlier.count(); gone > 0 || own < 0 || rest.Err() != nil || len(taps) <= fewest {
 		return nil

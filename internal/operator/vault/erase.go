@@ -44,7 +44,7 @@ func (s server) Erase(_ context.Context, request *vaultpb.EraseRequest) (*vaultp
 // drawableFor returns how many epochs apart two challenges of one exchange can be.
 func drawableFor(a *wire.Accord) (epochs uint64) {
 	for terms := range a.Since(0) {
-		p := &terms.LatestRules().Policy
+		p := &terms.Own().Policy
 		epochs = max(epochs, uint64(p.Hold)+uint64((p.MaxAge.Duration+wire.CancelTime)/p.Epoch.Duration)+2)
 	}
 	return epochs

@@ -110,7 +110,7 @@ func (r *revealer) run(ctx context.Context, from uint64) {
 		drawn := r.readDraw(ctx, epoch)
 		// A retired vault gets no shares. It may have been retired while it waited for the draw, so this check and the
 		// schedule use the same list.
-		vaults := r.self.Accord().LatestNames(wire.Vault)
+		vaults := r.self.Accord().Directory().StayingNames(wire.Vault)
 		if ctx.Err() != nil || !slices.Contains(vaults, r.self.Name) {
 			return
 		}
@@ -126,9 +126,9 @@ func (r *revealer) run(ctx context.Context, from uint64) {
 		}
 		// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
 		drawnAt := time.Now().Add(-max(0, status.Time-drawn.Draw.At))
-		schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: evidence.RevealWindow(r.self.Accord().TermsAt(epoch).Policy, len(drawn.Samples))}
+		schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: evidence.RevealWindow(r.self.Accord().InForce(epoch).Policy, len(drawn.Samples))}
 		if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
-			schedule.spread = spreadFor(len(drawn.Samples), min(schedule.window, r.self.Accord().TermsAt(epoch).Policy.Epoch.Duration))
+			schedule.spread = spreadFor(len(drawn.Samples), min(schedule.window, r.self.Accord().InForce(epoch).Policy.Epoch.Duration))
 		}
 		r.stayActive(drawnAt.Add(schedule.spread / 4)) // It needs some time to begin, and to make its first opening.
 		unsettled, tasks := r.draws.add(ctx, r.self.Secrets, drawn)
@@ -190,7 +190,7 @@ func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule reve
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
-			others := slices.DeleteFunc(r.self.Accord().LatestNames(wire.Vault), func(name string) bool { return name == r.self.Name })
+			others := slices.DeleteFunc(r.self.Accord().Directory().StayingNames(wire.Vault), func(name string) bool { return name == r.self.Name })
 			statuses := retention.Statuses(ctx, r.self, others, schedule.step()/2)
 			quiet = func(vault string) bool { return !statuses[vault].GetRevealing() }
 		}

@@ -243,7 +243,7 @@ func (v *Vault) maintain(ctx context.Context) error {
 		if v.covered.Load() {
 			v.noticeCovered()
 		}
-		all, err := v.prune(v.self.Accord().TermsAt(epoch+1).Policy.Epoch.Duration, v.saveSettled)
+		all, err := v.prune(v.self.Accord().InForce(epoch+1).Policy.Epoch.Duration, v.saveSettled)
 		if all {
 			v.pruned.Store(epoch)
 		}

@@ -130,7 +130,7 @@ func TestAnUnsignedHeadReachesNoCutAndEndsItsStream(t *testing.T) {
 		head.Signature[0]++
 		b[2].(*pb.Batch).Head = wire.Marshal(head)
 		var stream *rpc.Stream
-		for _, name := range r.Accord.LatestNames(wire.Replica) {
+		for _, name := range r.Accord.Replicas() {
 			stream, err = r.Self("tap-0").RPC.Stream(t.Context(), name, pb.Lanes_Append_FullMethodName)
 			must(t, err)
 			for _, batch := range b {

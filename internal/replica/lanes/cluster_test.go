@@ -105,7 +105,7 @@ type simStream struct {
 func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
 	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
-	for i := range keys.Accord.LatestNames(wire.Replica) {
+	for i := range keys.Accord.Replicas() {
 		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
 		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
 			fatalf("%v", err)

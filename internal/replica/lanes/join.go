@@ -145,7 +145,7 @@ func (inc *incarnation) noteColdStart(sources []reply, omits bool) error {
 	var absent []string
 	for _, i := range inc.others() {
 		if omits && !slices.ContainsFunc(sources, func(r reply) bool { return r.from == i }) {
-			absent = append(absent, inc.accord().LatestNames(wire.Replica)[i])
+			absent = append(absent, inc.accord().Replicas()[i])
 		}
 	}
 	return inc.ColdStart(inc.sizes(), absent)
@@ -171,11 +171,11 @@ func (inc *incarnation) copyFacts(ctx context.Context, sources []reply, checkDis
 	}
 	var names []string
 	for _, r := range sources {
-		names = append(names, inc.accord().LatestNames(wire.Replica)[r.from])
+		names = append(names, inc.accord().Replicas()[r.from])
 	}
 	if err := inc.Facts.Copy(ctx, names); err != nil {
 		if failed, ok := errors.AsType[SourceError](err); ok {
-			inc.failedJoins[slices.Index(inc.accord().LatestNames(wire.Replica), failed.Source)]++
+			inc.failedJoins[slices.Index(inc.accord().Replicas(), failed.Source)]++
 		}
 		return err
 	}

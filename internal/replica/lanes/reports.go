@@ -121,7 +121,7 @@ func (inc *incarnation) parseReport(r reply, edges []Edge) *wire.HeadReport {
 			return nil
 		}
 	}
-	if report.Signer != a.LatestNames(wire.Replica)[r.from] || report.Verify(a) != nil {
+	if report.Signer != a.Replicas()[r.from] || report.Verify(a) != nil {
 		return nil
 	}
 	return report

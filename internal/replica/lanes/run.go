@@ -13,7 +13,6 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
@@ -55,7 +54,7 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) connect() (disconnect func()) {
 	net := make(peers, s.replicas)
 	var conns []*grpc.ClientConn
-	for i, name := range s.accord().LatestNames(wire.Replica) {
+	for i, name := range s.accord().Replicas() {
 		if i == s.me {
 			net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 				return service{store: s}.answer(ctx, s.me, q)

@@ -37,7 +37,7 @@ const maxQuestions = 1024
 
 // Ask answers one question from another replica.
 func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
-	from := slices.Index(s.store.accord().LatestNames(wire.Replica), rpc.Caller(ctx).Name)
+	from := slices.Index(s.store.accord().Replicas(), rpc.Caller(ctx).Name)
 	if from < 0 || from == s.store.me {
 		return nil, status.Error(codes.PermissionDenied, "only the other replicas may ask")
 	}

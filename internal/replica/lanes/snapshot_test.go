@@ -48,7 +48,7 @@ func TestReplicasThatAreRestoredWithTheirMemoryLoseNoRecord(t *testing.T) {
 			for _, r := range s.cluster.replicas {
 				r.inc.Report = func(_ context.Context, epoch uint64) *wire.HeadReport { return &wire.HeadReport{Epoch: epoch} }
 				r.inc.Sign = func(st wire.Statement) {
-					s.cluster.keys.Sign(st, s.cluster.keys.Accord.LatestNames(wire.Replica)[r.index])
+					s.cluster.keys.Sign(st, s.cluster.keys.Accord.Replicas()[r.index])
 				}
 			}
 			edges := []Edge{{Previous: wire.Head{Lane: s.Lane()}, Fence: true}}

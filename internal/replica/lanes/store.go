@@ -139,7 +139,7 @@ type Store struct {
 
 // NewStore returns a store that does nothing until it is run.
 func NewStore(self *node.Self, hooks Hooks) *Store {
-	names := self.Accord().LatestNames(wire.Replica)
+	names := self.Accord().Replicas()
 	s := &Store{self: self, environment: environment{
 		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
 		accord: self.Accord, disk: nodedisk.Of(self, folder), log: self.Log, behind: make(chan struct{}, 1),

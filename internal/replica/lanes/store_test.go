@@ -42,7 +42,7 @@ func newRigOn(t *testing.T, realFolders bool, replicas int, hooks Hooks) *rig {
 	r := &rig{Cluster: nodetest.New(t, nodetest.Counts{wire.Replica: replicas, wire.Tap: 2}), t: t, hooks: hooks}
 	r.RealFolders = realFolders
 	r.stores, r.stops = make([]*Store, replicas), make([]func(), replicas)
-	for i, name := range r.Accord.LatestNames(wire.Replica) {
+	for i, name := range r.Accord.Replicas() {
 		must(t, Create(r.Self(name)))
 		r.start(i)
 	}

@@ -38,7 +38,7 @@ type Clock struct {
 func New(self *node.Self, fit func() error, proved func(beyond time.Duration) time.Duration) *Clock {
 	return &Clock{
 		self: self, fit: fit, proved: proved, started: time.Now(), heard: make(chan struct{}, 1),
-		counter: counter{replicas: len(self.Accord().LatestNames(wire.Replica)), told: map[string]uint64{}},
+		counter: counter{replicas: len(self.Accord().Replicas()), told: map[string]uint64{}},
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *Clock) hear(replica string, count uint64) {
 func (c *Clock) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, name := range c.self.Accord().LatestNames(wire.Replica) {
+	for _, name := range c.self.Accord().Replicas() {
 		wg.Go(func() { c.keepTelling(ctx, name) })
 	}
 	f := &file{disk: nodedisk.Of(c.self), accord: c.self.Accord().ID()}

@@ -21,7 +21,7 @@ func (s State) AbsentReplicas() []string {
 		return nil
 	}
 	present := func(name string) bool { return absent.named(name).get(s) == "" }
-	return slices.DeleteFunc(s.Accord.NamesSince(wire.Replica, s.LastSealed()+1), present)
+	return slices.DeleteFunc(s.Accord.Directory().NamesSince(wire.Replica, s.LastSealed()+1), present)
 }
 
 // LacksAReplica reports whether there are any.
@@ -53,8 +53,8 @@ func (s State) ReplacesAnAbsentReplica(value []byte) bool {
 	}
 	after, err := before.Amend(m)
 	return err == nil && slices.ContainsFunc(s.AbsentReplicas(), func(name string) bool {
-		was, _ := before.LastListed(name)
-		is, _ := after.LastListed(name)
+		was, _ := before.Directory().Node(name)
+		is, _ := after.Directory().Node(name)
 		return is.Key != was.Key
 	})
 }

@@ -74,7 +74,7 @@ func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
 		}
 	case evidence.CaseFact: // The office passes on those of the operator and the checkers.
 		signer = caller
-		if n, _ := s.Accord.LatestNode(caller); n.Role != wire.Office {
+		if n, _ := s.Accord.Directory().StayingNode(caller); n.Role != wire.Office {
 			err = errors.New("only the office files the statements of cases")
 		} else if !s.HasSaved(f.Key()) && caseFacts.count(s) >= evidence.MaxCaseFacts {
 			err = fmt.Errorf("this replica holds %d statements of cases, which is the limit", evidence.MaxCaseFacts)
@@ -152,12 +152,12 @@ func (s State) admitLane(claim *wire.LaneClaim) error {
 	if claim.Lane.Number <= s.LatestLane(tap) {
 		return nil
 	}
-	if _, listedAgain := s.Accord.LatestNode(tap); s.isRetired(tap) && !listedAgain {
+	if _, listedAgain := s.Accord.Directory().StayingNode(tap); s.isRetired(tap) && !listedAgain {
 		return fmt.Errorf("an amendment has retired %s", tap)
 	}
 	open := s.OpenLanes()
 	all, own := len(open), len(slices.DeleteFunc(open, func(id wire.LaneID) bool { return id.Tap != tap }))
-	switch share, common := laneLimits(len(s.Accord.NamesSince(wire.Tap, s.LastSealed()+1))); {
+	switch share, common := laneLimits(len(s.Accord.Directory().NamesSince(wire.Tap, s.LastSealed()+1))); {
 	case own < share && all < mostLanes:
 	case all >= min(common, mostLanes):
 		return fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, own)

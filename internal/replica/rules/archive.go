@@ -41,7 +41,7 @@ var archiveCodec = record(func(p **Archive, c *canon.Coder) {
 
 // lacks reports whether the bundle has no vote by v's signer on v's challenge. It is false if a is nil.
 func (a *Archive) lacks(accord *wire.Accord, v *evidence.Vote) bool {
-	i := slices.Index(accord.LatestNames(wire.Checker), v.Signer)
+	i := slices.Index(accord.Checkers(), v.Signer)
 	return a != nil && i >= 0 && a.absent[i].Has(v.Index)
 }
 
@@ -119,7 +119,7 @@ func (s State) Bundle(epoch uint64, proofs []wire.Proof) *evidence.Bundle {
 func (s State) describe(bundle *evidence.Bundle, chunks []wire.Hash) *Archive {
 	a := &Archive{Summary: *bundle.Count(s.AccordFor(&bundle.Published.Seal)), Chunks: chunks, closed: closedBy(&bundle.Published.Seal)}
 	a.Summary.Bundle = sha256.Sum256(wire.Marshal(bundle))
-	for _, checker := range s.Accord.LatestNames(wire.Checker) {
+	for _, checker := range s.Accord.Checkers() {
 		var absent wire.ChallengeSet
 		for i, ch := range bundle.Challenges {
 			if !slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Signer == checker }) {

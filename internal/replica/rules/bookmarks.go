@@ -77,7 +77,7 @@ func (s State) IsPledging() bool { return cosigned.any(s) }
 // the count of an earlier cold start, for a node that has been silent since.
 func (s State) awaitBookmarks() (notes []kv.Entry) {
 	for _, role := range []wire.Role{wire.Office, wire.Checker, wire.Tap} {
-		for _, name := range s.Accord.NamesSince(role, s.LastSealed()+1) {
+		for _, name := range s.Accord.Directory().NamesSince(role, s.LastSealed()+1) {
 			if !s.AwaitsBookmark(name) {
 				notes = append(notes, unchecked.named(name).entry(countKey.get(s)+1))
 			}

@@ -148,7 +148,7 @@ func (s State) filed(epoch uint64) (Closing, error) {
 // closingEntries returns an epoch's closing facts that are in the store itself.
 func (s State) closingEntries(epoch uint64) (entries []kv.Entry) {
 	names := []string{timesheets.at(epoch).name, archives.below(epoch).name}
-	for _, checker := range s.Accord.NamesSince(wire.Checker, 0) {
+	for _, checker := range s.Accord.Directory().NamesSince(wire.Checker, 0) {
 		names = append(names, probeReports.under(checker).under(padded(epoch)).name)
 	}
 	for _, name := range names {
@@ -217,7 +217,7 @@ func (s State) DueChapter(epochs uint64) uint64 {
 // Unfiled returns an epoch that is in a chapter and yet has closing facts to be moved there, or 0.
 func (s State) Unfiled() uint64 {
 	tables := []string{timesheets.name}
-	for _, checker := range s.Accord.NamesSince(wire.Checker, 0) {
+	for _, checker := range s.Accord.Directory().NamesSince(wire.Checker, 0) {
 		tables = append(tables, probeReports.under(checker).name)
 	}
 	for _, name := range tables {

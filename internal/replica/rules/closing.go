@@ -44,7 +44,7 @@ func (s State) LanesToKeep(cut Cut) map[wire.LaneID]bool {
 	if len(ended) >= wire.CrowdedLanes {
 		return nil
 	}
-	reported, crowded := len(cut.Reports) == len(s.Accord.LatestNames(wire.Replica)), len(ended) >= wire.CrowdedLanes/2
+	reported, crowded := len(cut.Reports) == len(s.Accord.Replicas()), len(ended) >= wire.CrowdedLanes/2
 	kept := map[wire.LaneID]bool{}
 	for _, edge := range ended {
 		id := edge.Previous.Lane

@@ -23,7 +23,7 @@ func closes(t *testing.T, w *rulestest.World, ended, absent int, edits ...func(*
 		w.Lanes[id].Add(1)
 		w.Commit(w.State().OpenGap(id, w.State().Now()))
 	}
-	state, replicas := w.State(), w.Accord.LatestNames(wire.Replica)
+	state, replicas := w.State(), w.Accord.Replicas()
 	cut := rules.Cut{Edges: state.Edges()}
 	report := state.BeginReport(state.DueAfter(), 0)
 	for _, e := range cut.Edges {
@@ -84,7 +84,7 @@ func TestTheVaultsOfOneRackDoNotEndASealsWait(t *testing.T) {
 			terms.Nodes = append(terms.Nodes, vault)
 		}
 	})
-	vaults := w.Accord.LatestNames(wire.Vault)
+	vaults := w.Accord.Own().Names(wire.Vault)
 	w.Commit(w.State().NoteReminder("vault-17"))
 	w.Commit(w.State().NoteColdStart(nil))
 	for n, want := range map[int]bool{6: true, 7: true, 8: false} {

@@ -41,7 +41,7 @@ func (n *ColdNotes) Code(c *canon.Coder) {
 func (s State) ColdNotes() *ColdNotes {
 	n := &ColdNotes{rolledBack: lostKey.exists(s), inDoubt: s.DoubtsItsDisk(), began: beganKey.get(s)}
 	n.established, n.absent, n.reopened = s.isEstablished(), s.AbsentReplicas(), reopened.lanes(s)
-	for _, node := range s.Accord.LatestNodes {
+	for _, node := range s.Accord.Directory().StayingNodes() {
 		if reminders.named(node.Name).exists(s) {
 			n.reminders = append(n.reminders, node.Name)
 		}
@@ -82,7 +82,7 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		change.Put = append(change.Put, s.noteBegan(began[enough-1])...)
 	}
 	change.Put = append(change.Put, s.inheritDoubt(sources)...)
-	for _, node := range s.Accord.LatestNodes {
+	for _, node := range s.Accord.Directory().StayingNodes() {
 		others := slices.DeleteFunc(slices.Clone(sources), func(n ColdNotes) bool { return !slices.Contains(n.reminders, node.Name) })
 		if len(others) >= enough {
 			change.Put = append(change.Put, s.NoteReminder(node.Name).Put...)
@@ -95,7 +95,7 @@ func (s State) Inherit(sources []ColdNotes) (change kv.Txn) {
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(sizes), wire.LaneID.Compare) {
-		if n, _ := s.Accord.LastListed(id.Tap); len(sizes[id]) < enough || n.Role != wire.Tap || id.Number > s.LatestLane(id.Tap) {
+		if n, _ := s.Accord.Directory().Node(id.Tap); len(sizes[id]) < enough || n.Role != wire.Tap || id.Number > s.LatestLane(id.Tap) {
 			continue
 		}
 		slices.Sort(sizes[id])
@@ -123,7 +123,7 @@ func (s State) inheritDoubt(sources []ColdNotes) (notes []kv.Entry) {
 	if len(sources) < s.Accord.Majority() {
 		forAbsence = 1
 	}
-	for _, name := range s.Accord.NamesSince(wire.Replica, s.LastSealed()+1) {
+	for _, name := range s.Accord.Directory().NamesSince(wire.Replica, s.LastSealed()+1) {
 		if count(func(n ColdNotes) bool { return slices.Contains(n.absent, name) }) >= forAbsence {
 			notes = append(notes, noteAbsent(name)...)
 		}

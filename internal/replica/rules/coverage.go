@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
@@ -18,7 +17,7 @@ import (
 // LatestProbeReports returns the latest report of each checker that has made one.
 // That is the most recently saved of its reports on its highest epoch.
 func (s State) LatestProbeReports() (reports []*evidence.ProbeReport) {
-	for _, checker := range s.Accord.LatestNames(wire.Checker) {
+	for _, checker := range s.Accord.Checkers() {
 		own := probeReports.under(checker)
 		var latest kv.Entry
 		for e := range s.View.Range(own.under(padded(own.lastNumber(s))).name, "") {
@@ -98,7 +97,7 @@ const longestLife = math.MaxInt64 / 2
 // It takes the word of the named replica, which is this one, or of any two. A key that has been replaced proves nothing.
 func (s State) WatchedUntil(self string, beyond time.Duration) time.Duration {
 	ends := []time.Duration{beyond, beyond}
-	for _, replica := range s.Accord.LatestNames(wire.Replica) {
+	for _, replica := range s.Accord.Replicas() {
 		w := s.lastWatch(replica)
 		if w == nil || w.To <= beyond || w.To > longestLife || s.Accord.CheckSignedSince(w, math.MaxUint64) != nil {
 			continue

@@ -38,7 +38,7 @@ func sealIfDue(w *rulestest.World) {
 func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
 	w := rulestest.New(t, 64, hourly)
 	for flap := range 30 {
-		for _, tap := range w.Accord.LatestNames(wire.Tap) {
+		for _, tap := range w.Accord.Own().Names(wire.Tap) {
 			if err := tryLane(w, tap); err != nil {
 				t.Fatalf("after %d flaps: %v", flap, err)
 			}
@@ -55,7 +55,7 @@ func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
 func TestAFewLinksThatFlapAmongManyNeverWaitForALane(t *testing.T) {
 	for _, n := range []int{150, wire.MaxTaps} {
 		w := rulestest.New(t, n, hourly)
-		taps := w.Accord.LatestNames(wire.Tap)
+		taps := w.Accord.Own().Names(wire.Tap)
 		for _, tap := range taps {
 			must(t, tryLane(w, tap))
 		}
@@ -74,7 +74,7 @@ func TestAFewLinksThatFlapAmongManyNeverWaitForALane(t *testing.T) {
 
 func TestAnAccordWithMoreTapsThanASealHoldsIsRefused(t *testing.T) {
 	terms := *nodetest.New(t, nodetest.Counts{wire.Tap: wire.MaxTaps}).Accord.Latest()
-	more, _ := nodetest.New(t, nil).Accord.LatestNode("tap-0")
+	more, _ := nodetest.New(t, nil).Accord.Own().Node("tap-0")
 	more.Name, more.Addr, more.Public = "one-more", "h:1", "http://h:2"
 	terms.Nodes = append(terms.Nodes, more)
 	if _, err := wire.NewAccord(terms); err == nil || !strings.Contains(err.Error(), "at most 256 taps") {
@@ -91,7 +91,7 @@ func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) 
 			}
 		}
 	}))
-	taps := w.Accord.LatestNames(wire.Tap)
+	taps := w.Accord.Own().Names(wire.Tap)
 	for second := range uint64(1000) {
 		for tryLane(w, taps[0]) == nil {
 		}
@@ -191,7 +191,7 @@ func TestALinkThatFlapsGetsALaneWhileARetiredVaultStays(t *testing.T) {
 
 func TestATapThatIsListedAgainGetsALaneAtOnce(t *testing.T) {
 	nodes := nodetest.New(t, nodetest.Counts{wire.Tap: 2})
-	w, all := rulestest.Of(t, nodes), nodes.Accord.LatestNodes
+	w, all := rulestest.Of(t, nodes), nodes.Accord.Own().Nodes
 	must(t, w.Decide(w.ProposeSeal(time.Hour, 0)))
 	claim, state := &wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-1", Number: 1}}, w.State()
 	nodes.Sign(claim, "tap-1")

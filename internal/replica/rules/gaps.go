@@ -136,8 +136,8 @@ func (s State) Links(heard LastHeard) (links []Link) {
 			lastHeard[id.Tap] = max(lastHeard[id.Tap], at)
 		}
 	}
-	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) {
-		if _, begun := s.Accord.At(s.LastSealed() + 1).LatestNode(tap); !begun {
+	for _, tap := range s.Accord.Directory().NamesSince(wire.Tap, s.LastSealed()+1) {
+		if _, begun := s.Accord.InForce(s.LastSealed() + 1).Node(tap); !begun {
 			continue
 		}
 		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}

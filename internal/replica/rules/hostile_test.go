@@ -22,7 +22,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 			}
 		}
 	})
-	taps := w.Accord.LatestNames(wire.Tap)
+	taps := w.Accord.Own().Names(wire.Tap)
 	for _, tap := range taps {
 		for number := uint64(1); number <= 600; number++ {
 			id := wire.LaneID{Tap: tap, Number: number}
@@ -103,7 +103,7 @@ func FuzzSignedOffers(f *testing.F) {
 		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
 		w.T, w.Lanes = t, map[wire.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
 		w.StartObservers()
-		if n, ok := w.Accord.LatestNode(caller); !ok || n.Role == wire.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
+		if n, ok := w.Accord.Own().Node(caller); !ok || n.Role == wire.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
 			return
 		}
 		if o, ok := fact.(*wire.LaneClaim); ok && o.Lane != lane {

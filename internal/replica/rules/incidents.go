@@ -96,7 +96,7 @@ func (s State) sightings(id wire.LaneID) (n int) {
 // has used their probes. Two are enough, because at least one of them is honest. If the output came over a path on which a
 // third party could have stripped the receipts, the cause is the weaker BypassUnproven.
 func (s State) BypassExhibits() (found []*evidence.Exhibit) {
-	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()) {
+	for _, tap := range s.Accord.Directory().NamesSince(wire.Tap, s.LastSealed()) {
 		found = append(found, s.probePair(tap, evidence.ProbeBypass, evidence.Bypassed), s.probePair(tap, evidence.ProbeUnproven, evidence.BypassUnproven))
 	}
 	return slices.DeleteFunc(found, func(e *evidence.Exhibit) bool { return e == nil || s.HasSaved(e.Key()) })

@@ -129,7 +129,7 @@ func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 	w.Reset(t)
 	s := &trial{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 9)), seals: map[uint64]*wire.Seal{}}
 	s.chosen, s.certified = map[evidence.Slot]rulestest.Proposal{}, map[evidence.Slot]wire.Hash{}
-	replicas, lane := s.Accord.LatestNames(wire.Replica), s.Lanes[s.Open("tap-0")]
+	replicas, lane := s.Accord.Replicas(), s.Lanes[s.Open("tap-0")]
 	for epoch := uint64(1); epoch <= trialEpochs; epoch++ {
 		lane.Add(20)
 		s.Skip(simEpoch)
@@ -355,7 +355,7 @@ func (s *trial) scribble(r *trialReplica, c *trialChallenge) {
 			s.offer(r, wire.Marshal(f))
 		}
 	case 3:
-		for _, checker := range s.Accord.LatestNames(wire.Checker) {
+		for _, checker := range s.Accord.Checkers() {
 			vote := evidence.Vote{Epoch: c.Epoch, Index: c.Index, Blob: wire.Hash{1}, Reason: oneOf(s, evidence.Replayed, evidence.TextDiffers)}
 			vote.Signer = checker
 			s.offer(r, wire.Marshal(&vote))
@@ -407,7 +407,7 @@ func (s *trial) vote(c *trialChallenge) {
 	if c.reveal == nil || len(c.votes) > 0 {
 		return
 	}
-	for _, checker := range s.Accord.LatestNames(wire.Checker) {
+	for _, checker := range s.Accord.Checkers() {
 		v := evidence.Vote{Epoch: c.Epoch, Index: c.Index, Blob: c.reveal.Blob, Reason: c.truth}
 		if c.truth == evidence.Replayed {
 			v.Tags = new(evidence.Trace).Tags(s.Accord, c.Epoch, c.Index, checker)

@@ -253,7 +253,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measureme
 		o.tickedReal = realTime
 	}
 	o.now, o.credit, o.ledgerTime, o.realTime, o.taken = o.now+passed, o.credit-o.step, s.Now(), realTime, nil
-	for _, name := range s.Accord.NamesSince(wire.Tap, o.published) {
+	for _, name := range s.Accord.Directory().NamesSince(wire.Tap, o.published) {
 		c := o.caller(name)
 		c.absence = max(0, min(c.absence+passed, realTime-c.calledReal))
 	}
@@ -483,7 +483,7 @@ func (o *Observer) Probed(p *evidence.Probe) {
 // darkProbes returns how many dark probes at least two checkers have each reported in the gap.
 func (l *observedLane) darkProbes(s State) uint64 {
 	var counts []uint64
-	for _, checker := range s.Accord.LatestNames(wire.Checker) {
+	for _, checker := range s.Accord.Checkers() {
 		counts = append(counts, uint64(len(l.dark[checker])))
 	}
 	return evidence.MedianChecker(counts)

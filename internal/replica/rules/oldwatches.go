@@ -53,7 +53,7 @@ func (s State) MigrateWatches(self string) (change kv.Txn) {
 			change.Put = append(change.Put, keyOf(w).entry(w))
 		}
 	}
-	open, taps := &evidence.Watch{Epoch: 1}, slices.Compact(slices.Sorted(slices.Values(s.Accord.NamesSince(wire.Tap, 0))))
+	open, taps := &evidence.Watch{Epoch: 1}, slices.Compact(slices.Sorted(slices.Values(s.Accord.Directory().NamesSince(wire.Tap, 0))))
 	for old := range oldWatches.under(self).values(s) {
 		pause := max(old.from-open.To, 0)
 		if pause > 0 && !open.Date.IsZero() {

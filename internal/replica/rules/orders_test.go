@@ -212,7 +212,7 @@ func FuzzOrder(f *testing.F) {
 // Only a seal ends an order's wait, so one that its orders made too large would be the last.
 func TestNoOrdersMakeASealTooLarge(t *testing.T) {
 	w := rulestest.New(t, 64, func(terms *wire.Terms) { terms.Policy.Hold, terms.Policy.FollowUps = 1000, 1000 })
-	for _, tap := range w.Accord.LatestNames(wire.Tap) {
+	for _, tap := range w.Accord.Own().Names(wire.Tap) {
 		w.Kill(w.Open(tap)) // Later seals name these lanes, but have no entries for them.
 	}
 	w.Pass(10 * time.Second)

@@ -91,7 +91,7 @@ func (s State) InDoubt(p *evidence.NonInclusionProof) bool {
 	if s.wasUsedTwice(r.Lane) { // See absent.go.
 		return true
 	}
-	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.LatestNames(wire.Replica)) {
+	if p.Head == nil && p.Closing == nil && wire.CountSigners(p.Fences) < len(s.Accord.Replicas()) {
 		if closed, ok := s.Closed(r.Lane); s.IsOpen(r.Lane) || ok && p.Index() < closed.Size {
 			return true
 		}

@@ -46,7 +46,7 @@ func TestEveryRecordIsInExactlyOneEpoch(t *testing.T) {
 	w := rulestest.New(t, 11) // so that the order of names and the order of keys could differ
 	var sealed, written uint64
 	for round := range 12 {
-		for i, tap := range w.Accord.LatestNames(wire.Tap) {
+		for i, tap := range w.Accord.Own().Names(wire.Tap) {
 			id := wire.LaneID{Tap: tap, Number: w.State().LatestLane(tap)}
 			if id.Number == 0 || (round+i)%4 == 0 {
 				id = w.Open(tap)
@@ -190,7 +190,7 @@ func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	}
 	must(t, w.Reveal(epoch, 0, "the true opening"))
 	want(t, w.Reveal(epoch, 0, "another"), rules.ErrConflict)
-	for _, checker := range w.Accord.LatestNames(wire.Checker) {
+	for _, checker := range w.Accord.Checkers() {
 		if reveals, _ := w.State().Unvoted(checker, 0); len(reveals) != 2 || !slices.Equal(reveals[1], wire.Marshal(w.State().Reveal(epoch, 0))) {
 			t.Fatalf("%s does not see the one reveal", checker)
 		}

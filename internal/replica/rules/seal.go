@@ -133,7 +133,7 @@ func (s State) SealedAt() time.Duration { return s.timeOf(sealedAt) }
 // it does when it catches up. Otherwise the open epoch would seem younger, and get too few samples.
 func (s State) BackdateSeal() kv.Txn {
 	var began []time.Duration
-	for _, replica := range s.Accord.LatestNames(wire.Replica) {
+	for _, replica := range s.Accord.Replicas() {
 		if w := watches(replica).at(s.LastSealed() + 1).get(s); w != nil && w.From < s.SealedAt()-SealSlack {
 			began = append(began, w.From)
 		}

@@ -125,12 +125,12 @@ func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string
 func newSchedule(t *testing.T, w rulestest.World, seed int, logf logger) *schedule {
 	w.Reset(t)
 	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf, chosen: map[evidence.Slot]*evidence.Certificate{}}
-	for _, name := range s.Accord.LatestNames(wire.Replica) {
+	for _, name := range s.Accord.Replicas() {
 		r := &simReplica{name: name, view: s.View, lanes: map[wire.LaneID]*simCopy{}}
 		s.replicas = append(s.replicas, r)
 		s.start(r)
 	}
-	for _, tap := range s.Accord.LatestNames(wire.Tap) {
+	for _, tap := range s.Accord.Own().Names(wire.Tap) {
 		s.startTap(tap)
 	}
 	s.in(rules.TickEvery, s.tick)
@@ -315,7 +315,7 @@ func (s *schedule) unsettled() error {
 		}
 	}
 	last := state.Seal(state.LastSealed())
-	for _, tap := range s.Accord.LatestNames(wire.Tap) {
+	for _, tap := range s.Accord.Own().Names(wire.Tap) {
 		latest := wire.LaneID{Tap: tap, Number: state.LatestLane(tap)}
 		i := slices.IndexFunc(s.writers, func(w *simWriter) bool { return w.id == latest })
 		if i < 0 || s.writers[i].dead || s.writers[i].released == 0 || rules.HeadIn(last, latest).Size < uint64(len(s.Lanes[latest].Records)) {

@@ -119,7 +119,7 @@ func (s State) AccordFor(seal *wire.Seal) *wire.Accord {
 // OpenPolicy returns the policy of the open epoch, which is the one after the last seal.
 func (s State) OpenPolicy() wire.Policy { return s.policy(s.LastSealed() + 1) }
 
-func (s State) policy(epoch uint64) wire.Policy { return s.Accord.TermsAt(epoch).Policy }
+func (s State) policy(epoch uint64) wire.Policy { return s.Accord.InForce(epoch).Policy }
 
 // LastSealed returns the last epoch whose seal is published. Like the other Last methods, it returns 0 if there is
 // none. Epochs pass each stage in order, so every earlier epoch has passed the stage too.
@@ -175,7 +175,7 @@ func (s State) OpenLanes() (ids []wire.LaneID) {
 			ids = append(ids, e.Head.Lane)
 		}
 	}
-	for _, tap := range s.Accord.NamesSince(wire.Tap, 0) {
+	for _, tap := range s.Accord.Directory().NamesSince(wire.Tap, 0) {
 		for n, latest := last.LatestLane(tap)+1, s.LatestLane(tap); n <= latest; n++ {
 			ids = append(ids, wire.LaneID{Tap: tap, Number: n})
 		}

@@ -53,7 +53,7 @@ func TestARetiredVaultIsReleasedOnceItsLongestAnswerIsSettledAndNoSooner(t *test
 				if w.State().LastSealed() == from && later > 0 {
 					enact(w, func(t *wire.Terms) { t.Policy.Epoch.Duration = later })
 				}
-				length := w.Accord.TermsAt(w.State().LastSealed() + 1).Policy.Epoch.Duration
+				length := w.Accord.InForce(w.State().LastSealed() + 1).Policy.Epoch.Duration
 				if len(w.Lanes) == 0 {
 					w.Open("tap-0")
 				}
@@ -92,7 +92,7 @@ func TestLinksThatFlapGetAnEarlySealWhileARetiredVaultStays(t *testing.T) {
 		w.Publish()
 	}
 	for flap := range 30 {
-		for _, tap := range w.Accord.LatestNames(wire.Tap) {
+		for _, tap := range w.Accord.Own().Names(wire.Tap) {
 			if err := tryLane(w, tap); err != nil {
 				t.Fatalf("after %d flaps: %v", flap, err)
 			}

@@ -17,7 +17,9 @@ import (
 func coldTap(tap string) key[time.Duration] { return coldTaps.under(tap).named("") }
 
 // tapsInService includes those that are retired only from a later epoch.
-func (s State) tapsInService() []string { return s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) }
+func (s State) tapsInService() []string {
+	return s.Accord.Directory().NamesSince(wire.Tap, s.LastSealed()+1)
+}
 
 // awaitRecords returns the notes that begin the wait. Another cold start does not prolong one.
 func (s State) awaitRecords() (notes []kv.Entry) {

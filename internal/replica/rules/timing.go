@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
@@ -58,7 +57,7 @@ func (s State) FinalWatches(replica string, limit int) (final []*evidence.Watch)
 // would call itself down for all the time of which it has no record, although it may only have lost its disk since.
 func (s State) isWatched(epoch uint64) bool {
 	final := 0
-	for _, replica := range s.Accord.LatestNames(wire.Replica) {
+	for _, replica := range s.Accord.Replicas() {
 		if w := watches(replica).at(epoch).get(s); w != nil && w.Final {
 			final++
 		}
@@ -80,7 +79,7 @@ func (s State) lastTimesheet() *evidence.Timesheet {
 // timesheetAfter is like [State.NextTimesheet], after a timesheet that need not be certified.
 func (s State) timesheetAfter(previous *evidence.Timesheet) (t *evidence.Timing, awaited bool) {
 	var final []evidence.Watch
-	for _, replica := range slices.Sorted(slices.Values(s.Accord.LatestNames(wire.Replica))) {
+	for _, replica := range slices.Sorted(slices.Values(s.Accord.Replicas())) {
 		if w := watches(replica).at(previous.Epoch + 1).get(s); w != nil && w.Final {
 			final = append(final, *w)
 		} else if w != nil && s.Now()-w.To < 2*evidence.LongestStall {

@@ -39,7 +39,7 @@ func TestAHeldUpSealLeavesEachEpochTheTimeOfItsWork(t *testing.T) {
 			return head
 		}
 		var watchers []*rules.Watcher
-		for _, name := range w.Accord.LatestNames(wire.Replica) {
+		for _, name := range w.Accord.Replicas() {
 			watchers = append(watchers, &rules.Watcher{Name: name})
 		}
 		runUntil := func(end time.Duration) {
@@ -96,7 +96,7 @@ func TestAnOutageCountsThoughHalfTheReplicasFirstReportAfterIt(t *testing.T) {
 		terms.Policy = accord.DefaultPolicy(due, 4, time.Minute)
 	}))
 	var watchers []*rules.Watcher
-	for _, name := range w.Accord.LatestNames(wire.Replica) {
+	for _, name := range w.Accord.Replicas() {
 		watchers = append(watchers, &rules.Watcher{Name: name})
 	}
 	run := func(length time.Duration) {

@@ -46,7 +46,7 @@ type counted struct {
 }
 
 func (s State) count(epoch uint64, index uint32, ch *evidence.Challenge) counted {
-	c, checkers := counted{verdict: ch.Verdict()}, s.Accord.LatestNames(wire.Checker)
+	c, checkers := counted{verdict: ch.Verdict()}, s.Accord.Checkers()
 	if ch.Reveal != nil {
 		c.opening, c.revealed, c.missed = ch.Reveal.Blob, true, ch.Reveal.Missed()
 	}
@@ -85,7 +85,7 @@ func (s State) addUp(epoch uint64, each []counted) *VoteCount {
 		bases = s.Draw(epoch).Bases(s.AccordFor(seal), seal)
 	}
 	c := &VoteCount{Challenges: uint32(len(each)), Reasons: make([]byte, len(each))}
-	for _, name := range s.Accord.LatestNames(wire.Checker) {
+	for _, name := range s.Accord.Checkers() {
 		c.Participation = append(c.Participation, evidence.Participation{Checker: name})
 	}
 	var forThirdVotes []wire.Hash

@@ -20,7 +20,7 @@ func (s State) Recovery(said func(name string) recovery.Word, size func(wire.Lan
 		Halted: s.AwaitsReminders(), InDoubt: s.DoubtsItsDisk(), DoubtedFor: s.Now() - s.timeOf(coldAt),
 		HasPast: s.LastSealed() > 0 || coldSizes.any(s), Sealed: s.LastSealed(), Pledged: s.Pledged(),
 	}}
-	for _, n := range s.Accord.LatestNodes {
+	for _, n := range s.Accord.Directory().StayingNodes() {
 		node := recovery.Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Known: s.HasReminded(n.Name), Word: said(n.Name)}
 		if n.Role == wire.Checker && s.KeyWithdrawn(n) { // It can send no reminder any more.
 			node.Known = false

@@ -201,7 +201,7 @@ func (w *Watcher) resume(s State, now time.Duration) {
 // cannot be before the last one that is certified ends.
 func (w *Watcher) follow(s State, previous *evidence.Watch) {
 	all, from, began := previous.Whole(), previous.Began, previous.Began+previous.Length
-	own := slices.Index(slices.Sorted(slices.Values(s.Accord.LatestNames(wire.Replica))), w.Name)
+	own := slices.Index(slices.Sorted(slices.Values(s.Accord.Replicas())), w.Name)
 	if t := timesheets.at(s.LastTimed()).get(s).Timesheet(); t != nil {
 		from -= min(max(time.Duration(previous.Odometer-t.Odometers[own]), 0), from)
 	}
@@ -239,7 +239,7 @@ func (w *Watcher) until(s State, now time.Duration) (open evidence.Watch, down b
 func (w *Watcher) watchTaps(s State, before time.Duration, sights map[string]Sight) {
 	taps, now := map[string]*activity{}, w.looked
 	var links []evidence.LinkGaps
-	for _, tap := range slices.Compact(slices.Sorted(slices.Values(s.Accord.NamesSince(wire.Tap, w.open.Epoch)))) {
+	for _, tap := range slices.Compact(slices.Sorted(slices.Values(s.Accord.Directory().NamesSince(wire.Tap, w.open.Epoch)))) {
 		l, sight := w.open.Link(tap), sights[tap]
 		p := w.taps[tap]
 		if p == nil || w.down {

@@ -40,7 +40,7 @@ func vigilNodes(t *testing.T, replicas int) *nodetest.Cluster {
 // newVigil returns a vigil in which the nodes have started, and a first epoch has ended.
 func newVigil(t *testing.T, nodes *nodetest.Cluster) *vigil {
 	v := &vigil{World: rulestest.Of(t, nodes), sight: rules.Sight{Lane: 1}}
-	for _, name := range nodes.Accord.LatestNames(wire.Replica) {
+	for _, name := range nodes.Accord.Replicas() {
 		v.watchers, v.clocks = append(v.watchers, &rules.Watcher{Name: name}), append(v.clocks, 0)
 	}
 	v.run(5 * time.Second)

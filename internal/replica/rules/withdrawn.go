@@ -30,8 +30,8 @@ func (s State) Withdrawn(st wire.Statement) bool {
 		if terms == latest {
 			continue
 		}
-		for _, was := range terms.LatestNodes {
-			now, listed := latest.LatestNode(was.Name)
+		for _, was := range terms.Own().Nodes {
+			now, listed := latest.Own().Node(was.Name)
 			replaced := evidence.Withdrawal{Node: was.Name, NodeKey: was.Key}
 			if was.Role == wire.Tap && listed && now.Key != was.Key && replaced.Covers(s.Accord, st) {
 				return true
@@ -48,8 +48,8 @@ func (s State) KeyWithdrawn(n wire.Node) bool {
 
 // SelfWithdrawn returns the checkers and then the replicas whose newest keys are withdrawn, in the accord's order.
 func (s State) SelfWithdrawn() (nodes []wire.Node) {
-	for _, name := range slices.Concat(s.Accord.LatestNames(wire.Checker), s.Accord.LatestNames(wire.Replica)) {
-		if n, _ := s.Accord.LastListed(name); s.KeyWithdrawn(n) {
+	for _, name := range slices.Concat(s.Accord.Checkers(), s.Accord.Replicas()) {
+		if n, _ := s.Accord.Directory().Node(name); s.KeyWithdrawn(n) {
 			nodes = append(nodes, n)
 		}
 	}
@@ -58,7 +58,7 @@ func (s State) SelfWithdrawn() (nodes []wire.Node) {
 
 // CheckLeasable returns an error unless a tap's key is in force, so that it may have a [wire.Lease].
 func (s State) CheckLeasable(tap wire.Node) error {
-	listed, _ := s.Accord.LastListed(tap.Name)
+	listed, _ := s.Accord.Directory().Node(tap.Name)
 	retirement, retires := s.Accord.Retirement(tap.Name)
 	switch {
 	case s.KeyWithdrawn(tap):
@@ -73,7 +73,7 @@ func (s State) CheckLeasable(tap wire.Node) error {
 
 // MustEnd reports whether a lane's tap has lied about it, or the key that may be writing it is withdrawn.
 func (s State) MustEnd(id wire.LaneID) bool {
-	tap, _ := s.Accord.LatestNode(id.Tap)
+	tap, _ := s.Accord.Directory().StayingNode(id.Tap)
 	for w := range withdrawals.under(id.Tap).values(s) {
 		if claim := s.LaneClaim(id); w.NodeKey == tap.Key || claim != nil && w.Covers(s.Accord, claim) {
 			return true

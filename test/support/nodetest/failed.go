@@ -58,7 +58,7 @@ func (c *Cluster) MismatchedEpoch() *evidence.Bundle {
 			Reveal: &wire.Reveal{Epoch: 1, Index: sample.Index, Blob: wire.Hash{1}},
 		}
 		c.Sign(challenge.Reveal, "tap-0")
-		for _, checker := range c.Accord.LatestNames(wire.Checker) {
+		for _, checker := range c.Accord.Checkers() {
 			vote := evidence.Vote{Epoch: 1, Index: sample.Index, Blob: wire.Hash{1}, Reason: evidence.TextDiffers}
 			c.Sign(&vote, checker)
 			challenge.Votes = append(challenge.Votes, vote)
@@ -73,7 +73,7 @@ func (c *Cluster) MismatchedEpoch() *evidence.Bundle {
 func (c *Cluster) Certified(slot evidence.Slot, value []byte) *evidence.Certificate {
 	f := &evidence.Certificate{Slot: slot, Value: value, Cosigned: true}
 	var signatures []wire.Signed
-	for _, name := range c.Accord.LatestNames(wire.Replica)[:c.Accord.Majority()] {
+	for _, name := range c.Accord.Replicas()[:c.Accord.Majority()] {
 		e := f.Endorsement()
 		c.Sign(e, name)
 		signatures = append(signatures, e.Signed)

@@ -203,7 +203,7 @@ func Justify(a *wire.Accord, seal, prev *wire.Seal, sign func(s wire.Statement, 
 		report.Lanes = append(report.Lanes, wire.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
 	}
 	seal.Version, seal.Reports = a.Version(), nil
-	for _, name := range a.LatestNames(wire.Replica)[:a.Majority()] {
+	for _, name := range a.Replicas()[:a.Majority()] {
 		sign(&report, name)
 		seal.Reports = append(seal.Reports, report)
 	}
@@ -229,7 +229,7 @@ func Compute() wire.Compute {
 // Reminder returns the milestones that some replicas would sign under the latest accord. The default is a majority.
 func (c *Cluster) Reminder(sealed, settled uint64, replicas ...string) *wire.Reminder {
 	if replicas == nil {
-		replicas = c.Accord.LatestNames(wire.Replica)[:c.Accord.Majority()]
+		replicas = c.Accord.Replicas()[:c.Accord.Majority()]
 	}
 	r, m := new(wire.Reminder), wire.Milestone{Version: c.Accord.Version()}
 	m.Reach = wire.Reach{Sealed: sealed, Settled: settled, Amendments: c.Accord.AmendmentCount()}

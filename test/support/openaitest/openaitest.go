@@ -63,7 +63,7 @@ func Bind(c *nodetest.Cluster, tap string, call *api.Call) *Tap {
 
 // Leases returns leases of the key with which the named tap signs. Each replica in turn gives one, with the next date.
 func Leases(c *nodetest.Cluster, tap string, dates ...time.Time) (leases wire.Leases) {
-	for i, replica := range c.Accord.At(0).LatestNames(wire.Replica)[:len(dates)] {
+	for i, replica := range c.Accord.Replicas()[:len(dates)] {
 		lease := wire.Lease{Tap: tap, TapKey: c.Secrets[tap].Public(), Date: uint64(dates[i].Unix())}
 		c.Sign(&lease, replica)
 		leases = append(leases, lease)
@@ -103,7 +103,7 @@ func sign(c *nodetest.Cluster, tap string, r *wire.Receipt, leaf wire.Hash) *wir
 	r.Release = wire.Release{Lane: wire.LaneID{Tap: tap, Number: 1}, Tag: wire.LaneTag{4}, Pieces: 3, Root: tree.Root()}
 	r.Leaf, r.Path = 1, tree.AppendPath(nil, 1)
 	c.Sign(&r.Release, tap)
-	for _, replica := range c.Accord.LatestNames(wire.Replica)[:wire.Vouchers] {
+	for _, replica := range c.Accord.Replicas()[:wire.Vouchers] {
 		v := wire.Voucher{Lane: r.Release.Lane, Tag: r.Release.Tag}
 		c.Sign(&v, replica)
 		r.Vouchers = append(r.Vouchers, v.Signed)

@@ -58,7 +58,7 @@ func (w *World) Observe() {
 	}
 	for _, o := range w.Observers.Observers {
 		state := w.observerState(o)
-		for _, n := range w.Accord.LatestNodes {
+		for _, n := range w.Accord.Own().Nodes {
 			lane := w.Lanes[wire.LaneID{Tap: n.Name, Number: state.LatestLane(n.Name)}]
 			if w.Calling[n.Name] || lane != nil && !lane.Dead && !w.NoStandby {
 				o.Called(n.Name, state.Now()+w.Stalled)

@@ -69,7 +69,7 @@ func (w *World) Endorsed(p Proposal, replicas ...string) *evidence.Certificate {
 }
 
 // Majority returns the names of the first majority of the replicas.
-func (w *World) Majority() []string { return w.Accord.LatestNames(wire.Replica)[:w.Accord.Majority()] }
+func (w *World) Majority() []string { return w.Accord.Replicas()[:w.Accord.Majority()] }
 
 // Certified returns the certificate that a majority would make of a proposal, if ballots had chosen it.
 func (w *World) Certified(p Proposal) (wire.Fact, error) {

@@ -223,7 +223,7 @@ func (w *World) ProposeSeal(age, before time.Duration) Proposal {
 		head := w.Head(edge.Previous.Lane)
 		cut.Heads, report.Lanes = append(cut.Heads, head), append(report.Lanes, wire.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: edge.Fence})
 	}
-	for _, name := range w.Accord.LatestNames(wire.Replica)[:w.Accord.Majority()] {
+	for _, name := range w.Accord.Replicas()[:w.Accord.Majority()] {
 		w.SignAs(report, name)
 		cut.Reports = append(cut.Reports, *report)
 	}

@@ -133,7 +133,7 @@ func (r *Ring) retire(number int) {
 	m := &wire.Amendment{Number: next, From: next + 1, Terms: *r.Accord.Latest()}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
 	i := slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == r.nodes[number].self.Name })
-	if len(r.Accord.LatestNames(wire.Vault)) > wire.WidestStripe {
+	if len(r.Accord.Own().Names(wire.Vault)) > wire.WidestStripe {
 		m.Terms.Nodes = slices.Delete(m.Terms.Nodes, i, i+1)
 	} else {
 		m.Terms.Nodes[i].Name = fmt.Sprint("vault-", len(r.nodes)+number)
